@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import waves.scheduler.LocalCluster;
 
 /** The processes that hold the agents, and what is leased to them. */
 final class Crowds {
@@ -18,7 +17,7 @@ final class Crowds {
   private double leasedBytes;
   private long countedNanos = System.nanoTime();
 
-  Crowds(LocalCluster cluster, BigHall hall, int hosts, Path folder) throws IOException {
+  Crowds(Ground ground, BigHall hall, int hosts) throws IOException {
     int count = Math.ceilDiv(hosts, MOST_HOSTS);
     terms = new long[count];
     rates = new double[count];
@@ -33,12 +32,12 @@ final class Crowds {
                   "-cp",
                   System.getProperty("java.class.path"),
                   Crowd.class.getName(),
-                  cluster.path.toString(),
+                  ground.clusterPath().toString(),
                   Integer.toString(hall.vms()),
                   Integer.toString(hall.shrink()),
                   Integer.toString(index),
                   Integer.toString(count))
-              .redirectError(folder.resolve("crowd-" + index + ".log").toFile())
+              .redirectError(ground.folder().resolve("crowd-" + index + ".log").toFile())
               .start();
       processes.add(process);
       Thread.ofPlatform()

@@ -1,6 +1,7 @@
 package waves.scheduler.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static waves.scheduler.scale.Timetable.PHASE_S;
 
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -9,15 +10,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
-import waves.net.CertificateAuthority;
+import waves.control.proto.Inventory;
 import waves.net.ClusterFile;
 import waves.net.Identity;
-import waves.scheduler.LocalCluster;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Transport;
@@ -25,45 +27,68 @@ import waves.site.Site;
 
 /** Runs the start of a very large night on three scheduler processes, and prints what it costs. */
 public final class ScaleBench {
-  private static final double PHASE_S = Integer.getInteger("phase", 30);
   private static final double PATIENCE_S = 600;
+  private static final long SNAPSHOT_EVERY_BYTES = 64 << 20;
   private static final int READERS = 4;
   private static final double READ_EVERY_S = 0.1;
 
   private final Site site;
-  private final LocalCluster cluster;
-  private final Schedulers schedulers;
+  private final Ground ground;
   private final Crowds crowds;
   private final ApiClient client;
   private final Transport raw;
 
-  private ScaleBench(Path folder, String launcher, BigHall hall) throws IOException {
-    site = hall.world().site();
-    cluster = new LocalCluster(folder, 3);
-    CertificateAuthority.open(cluster.file.credentials())
-        .issue(site.hosts().stream().map(host -> Identity.agent(host.name())).toList());
-    schedulers = new Schedulers(cluster, launcher, folder, site.links());
-    for (ClusterFile.Scheduler one : cluster.file.schedulers()) {
-      schedulers.start(one.id());
-    }
-    client = cluster.client(LocalCluster.OPERATOR);
-    raw =
-        new Transport(
-            cluster.file, cluster.credentials(LocalCluster.VIEWER), Duration.ofMinutes(1));
+  private ScaleBench(Ground ground, BigHall hall, Site site) throws IOException {
+    this.site = site;
+    this.ground = ground;
+    ground.issue(site.hosts().stream().map(host -> Identity.agent(host.name())).toList());
+    client = ground.client();
+    raw = ground.transport(ground.cluster().schedulers());
     client.status();
-    crowds = new Crowds(cluster, hall, site.hosts().size(), folder);
+    crowds = new Crowds(ground, hall, site.hosts().size());
   }
 
-  /** Arguments: a scratch folder, the launcher, the number of VMs, and the shrink. */
-  public static void main(String[] args) {
-    try {
-      var hall = new BigHall(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
-      new ScaleBench(Path.of(args[0]), args[1], hall).run();
-    } catch (Exception e) {
-      e.printStackTrace();
-      System.exit(1);
+  /**
+   * Arguments: a scratch folder, the launcher, the number of VMs, and the shrink. Across machines
+   * also the schedulers' machines, the authority's folder, and this machine.
+   */
+  public static void main(String[] args) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler((_, e) -> fail(e));
+    Path folder = Path.of(args[0]);
+    var hall = new BigHall(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    Site site = hall.world().site();
+    boolean alone = args.length == 4;
+    Ground ground =
+        alone
+            ? Ground.onLoopback(folder)
+            : Ground.across(List.of(args[4].split(",")), Path.of(args[5]), folder);
+    List<Thread> keepers = new ArrayList<>();
+    for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
+      if (alone || one.api().host().equals(args[6])) {
+        var keeper = new Keeper(one.id(), ground, args[1], site.links());
+        keepers.add(Thread.ofPlatform().start(() -> follow(keeper)));
+      }
+    }
+    if (alone || keepers.isEmpty()) {
+      new ScaleBench(ground, hall, site).run();
+    }
+    for (Thread keeper : keepers) {
+      keeper.join();
     }
     System.exit(0);
+  }
+
+  private static void follow(Keeper keeper) {
+    try {
+      keeper.followTimetable();
+    } catch (IOException | InterruptedException e) {
+      fail(e);
+    }
+  }
+
+  private static void fail(Throwable cause) {
+    cause.printStackTrace();
+    System.exit(1);
   }
 
   private void run() throws Exception {
@@ -71,17 +96,21 @@ public final class ScaleBench {
     System.out.printf(
         "%n%,d VMs, %,d agents, %d links%n", site.vms().size(), hosts, site.links().size());
     show("all agents connect", untilS(() -> fewestAgents() == hosts), "s");
+    show("  for a scheduler's CPU time, start included, of", cpuS("s0"), "s");
+    show("  in term", client.replica("s0").term(), "");
     show("survey acknowledged", timeS(() -> client.survey(site)), "s");
     untilS(() -> client.status().hosts().connected() == hosts);
     show("evacuate acknowledged", timeS(() -> client.evacuate(site)), "s");
     show("then until bytes are leased", untilS(() -> crowds.bytesPerS() > 0), "s");
+    var timetable = new Timetable(Objects.requireNonNull(client.status().acknowledgedEpochMs()));
     show("then until every guest is measured", untilS(this::isMeasured), "s");
     reads("status while it warms up");
     reads("status");
     steady();
     steered();
-    String dead = failover();
-    catchUp(dead);
+    String dead = failover(timetable);
+    surveyed();
+    catchUp(dead, timetable);
     Status end = client.status();
     show("terms (the kill and the return cost one each)", client.replica(end.leader()).term(), "");
     show("VMs blocked", end.vms().blocked(), "");
@@ -94,7 +123,7 @@ public final class ScaleBench {
 
   private int fewestAgents() throws InterruptedException {
     int fewest = Integer.MAX_VALUE;
-    for (ClusterFile.Scheduler one : cluster.file.schedulers()) {
+    for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
       fewest = Math.min(fewest, agents(one.id()));
     }
     return fewest;
@@ -113,8 +142,8 @@ public final class ScaleBench {
     Status before = client.status();
     String leader = before.leader();
     String follower = leader.equals("s0") ? "s1" : "s0";
-    double leaderS = schedulers.cpuS(leader);
-    double followerS = schedulers.cpuS(follower);
+    double leaderS = cpuS(leader);
+    double followerS = cpuS(follower);
     double loopS = metric("waves_loop_turns_seconds_sum");
     double aborts = metric("waves_log_entries_total{kind=\"abort\"}");
     long index = client.replica(leader).appliedIndex();
@@ -122,43 +151,44 @@ public final class ScaleBench {
     double spanS = timeS(() -> sleep(PHASE_S));
     double budget = before.links().stream().mapToDouble(Status.LinkStatus::budgetBytesPerS).sum();
     show("leased", 100 * (crowds.leasedBytes() - bytes) / spanS / budget, "% of the budgets");
-    show("leader's CPU", (schedulers.cpuS(leader) - leaderS) / spanS, "cores");
-    show("a follower's CPU", (schedulers.cpuS(follower) - followerS) / spanS, "cores");
+    show("leader's CPU", (cpuS(leader) - leaderS) / spanS, "cores");
+    show("a follower's CPU", (cpuS(follower) - followerS) / spanS, "cores");
     show("decision loop busy", 100 * (metric("waves_loop_turns_seconds_sum") - loopS) / spanS, "%");
     show("log entries committed", (client.replica(leader).appliedIndex() - index) / spanS, "a s");
     Status after = client.status();
     show("VMs committed", (after.vms().moved() - before.vms().moved()) / spanS, "a s");
     show("aborts", metric("waves_log_entries_total{kind=\"abort\"}") - aborts, "");
     show("moves in flight", after.vms().moving(), "");
-    show("leader's resident memory", schedulers.residentMib(leader), "MiB");
   }
 
   /** Reads go on while an operator changes a setting every two seconds. */
   private void steered() throws Exception {
     var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name()).setCordoned(true);
     String leader = client.status().leader();
-    double cpuS = schedulers.cpuS(leader);
+    double cpuS = cpuS(leader);
     try (var operator = Executors.newSingleThreadExecutor()) {
       Callable<Object> command = () -> client.command(Command.newBuilder().setCordon(cordon));
       Future<List<Double>> commands = operator.submit(() -> repeat(command, 2, 0));
       reads("status among commands");
       show("a command", commands.get());
     }
-    show("leader's CPU meanwhile", (schedulers.cpuS(leader) - cpuS) / PHASE_S, "cores");
+    show("leader's CPU meanwhile", (cpuS(leader) - cpuS) / PHASE_S, "cores");
     show("longest turn of the loop, in 2 minutes", metric("waves_loop_turns_seconds_max"), "s");
   }
 
-  private String failover() throws Exception {
+  private String failover(Timetable timetable) throws Exception {
+    Timetable.await(Timetable.plus(timetable.kill(), -6));
     double bytes = crowds.leasedBytes();
     double spanS = timeS(() -> sleep(5));
     double usual = (crowds.leasedBytes() - bytes) / spanS;
     String leader = client.status().leader();
     long term = client.replica(leader).term();
+    Timetable.await(timetable.kill());
     bytes = crowds.leasedBytes();
     double killedS = nowS();
-    schedulers.kill(leader);
     try (var reader = Executors.newSingleThreadExecutor()) {
-      Future<Double> answered = reader.submit(() -> timeS(client::status));
+      Future<Double> answered =
+          reader.submit(() -> timeS(() -> sleep(0.1) && client.status() != null));
       show("leader killed: until bytes are leased", untilS(() -> crowds.term() > term), "s");
       untilS(() -> crowds.bytesPerS() >= 0.9 * usual);
       show("  until 90% as many are", nowS() - killedS, "s");
@@ -171,19 +201,35 @@ public final class ScaleBench {
     return leader;
   }
 
-  private void catchUp(String id) throws Exception {
-    // Only a long log brings a snapshot on.
-    untilS(() -> client.survey(site).accepted() && schedulers.snapshotBytes() > 0);
-    show("snapshot", schedulers.snapshotBytes() / (double) (1 << 20), "MiB");
-    sleep(3);
-    long index = client.replica(client.status().leader()).appliedIndex();
+  /** New inventories come in mid-night. They also make the log long enough for a snapshot. */
+  private void surveyed() throws Exception {
+    Inventory inventory = Inventories.encode(site);
+    int last = inventory.getHostsCount() - 1;
+    List<Double> tookS = new ArrayList<>();
+    try (var pinger = Executors.newSingleThreadExecutor()) {
+      Future<List<Double>> pings =
+          pinger.submit(() -> repeat(() -> get("/v1/status"), READ_EVERY_S, 0));
+      for (long bytes = 0; bytes < SNAPSHOT_EVERY_BYTES; bytes += inventory.getSerializedSize()) {
+        Inventory.Builder next = inventory.toBuilder();
+        next.getHostsBuilder(last).setCores(inventory.getHosts(last).getCores() + tookS.size() + 1);
+        tookS.add(timeS(() -> client.command(Command.newBuilder().setSurvey(next))));
+      }
+      show("a changed survey, one after another", tookS);
+      show("status among surveys", pings.get());
+    }
+    show("longest turn of the new leader's loop", metric("waves_loop_turns_seconds_max"), "s");
+    show("its aborts", metric("waves_log_entries_total{kind=\"abort\"}"), "");
+  }
+
+  private void catchUp(String id, Timetable timetable) throws Exception {
+    Timetable.await(timetable.comeback());
     double startedS = nowS();
-    schedulers.start(id);
+    long index = client.replica(client.status().leader()).appliedIndex();
     untilS(() -> agents(id) > 0 && hasApplied(id, index));
     show("a replica on an empty disk catches up", nowS() - startedS, "s");
     untilS(() -> agents(id) == site.hosts().size());
     show("  and has all agents", nowS() - startedS, "s");
-    show("  for CPU time of", schedulers.cpuS(id), "s");
+    show("  for CPU time of", cpuS(id), "s");
   }
 
   private boolean hasApplied(String id, long index) {
@@ -223,30 +269,44 @@ public final class ScaleBench {
   }
 
   private byte[] get(String path) throws IOException {
-    var response = raw.toLeader(path, HttpRequest.Builder::GET);
+    return get(raw, path);
+  }
+
+  private static byte[] get(Transport from, String path) throws IOException {
+    var response = from.toLeader(path, HttpRequest.Builder::GET);
     if (response.statusCode() != 200) {
       throw new IOException(path + " answered " + response.statusCode());
     }
     return response.body();
   }
 
+  private double cpuS(String id) throws IOException {
+    try (Transport to = ground.transport(List.of(ground.cluster().scheduler(id)))) {
+      return metric(to, "process_cpu_time_ns_total") / 1e9;
+    }
+  }
+
   private double metric(String name) throws IOException {
     get("/v1/status"); // Finds the leader, since any scheduler serves metrics.
-    return new String(get("/metrics"), UTF_8)
+    return metric(raw, name);
+  }
+
+  private static double metric(Transport from, String name) throws IOException {
+    return new String(get(from, "/metrics"), UTF_8)
         .lines()
         .filter(line -> line.startsWith(name + " "))
         .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
         .sum();
   }
 
-  private static void show(String what, double value, String unit) {
-    System.out.printf("%-44s %9.2f %s%n", what, value, unit);
+  static void show(String what, double value, String unit) {
+    System.out.printf("%-50s %9.2f %s%n", what, value, unit);
   }
 
   private static void show(String what, List<Double> tookS) {
     Collections.sort(tookS);
     System.out.printf(
-        "%-44s %9.2f ms median, %.1f p99, %.1f at most%n",
+        "%-50s %9.2f ms median, %.1f p99, %.1f at most%n",
         what,
         1000 * tookS.get(tookS.size() / 2),
         1000 * tookS.get(tookS.size() * 99 / 100),

@@ -14,27 +14,25 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import waves.scheduler.LocalCluster;
+import waves.scheduler.api.ApiClient;
 import waves.site.Link;
 
-/** The schedulers' processes, and a page of counters that shows links with no tenants. */
-final class Schedulers {
-  private final LocalCluster cluster;
+/**
+ * Runs one scheduler, and its page of counters that shows links with no tenants. If that scheduler
+ * leads when the {@link Timetable} says so, it is killed, and later started on an empty disk.
+ */
+final class Keeper {
+  private final String id;
+  private final Ground ground;
   private final String launcher;
-  private final Path folder;
   private final HttpServer counters;
-  private final Map<String, Process> running = new ConcurrentHashMap<>();
-  private int starts;
+  private volatile Process process;
 
-  Schedulers(LocalCluster cluster, String launcher, Path folder, List<Link> links)
-      throws IOException {
-    this.cluster = cluster;
+  Keeper(String id, Ground ground, String launcher, List<Link> links) throws IOException {
+    this.id = id;
+    this.ground = ground;
     this.launcher = launcher;
-    this.folder = folder;
     var page = new StringBuilder();
     for (Link link : links) {
       String label = "{link=\"" + link.name() + "\"} ";
@@ -53,64 +51,66 @@ final class Schedulers {
           }
         });
     counters.start();
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> running.values().forEach(Process::destroyForcibly)));
+    process = start("first");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
   }
 
-  /** On an empty disk, each time. */
-  void start(String id) throws IOException {
-    Path own = folder.resolve(id + "-" + starts++);
+  void followTimetable() throws IOException, InterruptedException {
+    try (ApiClient client = ground.client()) {
+      Long acknowledged = null;
+      while (acknowledged == null) {
+        Thread.sleep(5_000);
+        acknowledged = client.status().acknowledgedEpochMs();
+      }
+      var timetable = new Timetable(acknowledged);
+      Timetable.await(Timetable.plus(timetable.kill(), -2));
+      if (client.status().leader().equals(id)) {
+        ScaleBench.show("leader's resident memory", residentMib(), "MiB");
+        Timetable.await(timetable.kill());
+        process.destroyForcibly();
+        Timetable.await(timetable.comeback());
+        process = start("second");
+        Timetable.await(timetable.end());
+        ScaleBench.show("snapshot", largestSnapshot(own("second").toFile()) / 0x1p20, "MiB");
+      } else {
+        Timetable.await(timetable.end());
+      }
+    }
+  }
+
+  private Path own(String disk) {
+    return ground.folder().resolve(id + "-" + disk);
+  }
+
+  private Process start(String disk) throws IOException {
+    Path own = own(disk);
     var command =
         new ProcessBuilder(
             launcher,
             "scheduler",
             "--id=" + id,
-            "--cluster=" + cluster.path,
+            "--cluster=" + ground.clusterPath(),
             "--data=" + own.resolve("data"),
             "--runtime=" + own.resolve("run"),
             "--counters=http://127.0.0.1:" + counters.getAddress().getPort() + "/");
-    Redirect log = Redirect.appendTo(folder.resolve(id + ".log").toFile());
-    running.put(id, command.redirectErrorStream(true).redirectOutput(log).start());
+    Redirect log = Redirect.appendTo(ground.folder().resolve(id + ".log").toFile());
+    return command.redirectErrorStream(true).redirectOutput(log).start();
   }
 
-  void kill(String id) {
-    process(id).destroyForcibly();
-  }
-
-  double cpuS(String id) {
-    return process(id).info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
-  }
-
-  double residentMib(String id) throws IOException {
-    return Files.readAllLines(Path.of("/proc/" + process(id).pid() + "/status")).stream()
+  private double residentMib() throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
             .filter(line -> line.startsWith("VmRSS:"))
             .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))
             .sum()
         / 1024;
   }
 
-  /** The size of the largest snapshot on any disk, or 0. */
-  long snapshotBytes() throws IOException {
-    try (Stream<Path> folders = Files.list(folder)) {
-      return folders
-          .map(own -> own.resolve("data"))
-          .filter(Files::isDirectory)
-          .mapToLong(data -> largestSnapshot(data.toFile()))
-          .max()
-          .orElse(0);
-    }
-  }
-
   /** Files come and go meanwhile, which {@link Files#walk} would not bear. */
   private static long largestSnapshot(File file) {
     File[] within = file.listFiles();
     if (within != null) {
-      return Stream.of(within).mapToLong(Schedulers::largestSnapshot).max().orElse(0);
+      return Stream.of(within).mapToLong(Keeper::largestSnapshot).max().orElse(0);
     }
     return file.getName().matches("snapshot\\.\\d+_\\d+") ? file.length() : 0;
-  }
-
-  private Process process(String id) {
-    return Objects.requireNonNull(running.get(id));
   }
 }
