@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.Leader;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Snapshots;
 import waves.control.proto.Command;
@@ -54,7 +55,12 @@ public final class SchedulerCore {
 
   /** A committed entry, in the log's order, with the term in which it was appended. */
   public void applied(long term, Entry entry, double nowS) {
-    Ledger.Applied applied = ledger.apply(entry);
+    applied(term, entry, Intake.of(entry.getCommand()), nowS);
+  }
+
+  /** For a caller that has already made the {@link Intake} of the entry's command. */
+  public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
+    Ledger.Applied applied = ledger.apply(entry, intake);
     Notices.announce(applied.attempts(), effects);
     if (leader != null) {
       leader.applied(term, entry, applied, nowS);
@@ -117,7 +123,7 @@ public final class SchedulerCore {
     if (leader == null) {
       replyTo.accept(Reply.getDefaultInstance());
     } else {
-      leader.command(command, replyTo);
+      leader.command(command, replyTo, nowS);
     }
   }
 

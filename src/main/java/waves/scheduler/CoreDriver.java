@@ -47,6 +47,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final AgentLines agents;
   private final PathCheck paths;
   private final EntryLog entries;
+  private final Intakes intakes = new Intakes();
   private final ReplicatedLog log;
   private final SharedRead<Optional<Picture>> pictures =
       new SharedRead<>(() -> read(view -> capture(view).picture()));
@@ -113,6 +114,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Reply> command(Command command) {
     var reply = new CompletableFuture<Reply>();
+    intakes.prepare(command, reply);
     loop.post(() -> core.command(command, reply::complete, clock.nowS()));
     return reply;
   }
@@ -204,7 +206,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final class Effects implements SchedulerEffects {
     @Override
     public void submit(long term, Entry entry) {
-      log.submit(term, entry.toByteArray());
+      log.submit(term, intakes.encode(entry));
     }
 
     @Override
@@ -268,12 +270,12 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void apply(long index, long term, byte[] bytes) {
       try {
-        Entry entry = Entry.parseFrom(bytes);
+        Intakes.Ready ready = intakes.decode(bytes);
         loop.post(() -> {
           if (leading) {
-            entries.record(entry, core.ledger());
+            entries.record(ready.entry(), core.ledger());
           }
-          core.applied(term, entry, clock.nowS());
+          core.applied(term, ready.entry(), ready.intake(), clock.nowS());
         });
       } catch (InvalidProtocolBufferException e) {
         loop.close();

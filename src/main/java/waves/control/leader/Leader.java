@@ -14,6 +14,7 @@ import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -50,6 +51,7 @@ public final class Leader {
   private final Set<Session> toGrant = new LinkedHashSet<>();
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
   private final Outbox outbox;
+  private final Lull lull;
   private final Leases leases;
   private final Roll roll;
   private final Flights flights;
@@ -80,12 +82,13 @@ public final class Leader {
     this.effects = effects;
     this.dispatchers = dispatchers;
     outbox = new Outbox(term, effects);
+    lull = new Lull(outbox);
     leases = new Leases(tuning, toGrant, nowS);
     roll = new Roll(ledger, outbox, effects, toGrant);
     flights = new Flights(term, ledger, outbox, leases, roll, effects);
     prover = new Prover(outbox, leases, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
-    switchovers = new Switchovers(ledger, outbox, leases, flights.landings(), toGrant, nowS);
+    switchovers = new Switchovers(ledger, outbox, lull, leases, flights.landings(), toGrant, nowS);
     steering = new Steering(ledger, outbox, flights, switchovers, toGrant, effects);
     usage = new UsageRecorder(ledger, outbox, leases);
     tickAtS = nowS;
@@ -202,7 +205,7 @@ public final class Leader {
     }
   }
 
-  public void command(Command command, Consumer<Reply> replyTo) {
+  public void command(Command command, Consumer<Reply> replyTo, double nowS) {
     if (command.hasResolveVm()
         && ledger.history().action(command.getId()) == null
         && !isInDoubt(command.getResolveVm())) {
@@ -214,12 +217,18 @@ public final class Leader {
     }
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
-    outbox.submit(
-        Entry.newBuilder().setCommand(command),
+    Entry.Builder entry = Entry.newBuilder().setCommand(command);
+    Outbox.Then answer =
         (applied, _) -> {
           unanswered.remove(giveUp);
           replyTo.accept(Objects.requireNonNull(applied.reply()));
-        });
+        };
+    if (Intake.isNeededFor(command)) {
+      lull.submit(entry, answer, nowS);
+      lull.review(flights.undecided(), nowS);
+    } else {
+      outbox.submit(entry, answer);
+    }
   }
 
   private boolean isInDoubt(String vm) {
@@ -267,6 +276,7 @@ public final class Leader {
     }
     boolean needsLog = leases.grant(nowS);
     double dueAtS = switchovers.review(flights.undecided(), nowS);
+    lull.review(flights.undecided(), nowS);
     if (needsLog) {
       prover.hurry();
     }

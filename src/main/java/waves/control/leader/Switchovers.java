@@ -43,6 +43,7 @@ final class Switchovers {
 
   private final Ledger ledger;
   private final Outbox outbox;
+  private final Lull lull;
   private final Leases leases;
   private final Landings landings;
   private final Set<Session> toGrant;
@@ -53,6 +54,7 @@ final class Switchovers {
   Switchovers(
       Ledger ledger,
       Outbox outbox,
+      Lull lull,
       Leases leases,
       Landings landings,
       Set<Session> toGrant,
@@ -60,6 +62,7 @@ final class Switchovers {
     rollCallEndsAtS = electedAtS + ROLL_CALL_S;
     this.ledger = ledger;
     this.outbox = outbox;
+    this.lull = lull;
     this.leases = leases;
     this.landings = landings;
     this.toGrant = toGrant;
@@ -151,7 +154,7 @@ final class Switchovers {
         return dueAtS;
       }
       callOff(unit, whole);
-    } else if (whole && isFitToStop(unit, landings.copyS(limitS, nowS), nowS)) {
+    } else if (whole && !lull.holds() && isFitToStop(unit, landings.copyS(limitS, nowS), nowS)) {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
         flight.giveUpS = landings.giveUpS(limitS, nowS);

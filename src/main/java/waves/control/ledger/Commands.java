@@ -2,8 +2,10 @@ package waves.control.ledger;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Attempt;
@@ -36,7 +38,7 @@ final class Commands {
     requests = new Requests(ledger, epochMs);
   }
 
-  Reply apply(Command command) {
+  Reply apply(Command command, @Nullable Intake intake) {
     long fingerprint = Details.fingerprint(command);
     Action earlier = ledger.history().action(command.getId());
     if (earlier != null && !command.getId().isEmpty()) {
@@ -45,7 +47,7 @@ final class Commands {
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Reply.Builder reply;
     try {
-      reply = carryOut(command).setResult(Reply.Result.ACCEPTED);
+      reply = carryOut(command, intake).setResult(Reply.Result.ACCEPTED);
       ledger.revise();
       moves.abortUnwanted("%s by %s".formatted(kind, command.getUser()));
     } catch (Refusal refusal) {
@@ -75,13 +77,13 @@ final class Commands {
         .build();
   }
 
-  private Reply.Builder carryOut(Command command) throws Refusal {
-    if (!ledger.hasInventory() && !command.hasSurvey() && !command.getEvacuate().hasInventory()) {
+  private Reply.Builder carryOut(Command command, @Nullable Intake intake) throws Refusal {
+    if (!ledger.hasInventory() && intake == null) {
       throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
     }
     switch (command.getBodyCase()) {
       case EVACUATE -> {
-        return evacuate(command.getEvacuate());
+        return evacuate(command.getEvacuate(), intake);
       }
       case MOVE -> {
         return requests.move(command.getMove());
@@ -92,7 +94,7 @@ final class Commands {
       case EXCLUDE -> {
         return exclude(command);
       }
-      case SURVEY -> new Stocktaking(ledger, command.getSurvey()).apply(hosts, epochMs);
+      case SURVEY -> new Stocktaking(ledger, Objects.requireNonNull(intake)).apply(hosts, epochMs);
       case SET_PAUSED -> ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
       case SET_SCHEDULE -> schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());
@@ -106,11 +108,11 @@ final class Commands {
     return Reply.newBuilder();
   }
 
-  private Reply.Builder evacuate(Evacuate request) throws Refusal {
-    if (!request.hasInventory()) {
+  private Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
+    if (intake == null) {
       return requests.evacuate(request, Requests.scope(ledger.fleet(), request));
     }
-    Stocktaking stock = new Stocktaking(ledger, request.getInventory());
+    Stocktaking stock = new Stocktaking(ledger, intake);
     Set<String> scope = Requests.scope(stock.next(), request);
     stock.apply(hosts, epochMs);
     return requests.evacuate(request, scope);

@@ -44,6 +44,16 @@ public final class Fleet {
     site.hosts().forEach(host -> hosts.put(host.name(), host));
   }
 
+  /** A fleet with each VM where the inventory has it, and no requests. */
+  static Fleet asListed(Inventory inventory) {
+    var fleet = new Fleet(inventory);
+    for (Vm vm : fleet.site.vms()) {
+      fleet.add(
+          vm, VmState.newBuilder().setVm(vm.name()).setHost(vm.host()).setHome(vm.host()).build());
+    }
+    return fleet;
+  }
+
   Inventory inventory() {
     return inventory;
   }
@@ -148,15 +158,22 @@ public final class Fleet {
 
   /** Changes a VM's state. After a change of owner, call {@link #review} for its group. */
   void update(String vm, Consumer<VmState.Builder> change) {
-    Tracked old = get(vm);
-    VmState.Builder state = old.state().toBuilder();
+    int place = requireNonNull(places.get(vm), vm);
+    VmState.Builder state = vms.get(place).state().toBuilder();
     change.accept(state);
-    Tracked next = Tracked.of(old.listed(), host(state.getHost()), state.build());
-    vms.set(requireNonNull(places.get(vm)), next);
+    put(place, state.build());
+  }
+
+  /** Replaces the state of the VM at this place in {@link #all}. */
+  void put(int place, VmState state) {
+    Tracked old = vms.get(place);
+    boolean stays = old.host().name().equals(state.getHost());
+    Tracked next = Tracked.of(old.listed(), stays ? old.host() : host(state.getHost()), state);
+    vms.set(place, next);
     count(old, -1);
     count(next, 1);
-    if (old.present() != next.present() || !old.host().name().equals(next.host().name())) {
-      neighbours(old).remove(vm);
+    if (old.present() != next.present() || !stays) {
+      neighbours(old).remove(old.name());
       house(next);
     }
   }

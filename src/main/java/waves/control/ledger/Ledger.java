@@ -50,6 +50,11 @@ public final class Ledger {
   public record Applied(List<Attempt> attempts, @Nullable Reply reply) {}
 
   public Applied apply(Entry entry) {
+    return apply(entry, Intake.of(entry.getCommand()));
+  }
+
+  /** For a caller that has already made the {@link Intake} of the entry's command. */
+  public Applied apply(Entry entry, @Nullable Intake intake) {
     requireKnown(entry.getVersion(), "log entry");
     List<Attempt> changed = new ArrayList<>();
     MoveRecords moves = new MoveRecords(this, entry.getEpochMs(), changed);
@@ -57,7 +62,9 @@ public final class Ledger {
     Reply reply = null;
     switch (entry.getBodyCase()) {
       case COMMAND ->
-          reply = new Commands(this, moves, hosts, entry.getEpochMs()).apply(entry.getCommand());
+          reply =
+              new Commands(this, moves, hosts, entry.getEpochMs())
+                  .apply(entry.getCommand(), intake);
       case PROOF -> entry.getProof().getAllowancesList().forEach(moves::allow);
       case JOINED -> hosts.join(entry.getJoined());
       case ADMIT -> entry.getAdmit().getMovesList().forEach(moves::admit);

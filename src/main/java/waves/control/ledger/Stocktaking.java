@@ -17,11 +17,12 @@ final class Stocktaking {
   private final boolean sameHalls;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
-  Stocktaking(Ledger ledger, Inventory inventory) throws Refusal {
+  Stocktaking(Ledger ledger, Intake intake) throws Refusal {
     this.ledger = ledger;
+    Inventory inventory = intake.fleet.inventory();
     boolean known = ledger.hasInventory();
     Inventory old = known ? ledger.fleet().inventory() : inventory;
-    next = known && old.equals(inventory) ? ledger.fleet() : new Fleet(inventory);
+    next = known && old.equals(inventory) ? ledger.fleet() : intake.fleet;
     sameHalls =
         old.getFromHall().equals(inventory.getFromHall())
             && old.getToHall().equals(inventory.getToHall());
@@ -30,7 +31,7 @@ final class Stocktaking {
     }
   }
 
-  /** Its hosts are there at once, and its VMs after {@link #apply}. */
+  /** Its hosts are there at once, and its VMs' states after {@link #apply}. */
   Fleet next() {
     return next;
   }
@@ -50,6 +51,9 @@ final class Stocktaking {
       requireKept(old, attempt.getSource());
       requireKept(old, attempt.getDestination());
     }
+    if (old.site().hosts().stream().allMatch(host -> isKept(old, host.name()))) {
+      return;
+    }
     for (Tracked tracked : old.all()) {
       if (tracked.due() || (tracked.present() && tracked.state().getAttempts() > 0)) {
         requireKept(old, tracked.host().name());
@@ -57,8 +61,12 @@ final class Stocktaking {
     }
   }
 
+  private boolean isKept(Fleet old, String host) {
+    return next.findHost(host) != null && next.host(host).hall().equals(old.host(host).hall());
+  }
+
   private void requireKept(Fleet old, String host) throws Refusal {
-    if (next.findHost(host) == null || !next.host(host).hall().equals(old.host(host).hall())) {
+    if (!isKept(old, host)) {
       throw new Refusal(
           "host %s holds VMs that are moving or have moved, so it must stay in the inventory, in %s"
               .formatted(host, old.host(host).hall()));
@@ -71,23 +79,21 @@ final class Stocktaking {
     }
     Fleet old = ledger.hasInventory() ? ledger.fleet() : new Fleet(Inventory.getDefaultInstance());
     List<String> changed = new ArrayList<>();
-    for (Vm vm : next.site().vms()) {
+    List<Vm> vms = next.site().vms();
+    int carried = 0;
+    for (int place = 0; place < vms.size(); place++) {
+      Vm vm = vms.get(place);
       Tracked known = old.find(vm.name());
-      VmState fresh =
-          VmState.newBuilder().setVm(vm.name()).setHost(vm.host()).setHome(vm.host()).build();
-      next.add(vm, known == null ? fresh : carry(known, vm).clearFound().build());
+      if (known != null) {
+        carried++;
+        next.put(place, carry(known, vm).clearFound().build());
+      }
       if (known == null || !known.group().equals(vm.affinityGroup())) {
         changed.add(vm.name());
       }
     }
-    for (Tracked known : old.all()) {
-      boolean matters = known.due() || known.state().getAttempts() > 0;
-      if (matters
-          && next.find(known.name()) == null
-          && next.findHost(known.host().name()) != null) {
-        Vm listed = known.listed();
-        next.add(listed, carry(known, listed).setFound(Inventories.encode(listed)).build());
-      }
+    if (carried < old.all().size()) {
+      old.all().forEach(this::keepIfLeftOut);
     }
     old.splits().forEach(next::putSplit);
     next.reviewAll(epochMs);
@@ -103,6 +109,14 @@ final class Stocktaking {
     }
     if (!old.all().isEmpty()) {
       changed.forEach(vm -> hosts.requestIfLeaving(next.get(vm)));
+    }
+  }
+
+  private void keepIfLeftOut(Tracked known) {
+    boolean matters = known.due() || known.state().getAttempts() > 0;
+    if (matters && next.find(known.name()) == null && next.findHost(known.host().name()) != null) {
+      Vm listed = known.listed();
+      next.add(listed, carry(known, listed).setFound(Inventories.encode(listed)).build());
     }
   }
 

@@ -12,6 +12,9 @@ import waves.site.Vm;
  */
 public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
   static Tracked of(Vm listed, Host host, VmState state) {
+    if (host.name().equals(listed.host()) && !state.hasMaxDowntimeS() && !state.hasMaxThrottle()) {
+      return new Tracked(listed, listed, host, state);
+    }
     Vm vm =
         listed
             .on(host.name())

@@ -1,0 +1,57 @@
+package waves.control.leader;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import waves.control.proto.Entry;
+
+/**
+ * Keeps inventories and stopped guests apart. An inventory is megabytes long, and a commit behind
+ * it in the log would wait while its guest stood still.
+ */
+final class Lull {
+  /** A switchover that a fault has hit is not waited for. */
+  private static final double LONGEST_WAIT_S = 1;
+
+  private record Waiting(Entry.Builder entry, Outbox.Then then, double sinceS) {}
+
+  private final Outbox outbox;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private int unapplied;
+
+  Lull(Outbox outbox) {
+    this.outbox = outbox;
+  }
+
+  /** Whether no guest may be told to stop now. */
+  boolean holds() {
+    return unapplied > 0;
+  }
+
+  /** The entry goes to the log at the first {@link #review} that finds no guest stopped. */
+  void submit(Entry.Builder entry, Outbox.Then then, double nowS) {
+    unapplied++;
+    waiting.add(new Waiting(entry, then, nowS));
+  }
+
+  void review(Collection<Flight> undecided, double nowS) {
+    if (waiting.isEmpty()
+        || (nowS - waiting.getFirst().sinceS < LONGEST_WAIT_S
+            && undecided.stream().anyMatch(Lull::isSwitching))) {
+      return;
+    }
+    for (Waiting next : waiting) {
+      outbox.submit(
+          next.entry,
+          (applied, appliedAtS) -> {
+            unapplied--;
+            next.then.run(applied, appliedAtS);
+          });
+    }
+    waiting.clear();
+  }
+
+  private static boolean isSwitching(Flight flight) {
+    return flight.stopped() || flight.orderedAtS < Flight.NEVER;
+  }
+}

@@ -1,0 +1,30 @@
+package waves.control.ledger;
+
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.Command;
+import waves.control.proto.Inventory;
+
+/**
+ * The part of taking an inventory that needs no ledger. It costs as much as the hall is large, so
+ * any thread may do it beforehand. It serves one ledger, once.
+ */
+public final class Intake {
+  final Fleet fleet;
+
+  private Intake(Inventory inventory) {
+    fleet = Fleet.asListed(inventory);
+  }
+
+  /** Null for a command that brings no inventory. */
+  public static @Nullable Intake of(Command command) {
+    if (!isNeededFor(command)) {
+      return null;
+    }
+    return new Intake(
+        command.hasSurvey() ? command.getSurvey() : command.getEvacuate().getInventory());
+  }
+
+  public static boolean isNeededFor(Command command) {
+    return command.hasSurvey() || command.getEvacuate().hasInventory();
+  }
+}

@@ -1,0 +1,67 @@
+package waves.scheduler;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Intake;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+
+/**
+ * Makes log entries ready for the loop. A leader prepares an inventory before it is logged, since
+ * all that follows it in the log waits for whatever is done afterwards.
+ */
+final class Intakes {
+  /** An entry, and the intake of its inventory if it has one. */
+  record Ready(Entry entry, @Nullable Intake intake) {}
+
+  private record Logged(byte[] bytes, Entry entry) {}
+
+  private static final class Awaited {
+    final Command command;
+    final Intake intake;
+    volatile @Nullable Logged logged;
+
+    Awaited(Command command, Intake intake) {
+      this.command = command;
+      this.intake = intake;
+    }
+  }
+
+  private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
+
+  /** On the caller's thread. What is prepared is kept until the command has been answered. */
+  void prepare(Command command, CompletableFuture<?> answered) {
+    Intake intake = Intake.of(command);
+    if (intake != null) {
+      var one = new Awaited(command, intake);
+      awaited.add(one);
+      answered.whenComplete((_, _) -> awaited.remove(one));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  byte[] encode(Entry entry) {
+    byte[] bytes = entry.toByteArray();
+    for (Awaited one : awaited) {
+      if (one.command == entry.getCommand()) {
+        one.logged = new Logged(bytes, entry);
+      }
+    }
+    return bytes;
+  }
+
+  Ready decode(byte[] bytes) throws InvalidProtocolBufferException {
+    for (Awaited one : awaited) {
+      Logged logged = one.logged;
+      if (logged != null && Arrays.equals(logged.bytes, bytes) && awaited.remove(one)) {
+        return new Ready(logged.entry, one.intake);
+      }
+    }
+    Entry entry = Entry.parseFrom(bytes);
+    return new Ready(entry, Intake.of(entry.getCommand()));
+  }
+}
