@@ -132,7 +132,7 @@ public final class SchedulerCore {
     if (leader == null) {
       reader.accept(Optional.empty());
     } else {
-      leader.read(reader);
+      leader.read(reader, nowS);
     }
   }
 }

@@ -56,6 +56,9 @@ public interface Move {
   /** Whether a host or the path has gone quiet, so that a rate would be wasted on it. */
   boolean stalled();
 
+  /** Whether it is fit to stop, and waits for other switchovers or for a slow log. */
+  boolean deferred();
+
   /** What the dispatcher last asked for. */
   Pace pace();
 }

@@ -24,6 +24,9 @@ final class Log {
 
   final List<Replica> replicas = new ArrayList<>();
 
+  /** What a commit takes on average. */
+  double commitS = Delays.COMMIT_S;
+
   private final Scene scene;
   private final Network network;
   private final List<Logged> committed = new ArrayList<>();
@@ -61,7 +64,7 @@ final class Log {
 
   void submit(Replica from, long inTerm, Entry entry) {
     if (from.equals(leader()) && inTerm == term) {
-      open.add(new Open(entry, scene.nowS() + Delays.COMMIT_S * scene.random.nextDouble(0.6, 1.4)));
+      open.add(new Open(entry, scene.nowS() + commitS * scene.random.nextDouble(0.6, 1.4)));
       commitAlarm.set(open.element().dueS());
     }
   }

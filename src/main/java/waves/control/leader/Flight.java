@@ -65,6 +65,10 @@ final class Flight implements Move {
 
   double leaseEndsAtS = Session.LONG_AGO;
 
+  /** It was fit to stop at the latest review, and had to wait for its turn or for the log. */
+  boolean deferred;
+
+  double slowLogSinceS = NEVER;
   double orderedAtS = NEVER;
   double giveUpS;
   double committingSinceS = NEVER;
@@ -123,6 +127,13 @@ final class Flight implements Move {
 
   boolean stopped() {
     return step == Step.STOPPED || step == Step.READY;
+  }
+
+  /** From the order to stop until the guest runs at its destination, or is given up on. */
+  boolean isSwitching() {
+    return undecided()
+        ? orderedAtS < NEVER
+        : attempt.getOutcome() == Outcome.COMMITTED && destinationStep != Step.DONE;
   }
 
   boolean failed() {
@@ -297,6 +308,11 @@ final class Flight implements Move {
   @Override
   public boolean stalled() {
     return quiet || pathless;
+  }
+
+  @Override
+  public boolean deferred() {
+    return deferred;
   }
 
   @Override

@@ -31,23 +31,26 @@ final class Flights {
   private final Leases leases;
   private final Roll roll;
   private final SchedulerEffects effects;
-  private final Landings landings = new Landings();
+  private final Landings landings;
   private final Map<Long, Flight> all = new LinkedHashMap<>();
   private final Map<Long, Flight> undecided = new LinkedHashMap<>();
   private double remindAtS = Session.LONG_AGO;
 
   Flights(
-      long term, Ledger ledger, Outbox outbox, Leases leases, Roll roll, SchedulerEffects effects) {
+      long term,
+      Ledger ledger,
+      Outbox outbox,
+      Leases leases,
+      Roll roll,
+      Landings landings,
+      SchedulerEffects effects) {
+    this.landings = landings;
     this.term = term;
     this.ledger = ledger;
     this.outbox = outbox;
     this.leases = leases;
     this.roll = roll;
     this.effects = effects;
-  }
-
-  Landings landings() {
-    return landings;
   }
 
   Collection<Flight> all() {

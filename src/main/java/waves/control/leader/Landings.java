@@ -16,16 +16,19 @@ final class Landings {
   /** The final copy always keeps this share of a pause limit. */
   private static final double LEAST_SHARE = 0.5;
 
-  private double peakS;
-  private double peakAtS;
+  private final Peak slowest = new Peak(MEMORY_S);
+  private final LogSpeed log;
+
+  Landings(LogSpeed log) {
+    this.log = log;
+  }
 
   void took(double spanS, double nowS) {
-    peakS = Math.max(recentS(nowS), Math.min(spanS, SLOWEST_S));
-    peakAtS = nowS;
+    slowest.note(Math.min(spanS, SLOWEST_S), nowS);
   }
 
   private double recentS(double nowS) {
-    return peakS == 0 ? 0 : peakS * StrictMath.exp((peakAtS - nowS) / MEMORY_S);
+    return Math.max(slowest.at(nowS), log.commitS(nowS));
   }
 
   /** As {@link PauseBudget#giveUpS}, or sooner. */

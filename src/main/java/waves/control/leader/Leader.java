@@ -85,10 +85,13 @@ public final class Leader {
     lull = new Lull(outbox);
     leases = new Leases(tuning, toGrant, nowS);
     roll = new Roll(ledger, outbox, effects, toGrant);
-    flights = new Flights(term, ledger, outbox, leases, roll, effects);
-    prover = new Prover(outbox, leases, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
+    var speed = new LogSpeed(nowS);
+    var landings = new Landings(speed);
+    flights = new Flights(term, ledger, outbox, leases, roll, landings, effects);
+    prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
-    switchovers = new Switchovers(ledger, outbox, lull, leases, flights.landings(), toGrant, nowS);
+    switchovers =
+        new Switchovers(ledger, outbox, leases, landings, new Turns(speed, lull), toGrant, nowS);
     steering = new Steering(ledger, outbox, flights, switchovers, toGrant, effects);
     usage = new UsageRecorder(ledger, outbox, leases);
     tickAtS = nowS;
@@ -188,7 +191,7 @@ public final class Leader {
       prover.ask(session);
       roundSoon(flights.hear(session, report, nowS));
       if (!session.sending.isEmpty() && session.leaseLeftS(nowS) < Timing.LEASE_S / 2) {
-        prover.hurry();
+        prover.hurry(nowS);
       }
     }
   }
@@ -237,13 +240,16 @@ public final class Leader {
             flight -> flight.vm.name().equals(vm) && flight.received.getStep() == Step.IN_DOUBT);
   }
 
-  public void read(Consumer<Optional<LeaderView>> reader) {
+  public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
     Runnable giveUp = () -> reader.accept(Optional.empty());
     unanswered.add(giveUp);
-    prover.read(nowS -> {
-      unanswered.remove(giveUp);
-      reader.accept(Optional.of(new LeaderView(ledger, roll, flights, leases, dispatcher, nowS)));
-    });
+    prover.read(
+        atS -> {
+          unanswered.remove(giveUp);
+          reader.accept(
+              Optional.of(new LeaderView(ledger, roll, flights, leases, dispatcher, atS)));
+        },
+        nowS);
   }
 
   private void roundSoon(Urgency urgency) {
@@ -278,7 +284,7 @@ public final class Leader {
     double dueAtS = switchovers.review(flights.undecided(), nowS);
     lull.review(flights.undecided(), nowS);
     if (needsLog) {
-      prover.hurry();
+      prover.hurry(nowS);
     }
     if (tick) {
       tick(nowS);
@@ -300,7 +306,7 @@ public final class Leader {
     }
     roll.tick(nowS);
     flights.remind(nowS);
-    prover.tick();
+    prover.tick(nowS);
     if (dispatcher != null) {
       usage.tick(dispatcher, effects.epochMs(), nowS);
     }

@@ -16,6 +16,7 @@ import waves.control.proto.Proof;
 final class Prover {
   private final Outbox outbox;
   private final Leases leases;
+  private final LogSpeed speed;
   private final Set<Session> toGrant;
   private final Runnable onProved;
   private final Set<Session> asking = new LinkedHashSet<>();
@@ -25,7 +26,8 @@ final class Prover {
 
   private record Request(Session session, long incarnation, Session.Ask ask) {}
 
-  Prover(Outbox outbox, Leases leases, Set<Session> toGrant, Runnable onProved) {
+  Prover(Outbox outbox, Leases leases, LogSpeed speed, Set<Session> toGrant, Runnable onProved) {
+    this.speed = speed;
     this.outbox = outbox;
     this.leases = leases;
     this.toGrant = toGrant;
@@ -36,27 +38,25 @@ final class Prover {
     asking.add(session);
   }
 
-  void read(DoubleConsumer reader) {
+  void read(DoubleConsumer reader, double nowS) {
     readers.add(reader);
-    hurry();
+    hurry(nowS);
   }
 
   /** Submits a proof as soon as the one under way is through. */
-  void hurry() {
+  void hurry(double nowS) {
     urgent = true;
-    if (!inFlight) {
-      submit();
-    }
+    tick(nowS);
   }
 
   /** Submits a proof if anything is waiting for one. */
-  void tick() {
+  void tick(double nowS) {
     if (!inFlight) {
-      submit();
+      submit(nowS);
     }
   }
 
-  private void submit() {
+  private void submit(double nowS) {
     urgent = false;
     Proof.Builder proof = Proof.newBuilder();
     List<LaneLease> lanes = new ArrayList<>();
@@ -87,13 +87,15 @@ final class Prover {
     asking.clear();
     readers.clear();
     inFlight = true;
+    speed.submitted(nowS);
     outbox.submit(
-        Entry.newBuilder().setProof(proof), (_, nowS) -> proved(requests, lanes, reads, nowS));
+        Entry.newBuilder().setProof(proof), (_, atS) -> proved(requests, lanes, reads, atS));
   }
 
   private void proved(
       List<Request> requests, List<LaneLease> lanes, List<DoubleConsumer> reads, double nowS) {
     inFlight = false;
+    speed.committed(nowS);
     for (Request request : requests) {
       if (request.session().incarnation == request.incarnation()) {
         request.session().proved = request.ask();
@@ -104,8 +106,8 @@ final class Prover {
 
     onProved.run();
     reads.forEach(reader -> reader.accept(nowS));
-    if (urgent && !inFlight) {
-      submit();
+    if (urgent) {
+      tick(nowS);
     }
   }
 }

@@ -23,6 +23,11 @@ final class Switchovers {
   /** An attempt is given up once either host has been silent for this long. */
   private static final double SILENT_S = 30;
 
+  /** Or once the log has been too slow to stop it for this long. */
+  private static final double SLOW_LOG_S = 30;
+
+  private static final double TURN_POLL_S = 0.01;
+
   /** A new leader waits this long to hear from the rest of a group that is part stopped. */
   private static final double ROLL_CALL_S = 0.25;
 
@@ -43,9 +48,10 @@ final class Switchovers {
 
   private final Ledger ledger;
   private final Outbox outbox;
-  private final Lull lull;
+
   private final Leases leases;
   private final Landings landings;
+  private final Turns turns;
   private final Set<Session> toGrant;
   private final double rollCallEndsAtS;
   private List<Flight> crowd = List.of();
@@ -54,15 +60,16 @@ final class Switchovers {
   Switchovers(
       Ledger ledger,
       Outbox outbox,
-      Lull lull,
       Leases leases,
       Landings landings,
+      Turns turns,
       Set<Session> toGrant,
       double electedAtS) {
+    this.turns = turns;
     rollCallEndsAtS = electedAtS + ROLL_CALL_S;
     this.ledger = ledger;
     this.outbox = outbox;
-    this.lull = lull;
+
     this.leases = leases;
     this.landings = landings;
     this.toGrant = toGrant;
@@ -74,6 +81,7 @@ final class Switchovers {
     Map<String, List<Flight>> groups = new LinkedHashMap<>();
     for (Flight flight : undecided) {
       abortIfBroken(flight, nowS);
+      flight.deferred = false;
       if (flight.deciding
           || !(flight.stopped() || flight.orderedAtS < Flight.NEVER || flight.near())) {
         continue;
@@ -154,7 +162,15 @@ final class Switchovers {
         return dueAtS;
       }
       callOff(unit, whole);
-    } else if (whole && !lull.holds() && isFitToStop(unit, landings.copyS(limitS, nowS), nowS)) {
+    } else if (whole && isFitToStop(unit, landings.copyS(limitS, nowS), nowS)) {
+      return order(unit, limitS, nowS);
+    }
+    return Flight.NEVER;
+  }
+
+  /** Stops the unit if it is its turn, and returns when to look at it again. */
+  private double order(List<Flight> unit, double limitS, double nowS) {
+    if (turns.take(unit, limitS, nowS)) {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
         flight.giveUpS = landings.giveUpS(limitS, nowS);
@@ -166,7 +182,13 @@ final class Switchovers {
       }
       return nowS + landings.giveUpS(limitS, nowS);
     }
-    return Flight.NEVER;
+    if (nowS - unit.getFirst().slowLogSinceS > SLOW_LOG_S) {
+      abort(
+          unit,
+          "the schedulers take %.0f ms to commit, which is too long for its pause limit"
+              .formatted(1000 * turns.commitS(nowS)));
+    }
+    return nowS + TURN_POLL_S;
   }
 
   private static boolean isFitToStop(List<Flight> unit, double copyS, double nowS) {

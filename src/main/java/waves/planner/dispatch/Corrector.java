@@ -97,13 +97,15 @@ final class Corrector {
     double sent = 0;
     double rate = 0;
     double memory = 0;
+    boolean deferred = false;
     for (Mover mover : convoy.movers) {
+      deferred |= mover.move != null && mover.move.deferred();
       left += mover.leftBytes();
       sent += mover.sentBytes();
       rate += mover.bytesPerS;
       memory += (double) mover.vm.memoryBytes();
     }
-    if (!convoy.loaded || left < PROGRESS * convoy.lowBytes) {
+    if (!convoy.loaded || deferred || left < PROGRESS * convoy.lowBytes) {
       convoy.lowBytes = convoy.loaded ? left : Double.POSITIVE_INFINITY;
       convoy.sentAtLowBytes = sent;
       convoy.lowAtS = convoy.judgedAtS;

@@ -173,7 +173,13 @@ public final class Capture {
             stoppedForS);
     boolean ordered = move != null && move.stage() == Move.Stage.SWITCHING;
     return new Flight(
-        attempt, one.source(), one.destination(), ordered, move != null && move.stalled(), copy);
+        attempt,
+        one.source(),
+        one.destination(),
+        ordered,
+        move != null && move.stalled(),
+        move != null && move.deferred(),
+        copy);
   }
 
   private List<Status.LinkStatus> links() {

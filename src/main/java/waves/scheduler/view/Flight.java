@@ -16,6 +16,7 @@ record Flight(
     Step destination,
     boolean ordered,
     boolean stalled,
+    boolean deferred,
     VmStatus.Copy copy) {
 
   boolean undecided() {

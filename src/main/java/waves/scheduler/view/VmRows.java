@@ -194,6 +194,10 @@ record VmRows(
       return new Reason(
           "Stalled: the path to %s has gone quiet. The guest runs on."
               .formatted(copy.destination()));
+    } else if (flight.deferred()) {
+      return new Reason(
+          "Copied. It runs on until other switchovers end, and the schedulers commit quickly enough"
+              + " for its pause limit.");
     } else if (copy.bytesPerS() > 0) {
       return new Reason("Copying to %s.".formatted(copy.destination()));
     }

@@ -6,7 +6,15 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 
 class LandingsTest {
-  private final Landings landings = new Landings();
+  private final LogSpeed log = new LogSpeed(0);
+  private final Landings landings = new Landings(log);
+
+  @Test
+  void aSlowCommitMakesRoomBeforeAnyLanding() {
+    log.submitted(5);
+    log.committed(5.06);
+    assertThat(landings.giveUpS(0.3, 5.06)).isCloseTo(0.21, within(1e-9));
+  }
 
   @Test
   void quickLandingsLeaveTheBudgetAlone() {

@@ -153,7 +153,7 @@ class VmRowsTest {
             .setOutcome(outcome)
             .build();
     var copy = new VmStatus.Copy(1, "a-1", "b-1", 2, 0, 0, 0, 0, stoppedForS);
-    flights.put(vm, new Flight(attempt, source, destination, false, false, copy));
+    flights.put(vm, new Flight(attempt, source, destination, false, false, false, copy));
   }
 
   private static Tracked vm(String name, Host host) {

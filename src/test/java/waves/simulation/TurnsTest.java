@@ -1,0 +1,72 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.site.Limits;
+import waves.site.Site;
+import waves.site.Units;
+import waves.world.World;
+
+/** Guests are left running while a switchover would overstay its pause. */
+class TurnsTest {
+  @Test
+  void aSlowSpellOfTheLogStopsNoGuestAndLosesNoCopy() {
+    var drill = new Drill(Drill.hall(2)).evacuate().pass(2);
+    drill.simulation.log.commitS = 0.35;
+    drill.pass(20);
+    assertThat(drill.events(Event.Stopped.class)).isEmpty();
+    drill.simulation.log.commitS = Delays.COMMIT_S;
+    Summary summary = drill.finish();
+    assertThat(summary.longestPauseMs()).isLessThan(100);
+    assertThat(summary.throttleS()).isZero();
+    assertThat(drill.events(Event.Sending.class)).hasSize(2);
+  }
+
+  @Test
+  void aLogThatIsAlwaysRatherSlowIsNotWaitedFor() {
+    var drill = new Drill(Drill.hall(30));
+    drill.simulation.log.commitS = 0.08;
+    Summary summary = drill.evacuate().finish();
+    assertThat(summary.moved()).isEqualTo(30);
+    assertThat(summary.ratio()).isLessThan(1.3);
+  }
+
+  @Test
+  void aLogThatStaysTooSlowIsNamedAsTheReason() {
+    var drill = new Drill(Drill.hall(1));
+    drill.simulation.log.commitS = 0.35;
+    drill.evacuate().pass(60);
+    assertThat(drill.events(Event.Stopped.class)).isEmpty();
+    assertThat(drill.ledger().fleet().get("vm0").state().getLastFailure())
+        .contains("to commit, which is too long for its pause limit");
+  }
+
+  @Test
+  void movesThatEndTogetherSwitchOverAFewAtATime() {
+    World world = Drill.hall(60);
+    Site site = world.site();
+    var slow = new Limits(0.7, 100 * Units.GBPS, 0.4 * Units.GBPS, 0.3, 0.99, 600, 4, false);
+    var drill =
+        new Drill(
+            world.withSite(
+                new Site(
+                    site.links(), slow, site.evacuation(), site.hosts(), site.vms(), List.of())));
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(60);
+    int stopped = 0;
+    int most = 0;
+    for (Event event :
+        drill.events(Event.class).stream()
+            .sorted(Comparator.comparingDouble(Event::atS))
+            .toList()) {
+      stopped += event instanceof Event.Stopped ? 1 : 0;
+      stopped -= event instanceof Event.Running running && running.run() > 0 ? 1 : 0;
+      most = Math.max(most, stopped);
+    }
+    assertThat(most).isBetween(2, 8);
+  }
+}
