@@ -1,5 +1,6 @@
 package waves.agent.qemu;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -10,19 +11,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
-final class Incoming implements WritableByteChannel {
+final class Incoming extends MigrationSocket implements WritableByteChannel {
+  final long memoryBytes;
+
   private final Monitor monitor;
   private final Qmp qmp;
-  private final SocketChannel socket;
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+  private volatile boolean hasRun;
 
-  Incoming(Monitor monitor, Qmp qmp) throws IOException {
+  Incoming(Monitor monitor, Qmp qmp, long memoryBytes) throws IOException {
+    super(SocketChannel.open(StandardProtocolFamily.UNIX));
+    this.memoryBytes = memoryBytes;
     this.monitor = monitor;
     this.qmp = qmp;
-    socket = SocketChannel.open(StandardProtocolFamily.UNIX);
     qmp.ended().thenRun(() -> arrived.complete(false));
   }
 
@@ -37,11 +40,20 @@ final class Incoming implements WritableByteChannel {
     }
   }
 
-  /** Takes the status of a {@code MIGRATION} event. */
-  void reached(String status) {
-    if (status.equals("completed") || status.equals("failed")) {
+  void heard(JsonNode event) {
+    String name = event.path("event").asText();
+    String status = event.at("/data/status").asText();
+    if (name.equals("RESUME")) {
+      hasRun = true;
+    } else if (name.equals("MIGRATION")
+        && (status.equals("completed") || status.equals("failed"))) {
       arrived.complete(status.equals("completed"));
     }
+  }
+
+  /** Whether events on this connection have shown the whole guest, and no resume since. */
+  boolean waitsAt(Qmp line) {
+    return line.equals(qmp) && arrived.getNow(false) && !hasRun;
   }
 
   void awaitFullState() throws IOException {
@@ -53,15 +65,5 @@ final class Incoming implements WritableByteChannel {
   @Override
   public int write(ByteBuffer from) throws IOException {
     return socket.write(from);
-  }
-
-  @Override
-  public boolean isOpen() {
-    return socket.isOpen();
-  }
-
-  @Override
-  public void close() {
-    SecureSocket.closeQuietly(socket);
   }
 }

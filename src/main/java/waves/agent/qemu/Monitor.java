@@ -66,7 +66,7 @@ final class Monitor {
     return listensAt(QemuFolder.FENCE) || listensAt(QemuFolder.MONITOR);
   }
 
-  private boolean listensAt(String kind) throws IOException {
+  boolean listensAt(String kind) throws IOException {
     try (SocketChannel socket = folder.connect(vm, kind)) {
       return socket != null;
     }

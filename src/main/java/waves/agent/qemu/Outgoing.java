@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
-import waves.net.SecureSocket;
 
 /**
  * A stream out of a QEMU.
@@ -30,7 +29,7 @@ import waves.net.SecureSocket;
  * once. QEMU then never stops or restarts the guest by itself, and completes after the agent's
  * stop.
  */
-final class Outgoing implements ReadableByteChannel {
+final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   static final String AUTO_CONVERGE = "auto-converge";
 
   /** The return path's last message: type SHUT, four bytes long, no error. */
@@ -46,15 +45,14 @@ final class Outgoing implements ReadableByteChannel {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
   private final Qmp qmp;
-  private final SocketChannel socket;
   private final Rounds rounds;
   private final AtomicLong readBytes = new AtomicLong();
   private volatile boolean stopping;
   private volatile @Nullable Process watchdog;
 
   private Outgoing(Qmp qmp, SocketChannel socket, Rounds rounds) {
+    super(socket);
     this.qmp = qmp;
-    this.socket = socket;
     this.rounds = rounds;
   }
 
@@ -133,16 +131,6 @@ final class Outgoing implements ReadableByteChannel {
     }
     readBytes.addAndGet(Math.max(0, read));
     return read;
-  }
-
-  @Override
-  public boolean isOpen() {
-    return socket.isOpen();
-  }
-
-  @Override
-  public void close() {
-    SecureSocket.closeQuietly(socket);
   }
 
   private static SocketChannel migrate(Monitor monitor, Qmp qmp, Path path) throws IOException {

@@ -43,7 +43,7 @@ public record QemuFolder(Path path) {
   }
 
   /** One of a VM's files. Its name is URL-encoded, so that it cannot leave the folder. */
-  Path file(String vm, String kind) {
+  public Path file(String vm, String kind) {
     return path.resolve(URLEncoder.encode(vm, UTF_8) + "." + kind);
   }
 

@@ -49,15 +49,22 @@ final class QemuGuest {
   Optional<Guest> describe() throws IOException {
     try {
       Qmp qmp = monitor.find();
-      return qmp == null
-          ? Optional.empty()
-          : Optional.of(new Guest(vm, state(qmp), memoryBytes(qmp)));
+      return qmp == null ? Optional.empty() : Optional.of(describe(qmp));
     } catch (IOException e) {
       if (monitor.isGone()) {
         return Optional.empty();
       }
       throw e;
     }
+  }
+
+  /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */
+  private Guest describe(Qmp qmp) throws IOException {
+    Incoming under = incoming;
+    if (under != null && under.waitsAt(qmp) && runState(qmp).equals("paused")) {
+      return new Guest(vm, State.RECEIVED, under.memoryBytes);
+    }
+    return new Guest(vm, state(qmp), memoryBytes(qmp));
   }
 
   long sample(double windowS) throws IOException {
@@ -143,7 +150,7 @@ final class QemuGuest {
       if (state(qmp) != State.RECEIVING) {
         throw new IOException(start + " did not give QEMU all of its options");
       }
-      var begun = new Incoming(monitor, qmp);
+      var begun = new Incoming(monitor, qmp, memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());
       return begun;
@@ -164,7 +171,8 @@ final class QemuGuest {
   /** Given to a QEMU that is still receiving, {@code cont} would run the guest on its arrival. */
   void resume() throws IOException {
     Qmp qmp = monitor.require();
-    switch (state(qmp)) {
+    Incoming under = incoming;
+    switch (under != null && under.waitsAt(qmp) ? State.RECEIVED : state(qmp)) {
       case RUNNING -> {}
       case RECEIVING -> throw new IOException(vm + " has not fully arrived");
       case RECEIVED -> qmp.call("cont");
@@ -203,8 +211,8 @@ final class QemuGuest {
 
   private void heard(JsonNode event) {
     Incoming under = incoming;
-    if (under != null && event.path("event").asText().equals("MIGRATION")) {
-      under.reached(event.at("/data/status").asText());
+    if (under != null) {
+      under.heard(event);
     }
   }
 
@@ -218,8 +226,10 @@ final class QemuGuest {
 
   private Qmp requireRunning() throws IOException {
     Qmp qmp = monitor.requireFitToMigrate();
-    if (state(qmp) != State.RUNNING) {
-      throw new IOException(vm + " is not running");
+    // QEMU would not hold the copy of a guest that has suspended itself.
+    String runState = runState(qmp);
+    if (!runState.equals("running")) {
+      throw new IOException("%s is not running: QEMU says %s".formatted(vm, runState));
     }
     return qmp;
   }
@@ -232,11 +242,15 @@ final class QemuGuest {
 
   private static boolean isSettled(Qmp qmp) throws IOException {
     return NOT_MIGRATING.contains(qmp.call("query-migrate").path("status").asText())
-        && !qmp.call("query-status").path("status").asText().equals("finish-migrate");
+        && !runState(qmp).equals("finish-migrate");
+  }
+
+  private static String runState(Qmp qmp) throws IOException {
+    return qmp.call("query-status").path("status").asText();
   }
 
   private static State state(Qmp qmp) throws IOException {
-    return switch (qmp.call("query-status").path("status").asText()) {
+    return switch (runState(qmp)) {
       case "running", "suspended" -> State.RUNNING;
       case "inmigrate" -> State.RECEIVING;
       case "paused" -> {

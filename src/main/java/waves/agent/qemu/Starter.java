@@ -47,7 +47,8 @@ final class Starter {
                     .formatted(
                         monitor, starter.exitValue(), said.substring(said.lastIndexOf('\n') + 1)));
           }
-          return Files.exists(folder.file(vm, QemuFolder.FENCE)) && monitor.find() != null;
+          // A socket's file is there a moment before QEMU listens at it.
+          return monitor.listensAt(QemuFolder.FENCE) && monitor.find() != null;
         });
   }
 }

@@ -5,16 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import waves.lab.hypervisor.ConsoleLine;
 import waves.world.Fault;
 
 /** The consoles of this machine's stand-in hypervisors. */
@@ -30,10 +27,7 @@ public final class Consoles {
     }
 
     void say(Object... words) {
-      input.println(
-          Stream.of(words)
-              .map(word -> URLEncoder.encode(word.toString(), UTF_8))
-              .collect(Collectors.joining(" ")));
+      input.println(ConsoleLine.of(List.of(words)));
     }
   }
 
@@ -74,8 +68,7 @@ public final class Consoles {
   private void listen(Console console, BufferedReader output, CompletableFuture<Boolean> ready) {
     try (output) {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
-        List<String> words =
-            Stream.of(line.split(" ")).map(w -> URLDecoder.decode(w, UTF_8)).toList();
+        List<String> words = ConsoleLine.words(line);
         switch (words.getFirst()) {
           case "ready" -> ready.complete(true);
           case "trapped" -> {

@@ -1,14 +1,10 @@
 package waves.lab.hypervisor;
 
 import java.io.IOException;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.agent.hypervisor.Guest;
 import waves.world.GuestLoad;
@@ -16,19 +12,10 @@ import waves.world.Steps;
 
 /** The lab's control of a stand-in: lines of URL-encoded words, each way. */
 record Console(StandIn standIn, Consumer<List<String>> tellLab) {
-  static String line(List<String> words) {
-    return words.stream()
-        .map(word -> URLEncoder.encode(word, StandardCharsets.UTF_8))
-        .collect(Collectors.joining(" "));
-  }
-
   /** Carries out one line, or tells the lab why not. */
   void obey(String line) {
     try {
-      obey(
-          Stream.of(line.strip().split(" +"))
-              .map(word -> URLDecoder.decode(word, StandardCharsets.UTF_8))
-              .toList());
+      obey(ConsoleLine.words(line));
     } catch (IOException | IllegalArgumentException e) {
       tellLab.accept(List.of("refused", line + ": " + e.getMessage()));
     }

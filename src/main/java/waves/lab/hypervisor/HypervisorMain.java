@@ -66,7 +66,7 @@ public final class HypervisorMain implements Callable<Integer> {
   }
 
   private static void tellLab(List<String> words) {
-    System.out.println(Console.line(words));
+    System.out.println(ConsoleLine.of(words));
   }
 
   private static void close(StandIn standIn, EvidenceWriter evidence) {

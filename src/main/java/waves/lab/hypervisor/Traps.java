@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Holds one switchover at a chosen step, so that the lab can aim a fault at it. */
-final class Traps {
-  enum Step {
+public final class Traps {
+  public enum Step {
     /** The source has stopped the guest, and has neither said so nor begun the final copy. */
     STOPPED,
     /** The destination has the full state, and has not said so. */
@@ -24,11 +24,11 @@ final class Traps {
   private final List<Step> armed = new ArrayList<>();
   private final Set<String> held = new HashSet<>();
 
-  Traps(Consumer<List<String>> tellLab) {
+  public Traps(Consumer<List<String>> tellLab) {
     this.tellLab = tellLab;
   }
 
-  synchronized void arm(Step step) {
+  public synchronized void arm(Step step) {
     armed.add(step);
   }
 
@@ -41,14 +41,14 @@ final class Traps {
   }
 
   /** Reaches a step, and waits there for as long as the VM is held. */
-  synchronized void pass(Step step, String vm, String host) throws InterruptedException {
+  public synchronized void pass(Step step, String vm, String host) throws InterruptedException {
     reach(step, vm, host);
     while (held.contains(vm)) {
       wait();
     }
   }
 
-  synchronized void release(String vm) {
+  public synchronized void release(String vm) {
     held.remove(vm);
     notifyAll();
   }

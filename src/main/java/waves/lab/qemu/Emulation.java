@@ -78,9 +78,6 @@ public record Emulation(double emptyShare) {
         problems.add(vm.name() + ": a QEMU guest writes 1000 MB/s at most");
       }
     }
-    if (world.faults().stream().anyMatch(fault -> fault.step() != null)) {
-      problems.add("lab/faults.csv: only the stand-in can hold a switchover at a step");
-    }
     if (!problems.isEmpty()) {
       throw new BadInput(problems.stream().limit(20).toList());
     }

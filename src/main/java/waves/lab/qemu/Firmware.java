@@ -21,12 +21,20 @@ final class Firmware {
 
   private static final long PAGE_BYTES = 4096;
 
+  /** A tick costs an emulator far more than its writes do, so a calm guest has few. */
+  private static final double PAGES_A_TICK = 8;
+
+  private static final double SHORTEST_TICK_S = 0.001;
+  private static final double LONGEST_TICK_S = 0.01;
+
   private Firmware() {}
 
   static void build(Path image, long memoryBytes, double emptyShare, GuestLoad load)
       throws IOException {
     long filledPages = (long) ((double) (memoryBytes - MIB) * (1 - emptyShare)) / PAGE_BYTES;
     long hotPages = Math.clamp(load.hotBytes() / PAGE_BYTES, 1, filledPages);
+    double pagesPerS = load.dirtyBytesPerS() / PAGE_BYTES;
+    double tickS = Math.clamp(PAGES_A_TICK / pagesPerS, SHORTEST_TICK_S, LONGEST_TICK_S);
     Path source = image.resolveSibling(image.getFileName() + ".s");
     try (InputStream text = requireNonNull(Firmware.class.getResourceAsStream("guest.s"))) {
       Files.copy(text, source);
@@ -41,8 +49,10 @@ final class Firmware {
             hotPages,
             "HOT_STEP",
             filledPages / hotPages * PAGE_BYTES,
+            "TICK_NS",
+            Math.round(tickS * 1e9),
             "RATE",
-            Math.round(load.dirtyBytesPerS() / PAGE_BYTES / 1000 * 65_536))
+            Math.round(pagesPerS * tickS * 65_536))
         .forEach((name, value) -> assemble.addAll(List.of("--defsym", name + "=" + value)));
     assemble.add(source.toString());
     run(assemble);

@@ -22,11 +22,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.QemuDriver;
 import waves.agent.qemu.QemuFolder;
 import waves.audit.evidence.Event;
+import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
 
 /**
@@ -40,6 +42,7 @@ final class QemuHosts implements Closeable {
 
   private final Path root;
   private final Consumer<Event> evidence;
+  private volatile @Nullable Traps traps;
   private final ServerSocketChannel server;
   private final Map<Path, String> hostsByFolder = new ConcurrentHashMap<>();
   private final Map<String, Witness> witnesses = new ConcurrentHashMap<>();
@@ -73,6 +76,12 @@ final class QemuHosts implements Closeable {
     return QemuDriver.uri(folder(root, host), root.resolve(START));
   }
 
+  /** Puts a {@link Tap} on every QEMU that starts from now on. */
+  void tap(Traps traps) throws IOException {
+    this.traps = traps;
+    Files.createFile(root.resolve("tapped"));
+  }
+
   /** Completes once the guest has filled its memory and checked it. */
   CompletableFuture<Boolean> boot(
       String vm, String host, long memoryBytes, double emptyShare, GuestLoad load)
@@ -95,7 +104,7 @@ final class QemuHosts implements Closeable {
     return witness.booted();
   }
 
-  /** Ends one copy of a guest, as a fault. */
+  /** Kills one copy of a guest, as a fault. */
   void crash(String vm, String host) {
     requireNonNull(witnesses.get(vm), vm).crash(host);
   }
@@ -128,9 +137,13 @@ final class QemuHosts implements Closeable {
       Witness witness = witnesses.get(copy.vm);
       if (witness == null) {
         copy.quit();
-      } else {
-        witness.watch(copy);
+        return;
       }
+      Traps set = traps;
+      if (set != null) {
+        Tap.open(copy, set);
+      }
+      witness.watch(copy);
     } catch (IOException e) {
       LOG.warn("a QEMU ended as it started: {}", e.toString());
     }

@@ -7,21 +7,23 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.audit.evidence.EvidenceWriter;
+import waves.lab.hypervisor.ConsoleLine;
+import waves.lab.hypervisor.Traps;
 import waves.site.Vm;
 import waves.world.World;
 import waves.world.WorldReader;
 
-/** The process that takes a stand-in hypervisor's place. Of its console it obeys only crash. */
+/** The process that takes a stand-in hypervisor's place. Its console aims faults. */
 @Command(name = "qemu", description = "Boots the QEMU guests of a lab run, and records them.")
 public final class QemuMain implements Callable<Integer> {
   @Option(names = "--run", required = true, description = "Holds site/, and takes the evidence.")
@@ -55,6 +57,10 @@ public final class QemuMain implements Callable<Integer> {
     var evidence = new EvidenceWriter(runDir, witness);
     var qemu = new QemuHosts(root, hosts, log, evidence);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(qemu, evidence)));
+    var traps = new Traps(words -> System.out.println(ConsoleLine.of(words)));
+    if (world.faults().stream().anyMatch(fault -> fault.step() != null)) {
+      qemu.tap(traps);
+    }
     for (Vm vm : world.site().vms()) {
       if (hosts.contains(vm.host())
           && !qemu.boot(
@@ -67,12 +73,22 @@ public final class QemuMain implements Callable<Integer> {
     System.out.println("ready");
     new BufferedReader(new InputStreamReader(System.in, UTF_8))
         .lines()
-        .filter(line -> line.startsWith("crash "))
-        .map(line -> line.split(" ", -1))
-        .forEach(words ->
-            qemu.crash(URLDecoder.decode(words[1], UTF_8), URLDecoder.decode(words[2], UTF_8)));
+        .map(ConsoleLine::words)
+        .forEach(words -> obey(words, qemu, traps));
     new CountDownLatch(1).await();
     return CommandLine.ExitCode.OK;
+  }
+
+  private static void obey(List<String> words, QemuHosts qemu, Traps traps) {
+    switch (words.getFirst()) {
+      case "trap" -> traps.arm(Traps.Step.valueOf(words.get(1).toUpperCase(Locale.ROOT)));
+      case "go" -> traps.release(words.get(1));
+      case "crash" -> {
+        qemu.crash(words.get(1), words.get(2));
+        traps.release(words.get(1));
+      }
+      default -> {}
+    }
   }
 
   private static void close(QemuHosts qemu, EvidenceWriter evidence) {

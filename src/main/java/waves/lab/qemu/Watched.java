@@ -3,12 +3,14 @@ package waves.lab.qemu;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,21 +34,29 @@ final class Watched {
   final double startedAtS = EvidenceWriter.nowS();
   final String vm;
   final String host;
+  final Path monitor;
+  final Path folder;
   final boolean incoming;
   final Queue<Turn> turns = new ConcurrentLinkedQueue<>();
   final CompletableFuture<Double> endedAtS;
 
   private final Qmp qmp;
   private final Path serial;
+  private final List<ProcessHandle> process;
+  private volatile boolean killed;
   private volatile Runnable onTurn = () -> {};
 
   Watched(SocketChannel socket, Map<Path, String> hostsByFolder) throws IOException {
     qmp = Qmp.over(socket, "a QEMU", PATIENCE, this::heard);
     endedAtS = qmp.ended().thenApply(_ -> EvidenceWriter.nowS());
-    Path monitor = socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
+    monitor = socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
     vm = QemuFolder.vmOf(monitor);
-    host = requireNonNull(hostsByFolder.get(monitor.getParent()));
+    folder = requireNonNull(monitor.getParent());
+    host = requireNonNull(hostsByFolder.get(folder));
     serial = socketOf("serial");
+    // The start script names that socket after its own process.
+    long script = Long.parseLong(MoreFiles.getNameWithoutExtension(serial));
+    process = ProcessHandle.of(script).stream().flatMap(ProcessHandle::children).toList();
     incoming = !qmp.call("query-status").path("status").asText().equals("prelaunch");
   }
 
@@ -70,6 +80,17 @@ final class Watched {
     } catch (IOException silent) {
       return false;
     }
+  }
+
+  /** Ends it with {@code SIGKILL}, and returns once it has hung up. */
+  void kill() {
+    killed = true;
+    process.forEach(ProcessHandle::destroyForcibly);
+    endedAtS.join();
+  }
+
+  boolean wasKilled() {
+    return killed;
   }
 
   /** Returns once the process has hung up. */

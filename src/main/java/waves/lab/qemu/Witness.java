@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import waves.lab.qemu.Watched.Turn;
 final class Witness {
   private static final Duration IDLE_POLL = Duration.ofSeconds(1);
   private static final Duration COPY_POLL = Duration.ofMillis(50);
-  private static final Duration FINAL_POLL = Duration.ofMillis(2);
+  private static final Duration FINAL_POLL = Duration.ofMillis(5);
 
   /** The state of a guest that finds its memory right. Any other breaks the audit's chain. */
   private static final long INTACT = 0;
@@ -38,14 +39,12 @@ final class Witness {
   private final Consumer<Event> evidence;
   private final CompletableFuture<Boolean> booted = new CompletableFuture<>();
   private final Queue<Watched> newcomers = new ConcurrentLinkedQueue<>();
-  private final Queue<String> hostsToCrash = new ConcurrentLinkedQueue<>();
   private final Semaphore news = new Semaphore(0);
   private final Thread thread;
   private volatile boolean closing;
 
-  private final List<Watched> copies = new ArrayList<>();
+  private final List<Watched> copies = new CopyOnWriteArrayList<>();
   private final Set<Watched> hasRun = new HashSet<>();
-  private final Set<Watched> crashed = new HashSet<>();
   private boolean stopped;
   private @Nullable Watched sender;
   private double sentBytes;
@@ -72,8 +71,7 @@ final class Witness {
   }
 
   void crash(String host) {
-    hostsToCrash.add(host);
-    news.release();
+    copies.stream().filter(copy -> copy.host.equals(host)).forEach(Watched::kill);
   }
 
   void close() {
@@ -97,13 +95,14 @@ final class Witness {
 
   /**
    * An answer comes after every earlier event. So by asking each QEMU before it records the end of
-   * any, it has the resume that let a source be destroyed.
+   * any, it has the resume that let a source be destroyed. Otherwise it asks only the sender, since
+   * a question to the destination could delay its resume.
    */
   private void look() {
     List<Watched> fresh = drain(newcomers);
     List<Watched> ended = copies.stream().filter(copy -> copy.endedAtS.isDone()).toList();
     copies.addAll(fresh);
-    copies.forEach(this::ask);
+    (sender != null && ended.isEmpty() ? List.of(sender) : copies).forEach(this::ask);
     copies.stream()
         .flatMap(copy -> drain(copy.turns).stream())
         .sorted(Comparator.comparingDouble(Turn::atS))
@@ -113,11 +112,6 @@ final class Witness {
       if (copy.incoming) {
         evidence.accept(new Event.Receiving(copy.startedAtS, vm, copy.host));
       }
-    }
-    for (String host : drain(hostsToCrash)) {
-      copies.stream()
-          .filter(copy -> copy.host.equals(host) && crashed.add(copy))
-          .forEach(Watched::quit);
     }
   }
 
@@ -175,7 +169,7 @@ final class Witness {
     copies.remove(copy);
     hasRun.remove(copy);
     evidence.accept(
-        crashed.remove(copy)
+        copy.wasKilled()
             ? new Event.Crashed(atS, vm, copy.host)
             : new Event.Destroyed(atS, vm, copy.host));
   }

@@ -1,8 +1,8 @@
 # The lab's guest: a 64 KiB firmware for QEMU's microvm, with no BIOS or kernel beneath it.
 #
 # The assembler is given TOP, the end of memory; FILLED, the end of the part that is not empty;
-# HOT_PAGES and HOT_STEP, how many pages are written to and how far apart; and RATE, the writes to
-# make each millisecond, times 65,536.
+# HOT_PAGES and HOT_STEP, how many pages are written to and how far apart; TICK_NS, the timer's
+# period; and RATE, the writes to make at each tick, times 65,536.
 #
 # The first word of a page counts the writes to it, and its other words hold its address. %ebp
 # counts all writes. It travels in the processor's state, so a stale page shows as a lost count.
@@ -47,7 +47,7 @@ fill:   mov %edi, %eax
         movl $0x1ff, APIC + 0xf0        # On,
         movl $0xb, APIC + 0x3e0         # counting nanoseconds,
         movl $0x20000 + TICK, APIC + 0x320
-        movl $1000000, APIC + 0x380     # and interrupting every millisecond.
+        movl $TICK_NS, APIC + 0x380     # and interrupting at each tick.
 
         xor %ebp, %ebp
         xor %esi, %esi                  # The fraction of a write that is owed.

@@ -40,7 +40,7 @@ class StandInTest extends HypervisorContract {
 
   @Override
   protected void startHosts() throws IOException {
-    Consumer<List<String>> tell = words -> told.add(Console.line(words));
+    Consumer<List<String>> tell = words -> told.add(ConsoleLine.of(words));
     var standIn =
         new StandIn(
             folder.resolve("socket"),

@@ -1,0 +1,94 @@
+package waves.lab.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.qemu.QemuFolder;
+import waves.lab.hypervisor.Traps;
+import waves.lab.hypervisor.Traps.Step;
+import waves.site.Json;
+
+/**
+ * Stands between an agent and one QEMU's monitor, and holds back the line that would take a
+ * switchover past a trap. QEMU makes its final copy unasked, so what waits at {@code stopped} is
+ * the news of the stop and of the arrival.
+ */
+final class Tap {
+  private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
+
+  private final Watched copy;
+  private final Traps traps;
+  private volatile boolean unrun;
+
+  private Tap(Watched copy, Traps traps) {
+    this.copy = copy;
+    this.traps = traps;
+    unrun = copy.incoming;
+  }
+
+  /** Listens where the agent expects the QEMU, for as long as that lives. */
+  static void open(Watched copy, Traps traps) throws IOException {
+    Path path = new QemuFolder(copy.folder).file(copy.vm, QemuFolder.MONITOR);
+    Files.deleteIfExists(path);
+    var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(path));
+    Thread accepting = Thread.startVirtualThread(() -> new Tap(copy, traps).accept(server));
+    copy.endedAtS.thenRun(accepting::interrupt);
+  }
+
+  private void accept(ServerSocketChannel server) {
+    try (server) {
+      while (true) {
+        SocketChannel agent = server.accept();
+        Thread.startVirtualThread(() -> serve(agent));
+      }
+    } catch (IOException ended) {
+      LOG.debug("no more agents reach {}", copy.vm, ended);
+    }
+  }
+
+  private void serve(SocketChannel agent) {
+    try (agent;
+        var qemu = SocketChannel.open(UnixDomainSocketAddress.of(copy.monitor))) {
+      Thread.startVirtualThread(() -> relay(agent, qemu));
+      relay(qemu, agent);
+    } catch (IOException ended) {
+      LOG.debug("the QEMU of {} is gone", copy.vm, ended);
+    }
+  }
+
+  private void relay(SocketChannel from, SocketChannel to) {
+    try (var lines = new BufferedReader(Channels.newReader(from, UTF_8));
+        Writer out = Channels.newWriter(to, UTF_8)) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        hold(Json.MAPPER.readTree(line));
+        out.append(line).append('\n').flush();
+      }
+    } catch (IOException | InterruptedException ended) {
+      LOG.debug("a connection to the QEMU of {} has ended", copy.vm, ended);
+    }
+  }
+
+  private void hold(JsonNode message) throws InterruptedException {
+    if (message.path("event").asText().equals("STOP")) {
+      traps.pass(Step.STOPPED, copy.vm, copy.host);
+    } else if (unrun && message.at("/data/status").asText().equals("completed")) {
+      traps.pass(Step.RECEIVED, copy.vm, copy.host);
+    } else if (unrun && message.path("execute").asText().equals("cont")) {
+      unrun = false;
+      traps.pass(Step.RESUME, copy.vm, copy.host);
+    }
+  }
+}
