@@ -84,6 +84,11 @@ final class LocalRaft {
     return division().getRaftLog().getFlushIndex();
   }
 
+  /** On a leader: how far each follower is known to have synced. */
+  long[] followersIndexes() {
+    return Objects.requireNonNullElse(division().getInfo().getFollowerMatchIndices(), new long[0]);
+  }
+
   Optional<TermIndex> entryAt(long index) {
     return Optional.ofNullable(division().getRaftLog().getTermIndex(index));
   }

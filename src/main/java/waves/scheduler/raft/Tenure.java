@@ -19,6 +19,7 @@ final class Tenure {
   private int ticksWithoutSync;
   private int ticksStuck;
   private long syncedIndex;
+  private DiskLag lag = new DiskLag();
 
   Tenure(LocalRaft raft) {
     this.raft = raft;
@@ -36,6 +37,7 @@ final class Tenure {
       term = raft.term();
       sinceNanos = System.nanoTime();
       ticksWithoutSync = 0;
+      lag = new DiskLag();
     }
     try {
       if (isCutOff()) {
@@ -43,6 +45,9 @@ final class Tenure {
         raft.stepDown();
       } else if (isDiskHung()) {
         LOG.warn("stepping down in term {}: the disk does not answer", term);
+        raft.stepDown();
+      } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
+        LOG.warn("stepping down in term {}: its disk is slower than the others'", term);
         raft.stepDown();
       } else if (term <= spentTerm && raft.logEnd().getTerm() == term) {
         LOG.info("standing again, since term {} cannot go on", term);
