@@ -32,6 +32,13 @@ public record Controls(
     return site.limits().allowStaging() || stagingGroups.contains(group);
   }
 
+  /** Whether both lead to the same plan. A pause and the times play no part in one. */
+  public boolean plansLike(Controls other) {
+    return budgets.equals(other.budgets)
+        && cordoned.equals(other.cordoned)
+        && stagingGroups.equals(other.stagingGroups);
+  }
+
   /** Whether only groups that are already split may move. */
   public boolean holds(long epochMs) {
     return paused || epochMs < startEpochMs;

@@ -17,6 +17,9 @@ public interface Estate {
    */
   long revision();
 
+  /** As {@link #revision}, but only for changes that could alter a plan. */
+  long workRevision();
+
   /** The work that is left now. Gathering it is costly, and belongs in the background. */
   Supplier<Backlog> backlog();
 

@@ -46,6 +46,11 @@ final class LiveEstate implements Estate {
   }
 
   @Override
+  public long workRevision() {
+    return ledger.workRevision();
+  }
+
+  @Override
   public Supplier<Backlog> backlog() {
     return ledger.backlog(epochMs());
   }

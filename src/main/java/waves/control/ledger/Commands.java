@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +24,13 @@ import waves.site.Units;
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
 final class Commands {
   private static final double MOST_THROTTLE = 0.99;
+  private static final Set<Command.BodyCase> REVISE_BY_THEMSELVES =
+      EnumSet.of(
+          Command.BodyCase.SET_PAUSED,
+          Command.BodyCase.SET_SCHEDULE,
+          Command.BodyCase.SET_BUDGET,
+          Command.BodyCase.ALLOW_STAGING,
+          Command.BodyCase.CORDON);
 
   private final Ledger ledger;
   private final MoveRecords moves;
@@ -48,7 +56,9 @@ final class Commands {
     Reply.Builder reply;
     try {
       reply = carryOut(command, intake).setResult(Reply.Result.ACCEPTED);
-      ledger.revise();
+      if (!REVISE_BY_THEMSELVES.contains(command.getBodyCase())) {
+        ledger.revise();
+      }
       moves.abortUnwanted("%s by %s".formatted(kind, command.getUser()));
     } catch (Refusal refusal) {
       reply = Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(refusal.getMessage());

@@ -40,6 +40,7 @@ public final class Ledger {
   private Settings settings = Settings.getDefaultInstance();
   private Controls controls = Controls.NONE;
   private long revision;
+  private long workRevision;
 
   /**
    * What an entry did.
@@ -127,6 +128,11 @@ public final class Ledger {
     return revision;
   }
 
+  /** As {@link #revision}, but not for settings that a plan ignores or that stay as they were. */
+  public long workRevision() {
+    return workRevision;
+  }
+
   /** The work that is left now. Another thread may gather it, at any later time. */
   public Supplier<Backlog> backlog(long epochMs) {
     List<Tracked> all = fleet().copyOfAll();
@@ -166,6 +172,7 @@ public final class Ledger {
     Settings.Builder next = settings.toBuilder();
     change.accept(next);
     settings = next.build();
+    Controls before = controls;
     controls =
         new Controls(
             settings.getPaused(),
@@ -174,10 +181,12 @@ public final class Ledger {
             new TreeMap<>(settings.getBudgetsMap()),
             new TreeSet<>(settings.getCordonedList()),
             new TreeSet<>(settings.getStagingGroupsList()));
-    revise();
+    revision++;
+    workRevision += controls.plansLike(before) ? 0 : 1;
   }
 
   void revise() {
     revision++;
+    workRevision++;
   }
 }

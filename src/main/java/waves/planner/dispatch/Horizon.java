@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
 import waves.site.Vm;
 
@@ -28,19 +29,33 @@ final class Horizon {
   /** A move is predicted afresh once the rest of the night is only this many times its length. */
   private static final double NEAR_END = 5;
 
+  /** A longer queue is counted over several reviews, so that none holds up the leader. */
+  private static final int MOST_TICKETS_A_REVIEW = 10_000;
+
+  /** One count of the queue, as far as it has come. */
+  private static final class Count {
+    final List<Ticket> lengthy = new ArrayList<>();
+    @Nullable Ticket last;
+    double bytes;
+    double portS;
+  }
+
   private final Estate estate;
   private final Supply supply;
   private final Lineup lineup;
   private final Sampler sampler;
-  private final List<Ticket> lengthy = new ArrayList<>();
   private final Set<String> underWay = new HashSet<>();
 
+  private @Nullable Count counting;
+  private List<Ticket> lengthy = List.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
-  private double countedBytes;
   private double countedPortS;
   private double countedLeftS = Double.POSITIVE_INFINITY;
   private double bytes;
   private double atS;
+
+  /** What a new plan says is left, until it has been counted. */
+  private double uncountedS;
 
   /** Until the last VM that is not blocked has moved; infinite while the links have no room. */
   double leftS = Double.POSITIVE_INFINITY;
@@ -56,7 +71,9 @@ final class Horizon {
   void recountSoon(double plannedS) {
     countedLeftS = Math.max(countedLeftS, Double.isFinite(plannedS) ? plannedS / 2 : 0);
     countedAtS = Double.NEGATIVE_INFINITY;
-    lengthy.clear();
+    lengthy = List.of();
+    counting = null;
+    uncountedS = Double.isFinite(plannedS) ? plannedS : Double.POSITIVE_INFINITY;
   }
 
   void review(Collection<Convoy> convoys, double usableBytesPerS, double nowS) {
@@ -67,36 +84,55 @@ final class Horizon {
       return;
     }
     if (nowS - countedAtS >= Math.max(LEAST_RECOUNT_S, RECOUNT_SHARE * countedLeftS)) {
-      countedAtS = nowS;
-      count(convoys, usableBytesPerS);
-      bytes = countedBytes;
-      countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
+      Count count = counting != null ? counting : begin(convoys, usableBytesPerS);
+      counting = goOn(count, usableBytesPerS) ? null : count;
+      if (counting == null) {
+        supply.closeBacklogs();
+        countedAtS = nowS;
+        uncountedS = 0;
+        lengthy = count.lengthy;
+        bytes = count.bytes;
+        countedPortS = count.portS;
+        countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
+      }
     }
-    leftS = Math.max(0, Math.max(countedPortS - (nowS - countedAtS), bytes / usableBytesPerS));
+    leftS =
+        Math.max(uncountedS, Math.max(countedPortS - (nowS - countedAtS), bytes / usableBytesPerS));
   }
 
-  private void count(Collection<Convoy> convoys, double usableBytesPerS) {
-    supply.clearBacklogs();
-    lengthy.clear();
-    countedBytes = 0;
-    countedPortS = 0;
+  private Count begin(Collection<Convoy> convoys, double usableBytesPerS) {
+    var count = new Count();
     underWay.clear();
     for (Convoy convoy : convoys) {
       for (Mover mover : convoy.movers) {
         if (mover.path != null) {
           underWay.add(mover.vm.name());
           mover.predict(Math.min(mover.path.topBytesPerS, usableBytesPerS));
-          add(mover.path, mover.toGoBytes);
+          add(count, mover.path, mover.toGoBytes);
         }
       }
     }
-    lineup.ready().forEach(ticket -> count(ticket, usableBytesPerS));
-    lineup.aside().stream()
-        .filter(ticket -> !ticket.staging)
-        .forEach(ticket -> count(ticket, usableBytesPerS));
+    return count;
   }
 
-  private void count(Ticket ticket, double usableBytesPerS) {
+  /** Returns whether the count is complete. */
+  private boolean goOn(Count count, double usableBytesPerS) {
+    Ticket last = count.last;
+    int spare = MOST_TICKETS_A_REVIEW;
+    for (Ticket ticket : last == null ? lineup.ready() : lineup.ready().tailSet(last, false)) {
+      if (spare-- == 0) {
+        return false;
+      }
+      count(count, ticket, usableBytesPerS);
+      count.last = ticket;
+    }
+    lineup.aside().stream()
+        .filter(ticket -> !ticket.staging)
+        .forEach(ticket -> count(count, ticket, usableBytesPerS));
+    return true;
+  }
+
+  private void count(Count count, Ticket ticket, double usableBytesPerS) {
     if (ticket.blocked != null) {
       return;
     }
@@ -113,19 +149,18 @@ final class Horizon {
       if (NEAR_END * more / top >= countedLeftS) {
         more = Mover.rest(filled, 0, sampler.of(vm).writes, top).bytes();
       }
-      add(path, more);
+      add(count, path, more);
       longestS = Math.max(longestS, more / top);
     }
     ticket.longestS = longestS;
     if (NEAR_END * longestS >= countedLeftS) {
-      lengthy.add(ticket);
+      count.lengthy.add(ticket);
     }
   }
 
-  private void add(Supply.Path path, double more) {
-    countedBytes += more;
-    countedPortS =
-        Math.max(countedPortS, Math.max(more / path.topBytesPerS, path.addBacklog(more)));
+  private static void add(Count count, Supply.Path path, double more) {
+    count.bytes += more;
+    count.portS = Math.max(count.portS, Math.max(more / path.topBytesPerS, path.addBacklog(more)));
   }
 
   /** The units that would end the night late if they waited for their turn. */

@@ -16,7 +16,7 @@ import waves.planner.Planner;
 import waves.planner.Writes;
 import waves.site.Vm;
 
-/** Keeps a plan: at once from what is known, again with measured rates, and after every change. */
+/** Keeps a plan: at once from what is known, again with measured rates, and after a change. */
 final class Planning {
   /** The second plan waits for this share of the guests to be measured, or for this long. */
   private static final double MEASURED_SHARE = 0.99;
@@ -33,6 +33,7 @@ final class Planning {
   private final Estate estate;
   private final Sampler sampler;
   private final Rooms rooms;
+  private final Lineup lineup;
   private final UnaryOperator<Plan> rearrange;
 
   /** The VMs that have changed hosts since the plan that is being made was begun. */
@@ -42,7 +43,9 @@ final class Planning {
   private @Nullable Current arrived;
   private @Nullable Current stopgap;
   private boolean partial;
+  private long wholePlans;
   private long revision = -1;
+  private long workRevision = -1;
   private boolean running;
   private boolean changed;
   private boolean measured;
@@ -50,11 +53,13 @@ final class Planning {
   private boolean asked;
   private double startedS;
 
-  Planning(Estate estate, Sampler sampler, Rooms rooms, UnaryOperator<Plan> rearrange) {
+  Planning(
+      Estate estate, Sampler sampler, Rooms rooms, Lineup lineup, UnaryOperator<Plan> rearrange) {
     this.rearrange = rearrange;
     this.estate = estate;
     this.sampler = sampler;
     this.rooms = rooms;
+    this.lineup = lineup;
   }
 
   @Nullable Current current() {
@@ -83,13 +88,9 @@ final class Planning {
     asked = true;
   }
 
-  /**
-   * Returns the new plan, if one has just come into force.
-   *
-   * @param underWay some moves have begun
-   */
-  @Nullable Current review(boolean underWay, double nowS) {
-    Current fresh = arrived != null ? arrived : current == null ? stopgap : null;
+  /** Returns the new plan, if one has just come into force. */
+  @Nullable Current review(double nowS) {
+    Current fresh = arrived != null ? arrived : stopgap;
     if (fresh != null) {
       partial = arrived == null;
       arrived = null;
@@ -106,8 +107,15 @@ final class Planning {
       sorting = false;
       measured = sampler.knownShare() >= MEASURED_SHARE;
     }
+    // Any command gives what is blocked another try.
+    if (revision != estate.revision()
+        && workRevision == estate.workRevision()
+        && !running
+        && lineup.blocked().isEmpty()) {
+      revision = estate.revision();
+    }
     if (!running && (revision != estate.revision() || asked || hasLearned(nowS))) {
-      start(underWay, nowS);
+      start(nowS);
     }
     return fresh;
   }
@@ -116,9 +124,10 @@ final class Planning {
     return !measured && (sampler.knownShare() >= MEASURED_SHARE || ageS(nowS) > MEASURING_S);
   }
 
-  private void start(boolean underWay, double nowS) {
+  private void start(double nowS) {
     changed = revision != estate.revision();
     revision = estate.revision();
+    workRevision = estate.workRevision();
     running = true;
     asked = false;
     startedS = nowS;
@@ -131,14 +140,19 @@ final class Planning {
     Supplier<Map<String, Writes>> writes = sampler.measured();
     Map<String, LinkState> links = rooms.states(chatterBytesPerS());
     boolean revised = changed;
-    if (current == null && underWay && estate.inventory().vms().size() >= Stopgap.LEAST_HALL_VMS) {
+    long begun = wholePlans;
+    boolean idle = current == null || (revised && current.draft.tickets.isEmpty());
+    if (idle && estate.inventory().vms().size() >= Stopgap.LEAST_HALL_VMS) {
       estate.background(
-          () -> prepare(Planner.plan(Stopgap.of(backlog.get()), Map.of(), links), true),
-          result -> stopgap = result);
+          () -> prepare(Planner.plan(Stopgap.of(backlog.get()), writes.get(), links), true),
+          result -> stopgap = wholePlans == begun ? result : stopgap);
     }
     estate.background(
         () -> prepare(rearrange.apply(Planner.plan(backlog.get(), writes.get(), links)), revised),
-        result -> arrived = result);
+        result -> {
+          wholePlans++;
+          arrived = result;
+        });
   }
 
   private static Current prepare(Plan plan, boolean revised) {

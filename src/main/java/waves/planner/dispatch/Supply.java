@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class Supply {
 
     /** All that it has yet to carry, as last counted. */
     double backlogBytes;
+
+    /** The same, in the count that is under way. */
+    double countedBytes;
 
     Supply.@Nullable Tally tally;
     double tallyBytes;
@@ -78,11 +82,14 @@ final class Supply {
       topBytesPerS = top;
     }
 
+    /** Adds to the count under way, and returns the time of its busiest port by that count. */
     double addBacklog(double bytes) {
+      double longestS = 0;
       for (Port port : ports) {
-        port.backlogBytes += bytes;
+        port.countedBytes += bytes;
+        longestS = Math.max(longestS, port.countedBytes / port.bytesPerS);
       }
-      return backlogS();
+      return longestS;
     }
 
     /** How long its busiest port needs for all that it has yet to carry. */
@@ -198,8 +205,11 @@ final class Supply {
     return new Tally(leastShare);
   }
 
-  void clearBacklogs() {
-    known.hosts.values().forEach(port -> port.backlogBytes = 0);
-    known.racks.values().forEach(port -> port.backlogBytes = 0);
+  /** Puts the count of the ports' backlogs in force, and leaves the next one at nothing. */
+  void closeBacklogs() {
+    for (Port port : Iterables.concat(known.hosts.values(), known.racks.values())) {
+      port.backlogBytes = port.countedBytes;
+      port.countedBytes = 0;
+    }
   }
 }

@@ -76,7 +76,7 @@ public final class WaveDispatcher implements Dispatcher {
     patience = new Patience(estate, sampler, lineup, horizon, rooms);
     launcher = new Launcher(estate, sampler, lineup, convoys, supply, splits, patience, horizon);
     corrector = new Corrector(estate, sampler);
-    planning = new Planning(estate, sampler, rooms, rearrange);
+    planning = new Planning(estate, sampler, rooms, lineup, rearrange);
     account = new Account(estate, planning, lineup, convoys, rooms);
   }
 
@@ -104,7 +104,7 @@ public final class WaveDispatcher implements Dispatcher {
       Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
     var directives = new Directives();
     changed |= convoys.follow(moves, nowS);
-    Planning.Current fresh = planning.review(!moves.isEmpty(), nowS);
+    Planning.Current fresh = planning.review(nowS);
     if (fresh != null) {
       adopt(fresh, nowS);
     }

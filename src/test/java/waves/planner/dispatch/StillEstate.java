@@ -42,6 +42,11 @@ final class StillEstate implements Estate {
   }
 
   @Override
+  public long workRevision() {
+    return 0;
+  }
+
+  @Override
   public Supplier<Backlog> backlog() {
     return () -> Backlog.of(SITE, 0);
   }

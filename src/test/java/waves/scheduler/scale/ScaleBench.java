@@ -161,13 +161,18 @@ public final class ScaleBench {
     show("moves in flight", after.vms().moving(), "");
   }
 
-  /** Reads go on while an operator changes a setting every two seconds. */
+  /**
+   * Reads go on while an operator cordons or frees a host every two seconds. Each calls for a plan.
+   */
   private void steered() throws Exception {
-    var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name()).setCordoned(true);
+    var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name());
     String leader = client.status().leader();
     double cpuS = cpuS(leader);
     try (var operator = Executors.newSingleThreadExecutor()) {
-      Callable<Object> command = () -> client.command(Command.newBuilder().setCordon(cordon));
+      Callable<Object> command =
+          () ->
+              client.command(
+                  Command.newBuilder().setCordon(cordon.setCordoned(!cordon.getCordoned())));
       Future<List<Double>> commands = operator.submit(() -> repeat(command, 2, 0));
       reads("status among commands");
       show("a command", commands.get());
