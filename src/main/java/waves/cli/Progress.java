@@ -3,6 +3,7 @@ package waves.cli;
 import java.io.Console;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Progress on standard error: one line that is redrawn on a terminal, and a plain line every few
@@ -19,12 +20,18 @@ final class Progress implements AutoCloseable {
   private long shownNanos = System.nanoTime();
 
   /** Shows how far the work is, from 0 to 1, unless the last update was a moment ago. */
-  synchronized void update(double fraction, String text) {
+  void update(double fraction, String text) {
+    update(fraction, () -> text);
+  }
+
+  /** The same, for a caller too busy to write a text that is not shown. */
+  synchronized void update(double fraction, Supplier<String> words) {
     long now = System.nanoTime();
     if (now - shownNanos < gapNanos) {
       return;
     }
     shownNanos = now;
+    String text = words.get();
     int percent = Math.clamp((long) (fraction * 100), 0, 100);
     if (terminal) {
       int filled = percent * BAR_COLUMNS / 100;

@@ -195,7 +195,7 @@ final class SimulateCommand implements Callable<Integer> {
       return simulation.run((nightS, left) ->
           progress.update(
               1 - (double) left / vms,
-              "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS))));
+              () -> "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS))));
     }
   }
 }

@@ -22,6 +22,9 @@ public final class Notices {
 
   /** Tells both hosts of attempts that began or changed. */
   static void announce(List<Attempt> changed, SchedulerEffects effects) {
+    if (changed.isEmpty()) {
+      return;
+    }
     Map<String, Assignments.Builder> byHost = new LinkedHashMap<>();
     for (Attempt attempt : changed) {
       for (String host : List.of(attempt.getDestination(), attempt.getSource())) {
@@ -44,7 +47,8 @@ public final class Notices {
   /** Tells a host what its report shows that it has missed. */
   static void correct(Ledger ledger, String host, Report report, SchedulerEffects effects) {
     Assignments.Builder notice = Assignments.newBuilder();
-    for (AttemptReport part : report.getAttemptsList()) {
+    for (int i = 0; i < report.getAttemptsCount(); i++) {
+      AttemptReport part = report.getAttempts(i);
       Attempt attempt = ledger.attempts().find(part.getAttempt());
       if (attempt != null && Attempts.awaits(attempt, host)) {
         if (attempt.getOutcome() != part.getOutcome()

@@ -1,24 +1,12 @@
 package waves.simulation;
 
-import java.util.List;
-import java.util.PriorityQueue;
-
 /** The virtual clock. Tasks run in time order, and in the order of their making at one time. */
 final class Agenda {
-  private record Task(double atS, long order, Runnable work) implements Comparable<Task> {
-    @Override
-    public int compareTo(Task other) {
-      return atS == other.atS ? Long.compare(order, other.order) : atS < other.atS ? -1 : 1;
-    }
-  }
-
-  /** Most tasks are messages. Apart from the timers of idle hosts, their queue stays tiny. */
+  /** Most tasks are messages. Apart from the timers, their queue stays tiny. */
   private static final double SOON_S = 0.01;
 
-  private static final Task NONE = new Task(Double.POSITIVE_INFINITY, 0, () -> {});
-
-  private final PriorityQueue<Task> soon = new PriorityQueue<>(List.of(NONE));
-  private final PriorityQueue<Task> later = new PriorityQueue<>(List.of(NONE));
+  private final TaskQueue soon = new TaskQueue();
+  private final TaskQueue later = new TaskQueue();
   private double nowS;
   private long made;
 
@@ -26,10 +14,20 @@ final class Agenda {
     return nowS;
   }
 
-  void at(double atS, Runnable work) {
-    if (atS < Double.POSITIVE_INFINITY) {
-      (atS < nowS + SOON_S ? soon : later).add(new Task(Math.max(atS, nowS), made++, work));
+  /** Gives a task its time, in place of any that it had. Infinity calls it off. */
+  void plan(double atS, Task task) {
+    if (task.queue != null) {
+      task.queue.remove(task);
     }
+    if (atS < Double.POSITIVE_INFINITY) {
+      task.atS = Math.max(atS, nowS);
+      task.order = made++;
+      (atS < nowS + SOON_S ? soon : later).add(task);
+    }
+  }
+
+  void at(double atS, Runnable work) {
+    new Alarm(this, work).set(atS);
   }
 
   void after(double delayS, Runnable work) {
@@ -46,15 +44,19 @@ final class Agenda {
   }
 
   void runUntil(double untilS) {
-    for (var next = earlier(); next.element().atS() <= untilS; next = earlier()) {
-      Task task = next.remove();
-      nowS = task.atS();
-      task.work().run();
+    for (TaskQueue next = earlier(); next.firstS() <= untilS; next = earlier()) {
+      Task task = next.first();
+      next.remove(task);
+      nowS = task.atS;
+      task.run();
     }
     nowS = Math.max(nowS, untilS);
   }
 
-  private PriorityQueue<Task> earlier() {
-    return soon.element().compareTo(later.element()) <= 0 ? soon : later;
+  private TaskQueue earlier() {
+    if (soon.firstS() == later.firstS() && soon.firstS() < Double.POSITIVE_INFINITY) {
+      return soon.first().order < later.first().order ? soon : later;
+    }
+    return soon.firstS() < later.firstS() ? soon : later;
   }
 }

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import waves.control.proto.Attempt;
 import waves.world.Fault;
@@ -22,7 +20,7 @@ final class Halls {
   final Links links;
   final Schedule schedule;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
-  final Set<Stream> streams = new LinkedHashSet<>();
+  final List<Stream> streams = new ArrayList<>();
 
   /** The VMs that have begun to run on another host, until the operator has read their status. */
   final List<String> switched = new ArrayList<>();
@@ -64,10 +62,13 @@ final class Halls {
     List.copyOf(streams).forEach(Stream::refresh);
   }
 
+  /** The destination has begun or ceased to take this attempt's stream. */
   void refreshStreamOf(Attempt attempt) {
-    streams.stream()
-        .filter(stream -> stream.attempt.getId() == attempt.getId())
-        .findFirst()
-        .ifPresent(Stream::refresh);
+    for (Stream stream : List.copyOf(streams)) {
+      if (stream.id == attempt.getId()) {
+        stream.checkAdmission();
+        stream.refresh();
+      }
+    }
   }
 }

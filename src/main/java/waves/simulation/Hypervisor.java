@@ -32,10 +32,12 @@ final class Hypervisor {
   private final Scene scene;
   private final Halls halls;
   private final Host host;
+  private final Runnable onChange;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private @Nullable List<Guest> listing;
 
-  Hypervisor(Halls halls, Host host) {
+  Hypervisor(Halls halls, Host host, Runnable onChange) {
+ this.onChange = onChange;
     this.halls = halls;
     scene = halls.scene;
     this.host = host;
@@ -61,6 +63,11 @@ final class Hypervisor {
               .toList();
     }
     return listing;
+  }
+
+  /** Whether its guests are as it last listed them. */
+  boolean isAsListed() {
+    return listing != null;
   }
 
   GuestState condition(String vm) {
@@ -111,7 +118,7 @@ final class Hypervisor {
     if (copy != null && copy.condition == GuestState.INCOMING) {
       copy.condition = GuestState.PAUSED;
       copy.state = state;
-      listing = null;
+      changed();
     }
   }
 
@@ -139,7 +146,12 @@ final class Hypervisor {
   }
 
   private void changed(Event event) {
-    listing = null;
+    changed();
     scene.record(event);
+  }
+
+  private void changed() {
+    listing = null;
+    onChange.run();
   }
 }

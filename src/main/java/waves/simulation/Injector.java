@@ -154,7 +154,7 @@ final class Injector {
   }
 
   private void review() {
-    halls.hosts.values().forEach(host -> host.lines.values().forEach(Line::review));
+    halls.hosts.values().forEach(host -> host.lines.forEach(Line::review));
     halls.refreshStreams();
     log.review();
   }

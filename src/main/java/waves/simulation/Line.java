@@ -36,6 +36,10 @@ final class Line {
     connect();
   }
 
+  String scheduler() {
+    return replica.node.name;
+  }
+
   void toScheduler(ToScheduler message) {
     up.send(() -> replica.received(host.node.name, message));
   }

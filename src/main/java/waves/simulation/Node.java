@@ -40,7 +40,7 @@ final class Node {
     this.program = program;
     agenda = scene.agenda;
     clockOffsetS = scene.random.nextDouble(1000);
-    alarm = new Alarm(agenda, () -> run(program::wake));
+    alarm = new Alarm(agenda, this::ring);
   }
 
   boolean alive() {
@@ -81,6 +81,14 @@ final class Node {
     alarm.set(Math.max(trueS(clockS), agenda.nowS() + LEAST_SLEEP_S));
   }
 
+  private void ring() {
+    if (running()) {
+      program.wake();
+    } else {
+      run(program::wake);
+    }
+  }
+
   /** Runs the work now, or once the process is woken, or never if it is dead. */
   void run(Runnable work) {
     if (running()) {
@@ -93,11 +101,14 @@ final class Node {
   /** The same after a delay, unless the process has been killed meanwhile. */
   void after(double delayS, Runnable work) {
     int asked = life;
-    agenda.after(
-        delayS,
-        () -> {
-          if (life == asked) {
-            run(work);
+    agenda.plan(
+        agenda.nowS() + delayS,
+        new Task() {
+          @Override
+          void run() {
+            if (life == asked) {
+              Node.this.run(work);
+            }
           }
         });
   }

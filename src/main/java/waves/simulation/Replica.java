@@ -3,7 +3,9 @@ package waves.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class Replica implements SchedulerEffects, Node.Program {
   private static final int ENTRIES_A_VM = 5;
 
   final Node node;
+
+  /** By host. */
+  final Map<String, Line> lines = new HashMap<>();
 
   /** The term in which it believes that it leads, or 0. */
   long leadsIn;
@@ -155,7 +160,7 @@ final class Replica implements SchedulerEffects, Node.Program {
 
   @Override
   public void send(String host, ToAgent message) {
-    Line line = halls.host(host).lines.get(node.name);
+    Line line = lines.get(host);
     if (line != null) {
       line.toAgent(message);
     }

@@ -1,8 +1,10 @@
 package waves.simulation;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.host.HostAgent;
@@ -24,19 +26,20 @@ final class SimulatedHost implements HostEffects, Node.Program {
   final Node node;
   final Hypervisor hypervisor;
 
-  /** By scheduler. */
-  final Map<String, Line> lines = new LinkedHashMap<>();
+  final List<Line> lines = new ArrayList<>();
 
   private final Halls halls;
   private final Scene scene;
-  private final Map<Long, Stream> outgoing = new LinkedHashMap<>();
-  private final Map<Long, Attempt> incoming = new LinkedHashMap<>();
+  private final List<Stream> outgoing = new ArrayList<>();
+  private final Set<Long> incoming = new HashSet<>();
+  private @Nullable Line lastUsed;
   private @Nullable HostAgent agent;
+  private boolean dozing;
 
   SimulatedHost(Halls halls, Host host) {
     this.halls = halls;
     scene = halls.scene;
-    hypervisor = new Hypervisor(halls, host);
+    hypervisor = new Hypervisor(halls, host, this::rouse);
     node = new Node(host.name(), host.hall(), scene, this);
   }
 
@@ -49,8 +52,16 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void wake() {
-    if (agent != null) {
+    // Routine listings of guests that have not changed send nothing, and so are left out.
+    dozing = agent != null && agent.resting() && hypervisor.isAsListed();
+    if (agent != null && !dozing) {
       agent.wake(node.nowS());
+    }
+  }
+
+  private void rouse() {
+    if (dozing) {
+      wakeAt(node.nowS());
     }
   }
 
@@ -58,7 +69,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void killed() {
     agent = null;
     incoming.clear();
-    List.copyOf(outgoing.values()).forEach(Stream::abandon);
+    halls.streams.forEach(Stream::checkAdmission);
+    List.copyOf(outgoing).forEach(Stream::abandon);
     outgoing.clear();
   }
 
@@ -69,11 +81,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   boolean admits(Attempt attempt) {
-    return incoming.containsKey(attempt.getId());
+    return incoming.contains(attempt.getId());
   }
 
   void confirmed(Stream stream) {
-    if (agent != null && outgoing.containsKey(stream.attempt.getId())) {
+    if (agent != null && outgoing(stream.attempt) != null) {
       agent.confirmed(stream.attempt.getId(), node.nowS());
     }
   }
@@ -82,7 +94,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   void crash(Attempt attempt) {
     boolean receiving = hypervisor.condition(attempt.getVm()) == GuestState.INCOMING;
     hypervisor.crash(attempt);
-    if (outgoing.containsKey(attempt.getId()) || (receiving && admits(attempt))) {
+    if (outgoing(attempt) != null || (receiving && admits(attempt))) {
       closeStream(attempt);
       fail(attempt, "the hypervisor died");
     }
@@ -90,19 +102,21 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void send(String scheduler, ToScheduler message) {
-    Line line = lines.get(scheduler);
-    if (line != null) {
-      line.toScheduler(message);
+    if (lastUsed == null || !lastUsed.scheduler().equals(scheduler)) {
+      lastUsed =
+          lines.stream().filter(line -> line.scheduler().equals(scheduler)).findAny().orElseThrow();
     }
+    lastUsed.toScheduler(message);
   }
 
   @Override
   public void broadcast(ToScheduler message) {
-    lines.values().forEach(line -> line.toScheduler(message));
+    lines.forEach(line -> line.toScheduler(message));
   }
 
   @Override
   public void wakeAt(double atS) {
+    dozing = false;
     node.wakeAt(atS);
   }
 
@@ -154,7 +168,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   @Override
   public void poll(Attempt attempt) {
     query(agent -> {
-      Stream stream = outgoing.get(attempt.getId());
+      Stream stream = outgoing(attempt);
       Progress progress = stream == null ? Progress.getDefaultInstance() : stream.progress();
       agent.progressed(attempt.getId(), progress, node.nowS());
     });
@@ -162,7 +176,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void throttle(Attempt attempt, double throttle) {
-    Stream stream = outgoing.get(attempt.getId());
+    Stream stream = outgoing(attempt);
     if (stream != null) {
       command(() -> stream.throttle(throttle));
     }
@@ -170,7 +184,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void stop(Attempt attempt) {
-    Stream stream = outgoing.get(attempt.getId());
+    Stream stream = outgoing(attempt);
     command(() -> {
       if (stream != null && stream.stop()) {
         halls.reached(Fault.Step.STOPPED, attempt);
@@ -182,11 +196,12 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void closeStream(Attempt attempt) {
-    Stream stream = outgoing.remove(attempt.getId());
+    Stream stream = outgoing(attempt);
     if (stream != null) {
+      outgoing.remove(stream);
       stream.close();
     }
-    if (incoming.remove(attempt.getId()) != null) {
+    if (incoming.remove(attempt.getId())) {
       halls.refreshStreamOf(attempt);
     }
   }
@@ -207,7 +222,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void receive(Attempt attempt) {
     command(() -> {
       if (hypervisor.receive(attempt.getVm(), attempt.getMemoryBytes(), attempt.getVcpus())) {
-        incoming.put(attempt.getId(), attempt);
+        incoming.add(attempt.getId());
         halls.refreshStreamOf(attempt);
         tell(agent -> agent.prepared(attempt.getId(), node.nowS()));
       } else {
@@ -248,11 +263,25 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   private Stream stream(Attempt attempt) {
-    return outgoing.computeIfAbsent(attempt.getId(), _ -> new Stream(halls, attempt, this));
+    Stream stream = outgoing(attempt);
+    if (stream == null) {
+      stream = new Stream(halls, attempt, this);
+      outgoing.add(stream);
+    }
+    return stream;
+  }
+
+  private @Nullable Stream outgoing(Attempt attempt) {
+    for (int i = 0; i < outgoing.size(); i++) {
+      if (outgoing.get(i).id == attempt.getId()) {
+        return outgoing.get(i);
+      }
+    }
+    return null;
   }
 
   private @Nullable Stream streamOf(String vm) {
-    for (Stream stream : outgoing.values()) {
+    for (Stream stream : outgoing) {
       if (stream.copying() && stream.attempt.getVm().equals(vm)) {
         return stream;
       }

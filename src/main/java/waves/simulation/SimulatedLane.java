@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import org.jspecify.annotations.Nullable;
 import waves.agent.stream.WireCost;
 import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
@@ -18,7 +19,10 @@ final class SimulatedLane {
   final String link;
 
   private final int scale;
-  private Lane lease = Lane.getDefaultInstance();
+  private final double earlierLanesBytes;
+  private double leasedBytesPerS;
+  private long allowanceBytes;
+  private @Nullable LaneUse lastUse;
   private double payloadShare;
   private double opensAtS = Double.POSITIVE_INFINITY;
   private double blockedSinceS = Double.NaN;
@@ -33,7 +37,8 @@ final class SimulatedLane {
   /** The rate that the schedule last gave. */
   double shownBytesPerS;
 
-  SimulatedLane(Stream stream, Wire wire, String link, int scale) {
+  SimulatedLane(Stream stream, Wire wire, String link, int scale, double earlierLanesBytes) {
+    this.earlierLanesBytes = earlierLanesBytes;
     this.stream = stream;
     this.wire = wire;
     this.link = link;
@@ -42,11 +47,11 @@ final class SimulatedLane {
   }
 
   void renew(Lane next) {
-    if (next.getBytesPerS() == lease.getBytesPerS()
-        && next.getAllowanceBytes() == lease.getAllowanceBytes()) {
+    if (next.getBytesPerS() == leasedBytesPerS && next.getAllowanceBytes() == allowanceBytes) {
       return;
     }
-    lease = next;
+    leasedBytesPerS = next.getBytesPerS();
+    allowanceBytes = next.getAllowanceBytes();
     payloadShare =
         new WireCost(scale, next.getMtu())
             .payloadShare(next.getBytesPerS(), (double) next.getAllowanceBytes());
@@ -57,9 +62,9 @@ final class SimulatedLane {
 
   void pass(double spanS) {
     carriedBytes += flowBytesPerS * spanS;
-    if (live && open && savedBytes < lease.getAllowanceBytes()) {
-      double unusedBytes = (lease.getBytesPerS() - flowBytesPerS) * spanS;
-      savedBytes = Math.min(savedBytes + unusedBytes, (double) lease.getAllowanceBytes());
+    if (live && open && savedBytes < allowanceBytes) {
+      double unusedBytes = (leasedBytesPerS - flowBytesPerS) * spanS;
+      savedBytes = Math.min(savedBytes + unusedBytes, (double) allowanceBytes);
     }
   }
 
@@ -75,8 +80,8 @@ final class SimulatedLane {
     if (!admitted) {
       reset();
     }
-    if (!open && clear && live && lease.getBytesPerS() > 0) {
-      double tokensS = (double) HANDSHAKE_BYTES * scale / lease.getBytesPerS();
+    if (!open && clear && live && leasedBytesPerS > 0) {
+      double tokensS = (double) HANDSHAKE_BYTES * scale / leasedBytesPerS;
       opensAtS = Math.min(opensAtS, nowS + Delays.LANE_OPENING_S + tokensS);
       open = nowS >= opensAtS;
       carriedBytes += open ? (double) HANDSHAKE_BYTES * scale : 0;
@@ -89,7 +94,7 @@ final class SimulatedLane {
     } else if (Double.isNaN(blockedSinceS)) {
       blockedSinceS = nowS;
     }
-    long next = open && clear && live && sending ? (long) lease.getBytesPerS() : 0;
+    long next = open && clear && live && sending ? (long) leasedBytesPerS : 0;
     wire.offer(next - offeredBytesPerS);
     offeredBytesPerS = next;
   }
@@ -153,12 +158,23 @@ final class SimulatedLane {
     return carriedBytes;
   }
 
-  LaneUse use(double nowS, double carriedBeforeBytes) {
-    return LaneUse.newBuilder()
-        .setLink(link)
-        .setHeldBytes(Math.max(lease.getAllowanceBytes(), (long) savedBytes))
-        .setCarriedBytes(carriedBeforeBytes + carriedBytes)
-        .setStalledS(Double.isNaN(blockedSinceS) ? 0 : nowS - blockedSinceS)
-        .build();
+  LaneUse use(double nowS) {
+    long heldBytes = Math.max(allowanceBytes, (long) savedBytes);
+    double allBytes = earlierLanesBytes + carriedBytes;
+    double stalledS = Double.isNaN(blockedSinceS) ? 0 : nowS - blockedSinceS;
+    if (lastUse == null
+        || flowBytesPerS > 0
+        || lastUse.getCarriedBytes() != allBytes
+        || lastUse.getHeldBytes() != heldBytes
+        || lastUse.getStalledS() != stalledS) {
+      lastUse =
+          LaneUse.newBuilder()
+              .setLink(link)
+              .setHeldBytes(heldBytes)
+              .setCarriedBytes(allBytes)
+              .setStalledS(stalledS)
+              .build();
+    }
+    return lastUse;
   }
 }

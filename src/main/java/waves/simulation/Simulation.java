@@ -72,7 +72,9 @@ public final class Simulation {
     log.replicas.forEach(Replica::start);
     for (SimulatedHost host : halls.hosts.values()) {
       for (Replica replica : log.replicas) {
-        host.lines.put(replica.node.name, new Line(scene, halls.network, host, replica));
+        var line = new Line(scene, halls.network, host, replica);
+        host.lines.add(line);
+        replica.lines.put(host.node.name, line);
       }
       host.start();
     }

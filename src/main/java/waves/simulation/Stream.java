@@ -28,6 +28,7 @@ final class Stream {
   private static final double NEVER_HEARD_S = -1e6;
 
   final Attempt attempt;
+  final long id;
   final SimulatedHost source;
   final SimulatedHost destination;
 
@@ -44,6 +45,8 @@ final class Stream {
   private double passedS;
   private double heardAtS = NEVER_HEARD_S;
   private boolean hearing;
+  private boolean admitted;
+  private List<Lane> leases = List.of();
 
   Stream(Halls halls, Attempt attempt, SimulatedHost source) {
     this.halls = halls;
@@ -52,7 +55,14 @@ final class Stream {
     scene = halls.scene;
     destination = halls.host(attempt.getDestination());
     alarm = new Alarm(scene.agenda, this::refresh);
+    id = attempt.getId();
     halls.streams.add(this);
+    checkAdmission();
+  }
+
+  /** Notes whether the destination's agent takes it. */
+  void checkAdmission() {
+    admitted = destination.admits(attempt);
   }
 
   boolean copying() {
@@ -63,19 +73,22 @@ final class Stream {
     return copy == null ? 0 : copy.throttle();
   }
 
-  void lease(List<Lane> leases, double untilClockS) {
+  void lease(List<Lane> next, double untilClockS) {
     if (phase == Phase.CLOSED) {
       return;
     }
     pass();
     leasedUntilClockS = untilClockS;
-    List<SimulatedLane> dropped = new ArrayList<>(lanes);
-    for (Lane lease : leases) {
-      SimulatedLane lane = laneOn(lease.getLink());
-      lane.renew(lease);
-      dropped.remove(lane);
+    if (!next.equals(leases)) {
+      leases = next;
+      List<SimulatedLane> dropped = new ArrayList<>(lanes);
+      for (int i = 0; i < next.size(); i++) {
+        SimulatedLane lane = laneOn(next.get(i).getLink());
+        lane.renew(next.get(i));
+        dropped.remove(lane);
+      }
+      close(dropped);
     }
-    close(dropped);
     refresh();
   }
 
@@ -128,7 +141,7 @@ final class Stream {
           .setDirtyBytesPerS(copy.dirtyBytesPerS);
     }
     for (SimulatedLane lane : lanes) {
-      progress.addLanes(lane.use(scene.nowS(), closedLanesBytes.getOrDefault(lane.link, 0.0)));
+      progress.addLanes(lane.use(scene.nowS()));
     }
     return progress.build();
   }
@@ -165,7 +178,6 @@ final class Stream {
       destination.node.after(Delays.FULL_STATE_CHECK_S, this::check);
     }
     boolean leased = source.node.nowS() < leasedUntilClockS;
-    boolean admitted = destination.admits(attempt);
     boolean through = halls.network.joins(source.node, destination.node);
     boolean answered = false;
     for (SimulatedLane lane : lanes) {
@@ -229,7 +241,9 @@ final class Stream {
     if (spanS > 0) {
       passedS = scene.nowS();
       heardAtS = hearing ? passedS : heardAtS;
-      lanes.forEach(lane -> lane.pass(spanS));
+      for (SimulatedLane lane : lanes) {
+        lane.pass(spanS);
+      }
       if (copy != null) {
         copy.advance(scene.nightS(), payloadBytesPerS);
       }
@@ -243,7 +257,9 @@ final class Stream {
       }
     }
     boolean back = !source.node.hall.equals(scene.world.site().evacuation().from());
-    lanes.add(new SimulatedLane(this, halls.links.wire(link, back), link, halls.scale));
+    Wire wire = halls.links.wire(link, back);
+    lanes.add(
+        new SimulatedLane(this, wire, link, halls.scale, closedLanesBytes.getOrDefault(link, 0.0)));
     return lanes.getLast();
   }
 

@@ -84,6 +84,14 @@ final class Census {
     return latest;
   }
 
+  /** Whether the leader holds the last listing, and the next is only a matter of routine. */
+  boolean settled() {
+    return !asking
+        && latest.getAnswered()
+        && acknowledged >= latest.getSeq()
+        && finished == finishedWhenAsked;
+  }
+
   double wakeAtS() {
     return acknowledged < latest.getSeq() ? Math.min(sendAtS, dueAtS) : dueAtS;
   }

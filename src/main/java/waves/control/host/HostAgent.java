@@ -58,6 +58,14 @@ public final class HostAgent {
     return sides.all().isEmpty();
   }
 
+  /** Whether waking it would come to nothing for as long as its hypervisor's guests stay. */
+  public boolean resting() {
+    return member != null
+        && idle()
+        && member.census().settled()
+        && member.reporter().wakeAtS() == Side.NEVER;
+  }
+
   public void wake(double nowS) {
     wakeAtS = Side.NEVER;
     for (Side side : sides.all()) {
@@ -73,7 +81,10 @@ public final class HostAgent {
       case WELCOME -> welcomed(message.getWelcome(), nowS);
       case ASSIGNMENTS -> assigned(message.getAssignments(), nowS);
       case GRANT -> granted(scheduler, message.getGrant(), nowS);
-      case SAMPLE -> sample(scheduler, message.getSample());
+      case SAMPLE -> {
+        sample(scheduler, message.getSample());
+        return;
+      }
       case BODY_NOT_SET -> {}
     }
     advance(nowS);
@@ -132,7 +143,8 @@ public final class HostAgent {
       effects.superseded();
     } else if (self.reporter().accept(scheduler, grant, nowS)) {
       self.census().acknowledged(grant.getListingSeq());
-      for (Order order : grant.getOrdersList()) {
+      for (int i = 0; i < grant.getOrdersCount(); i++) {
+        Order order = grant.getOrders(i);
         if (sides.get(order.getAttempt()) instanceof Source source) {
           Step before = source.step;
           if (source.obey(order, grant, nowS)) {

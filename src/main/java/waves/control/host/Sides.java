@@ -1,8 +1,8 @@
 package waves.control.host;
 
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
@@ -15,7 +15,10 @@ import waves.control.proto.Step;
 final class Sides {
   private final String host;
   private final HostEffects effects;
-  private final Map<Long, Side> byAttempt = new LinkedHashMap<>();
+
+  /** Oldest first. A host has few, and goes through all of them for each report. */
+  private final List<Side> all = new ArrayList<>();
+
   private final Map<String, Long> lastAttemptByVm = new HashMap<>();
 
   Sides(String host, HostEffects effects) {
@@ -24,11 +27,16 @@ final class Sides {
   }
 
   @Nullable Side get(long attempt) {
-    return byAttempt.get(attempt);
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).attempt.getId() == attempt) {
+        return all.get(i);
+      }
+    }
+    return null;
   }
 
-  Collection<Side> all() {
-    return byAttempt.values();
+  List<Side> all() {
+    return all;
   }
 
   /**
@@ -51,14 +59,14 @@ final class Sides {
         sending
             ? new Source(attempt, adopted, effects)
             : new Destination(attempt, adopted, effects);
-    byAttempt.put(attempt.getId(), side);
+    all.add(side);
     return side;
   }
 
   void forget(long attempt) {
-    Side side = byAttempt.get(attempt);
+    Side side = get(attempt);
     if (side != null && side.step == Step.DONE) {
-      byAttempt.remove(attempt);
+      all.remove(side);
     }
   }
 }

@@ -61,15 +61,18 @@ final class Source extends Side {
     if (!streaming()) {
       return false;
     }
-    boolean changed = !order.getLanesList().equals(lanes) || order.getNearBytes() > 2 * nearBytes;
+    boolean otherLanes = !order.getLanesList().equals(lanes);
+    boolean changed = otherLanes || order.getNearBytes() > 2 * nearBytes;
     if (changed) {
       leastPollS = LEAST_POLL_S;
     }
     lanes = order.getLanesList();
     nearBytes = order.getNearBytes();
-    bytesPerS = 0;
-    for (Lane lane : lanes) {
-      bytesPerS += lane.getBytesPerS();
+    if (otherLanes) {
+      bytesPerS = 0;
+      for (int i = 0; i < order.getLanesCount(); i++) {
+        bytesPerS += order.getLanes(i).getBytesPerS();
+      }
     }
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
     effects.lease(attempt, lanes, leaseUntilS);

@@ -7,6 +7,7 @@ import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
+import waves.control.proto.Order;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.planner.Move;
@@ -62,6 +63,9 @@ final class Flight implements Move {
 
   /** Some allowance that its lanes hold may differ from the log's. */
   boolean unlogged;
+
+  /** The last grant's order, which the next repeats unless something has changed. */
+  Order order = Order.getDefaultInstance();
 
   double leaseEndsAtS = Session.LONG_AGO;
 

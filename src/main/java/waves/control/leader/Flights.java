@@ -108,7 +108,8 @@ final class Flights {
   Urgency hear(Session session, Report report, double nowS) {
     Urgency urgency = Urgency.NONE;
     Settle.Builder settle = Settle.newBuilder();
-    for (AttemptReport part : report.getAttemptsList()) {
+    for (int i = 0; i < report.getAttemptsCount(); i++) {
+      AttemptReport part = report.getAttempts(i);
       Flight flight = all.get(part.getAttempt());
       if (flight == null || !Attempts.awaits(flight.attempt, session.host)) {
         continue;

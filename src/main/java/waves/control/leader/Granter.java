@@ -51,33 +51,72 @@ final class Granter {
     effects.send(session.host, ToAgent.newBuilder().setGrant(grant).build());
   }
 
-  private Order.Builder order(Flight flight, double nowS) {
-    Order.Builder order =
-        Order.newBuilder()
-            .setAttempt(flight.attempt())
-            .setCopy(flight.leasedBytesPerS() > 0)
-            .setThrottle(flight.grantedThrottle())
-            .setExpectsThrottle(flight.pace.expectsThrottle())
-            .setNearBytes(flight.pace.stopBelowBytes());
+  private Order order(Flight flight, double nowS) {
     double sinceOrderS = nowS - flight.orderedAtS;
-    if (sinceOrderS >= 0 && sinceOrderS <= ORDER_SHARE * flight.giveUpS) {
-      order.setStopForS(flight.giveUpS - sinceOrderS);
+    boolean stopping = sinceOrderS >= 0 && sinceOrderS <= ORDER_SHARE * flight.giveUpS;
+    double stopForS = stopping ? flight.giveUpS - sinceOrderS : 0;
+    boolean copy = flight.leasedBytesPerS() > 0;
+    double throttle = flight.grantedThrottle();
+    Order last = flight.order;
+    if (stateLanes(flight)
+        || last.getAttempt() != flight.attempt()
+        || last.getCopy() != copy
+        || last.getThrottle() != throttle
+        || last.getExpectsThrottle() != flight.pace.expectsThrottle()
+        || last.getNearBytes() != flight.pace.stopBelowBytes()
+        || last.getStopForS() != stopForS) {
+      Order.Builder order =
+          Order.newBuilder()
+              .setAttempt(flight.attempt())
+              .setCopy(copy)
+              .setThrottle(throttle)
+              .setExpectsThrottle(flight.pace.expectsThrottle())
+              .setNearBytes(flight.pace.stopBelowBytes())
+              .setStopForS(stopForS);
+      for (LaneLease lane : flight.lanes) {
+        if (lane.stated != null) {
+          order.addLanes(lane.stated);
+        }
+      }
+      flight.order = order.build();
     }
-    Map<String, String> addresses = ledger.agent(flight.receiver.host).getAddressesMap();
+    return flight.order;
+  }
+
+  /** States each lane for this grant, and returns whether the last order had other lanes. */
+  private boolean stateLanes(Flight flight) {
+    boolean changed = false;
+    int count = 0;
     for (LaneLease lane : flight.lanes) {
       lane.rateLoweredSeq = Math.min(lane.rateLoweredSeq, seq);
       lane.allowanceLoweredSeq = Math.min(lane.allowanceLoweredSeq, seq);
-      if (lane.grantedAllowanceBytes > 0) {
-        String link = lane.account.name;
-        order.addLanes(
+      if (lane.grantedAllowanceBytes <= 0) {
+        lane.stated = null;
+        continue;
+      }
+      count++;
+      Lane last = lane.stated;
+      if (last == null
+          || last.getBytesPerS() != (double) lane.grantedBytesPerS
+          || last.getAllowanceBytes() != lane.grantedAllowanceBytes
+          || last.getMtu() != lane.account.link.mtu()) {
+        changed = true;
+        lane.stated =
             Lane.newBuilder()
-                .setLink(link)
-                .setAddress(addresses.getOrDefault(link, addresses.getOrDefault(ANY_LINK, "")))
+                .setLink(lane.account.name)
+                .setAddress(last == null ? address(flight, lane) : last.getAddress())
                 .setBytesPerS((double) lane.grantedBytesPerS)
                 .setAllowanceBytes(lane.grantedAllowanceBytes)
-                .setMtu(lane.account.link.mtu()));
+                .setMtu(lane.account.link.mtu())
+                .build();
       }
     }
-    return order;
+    return changed || count != flight.order.getLanesCount();
+  }
+
+  /** It cannot change during an attempt, which names one incarnation of the destination. */
+  private String address(Flight flight, LaneLease lane) {
+    Map<String, String> addresses = ledger.agent(flight.receiver.host).getAddressesMap();
+    return addresses.getOrDefault(lane.account.name, addresses.getOrDefault(ANY_LINK, ""));
   }
 }

@@ -1,5 +1,8 @@
 package waves.control.leader;
 
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.Lane;
+
 /**
  * One move's lease on one link. Each of its rate and its allowance is wanted, then granted, and is
  * held against the limits until the agent is known to have let go of it.
@@ -39,6 +42,12 @@ final class LaneLease {
   double steadySinceS = Double.POSITIVE_INFINITY;
   double carriedBytes;
   double carriedAtS = Session.LONG_AGO;
+
+  /** Where it stood among the lanes of the last report, and so where to look first. */
+  int reportedPlace;
+
+  /** As the last grant stated it. */
+  @Nullable Lane stated;
 
   LaneLease(LinkAccount account) {
     this.account = account;

@@ -3,9 +3,9 @@ package waves.control.leader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,7 +48,7 @@ public final class Leader {
   private final Ledger ledger;
   private final SchedulerEffects effects;
   private final Function<Estate, Dispatcher> dispatchers;
-  private final Set<Session> toGrant = new LinkedHashSet<>();
+  private final SequencedSet<Session> toGrant = new LinkedHashSet<>();
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
   private final Outbox outbox;
   private final Lull lull;
@@ -289,9 +289,9 @@ public final class Leader {
     if (tick) {
       tick(nowS);
     }
-    List<Session> due = List.copyOf(toGrant);
-    toGrant.clear();
-    for (Session session : due) {
+    // Clearing the set would cost as much as it ever held, which is every host.
+    while (!toGrant.isEmpty()) {
+      Session session = toGrant.removeFirst();
       if (session.connected) {
         granter.grant(session, nowS);
       }

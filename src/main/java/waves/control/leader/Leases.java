@@ -168,7 +168,12 @@ final class Leases {
 
   /** Whether a limit has to be reviewed before some lane can have its allowance. */
   boolean outgrown() {
-    return crossings.stream().anyMatch(LinkAccount::outgrown);
+    for (LinkAccount account : crossings) {
+      if (account.outgrown()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Something happened to a move that its lanes must follow. */
@@ -232,10 +237,12 @@ final class Leases {
     if (nowS < opensAtS) {
       return false;
     }
+    boolean someOver = false;
     for (Flight flight : flights) {
       if (nowS > flight.leaseEndsAtS) {
         expire(flight);
       }
+      someOver |= !flight.undecided();
     }
     boolean needsLog = false;
     for (Flight flight : flights) {
@@ -243,7 +250,9 @@ final class Leases {
         needsLog |= grant(flight, nowS);
       }
     }
-    flights.removeIf(Leases::close);
+    if (someOver) {
+      flights.removeIf(Leases::close);
+    }
     return needsLog;
   }
 

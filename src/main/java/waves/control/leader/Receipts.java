@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import waves.control.proto.AttemptReport;
 import waves.control.proto.LaneUse;
+import waves.control.proto.Progress;
 import waves.planner.Move.Stage;
 
 /** Enters in the book of leases what sources say they have let go of, and how their lanes fare. */
@@ -54,10 +55,7 @@ final class Receipts {
   }
 
   private void hearUse(Flight flight, LaneLease lane, long progressSeq, double nowS) {
-    LaneUse use = LaneUse.getDefaultInstance();
-    for (LaneUse candidate : flight.sent.getProgress().getLanesList()) {
-      use = candidate.getLink().equals(lane.account.name) ? candidate : use;
-    }
+    LaneUse use = useOf(lane, flight.sent.getProgress());
     if (progressSeq >= lane.allowanceLoweredSeq) {
       long keep = Math.max(lane.wantedAllowanceBytes, lane.grantedAllowanceBytes);
       lane.holdAllowance(Math.min(lane.heldAllowanceBytes, Math.max(keep, use.getHeldBytes())));
@@ -85,6 +83,18 @@ final class Receipts {
       lane.avoidUntilS = nowS + AVOID_S;
       reroute.run();
     }
+  }
+
+  private static LaneUse useOf(LaneLease lane, Progress progress) {
+    int count = progress.getLanesCount();
+    for (int i = 0; i < count; i++) {
+      int place = (lane.reportedPlace + i) % count;
+      if (progress.getLanes(place).getLink().equals(lane.account.name)) {
+        lane.reportedPlace = place;
+        return progress.getLanes(place);
+      }
+    }
+    return LaneUse.getDefaultInstance();
   }
 
   private static boolean isBusy(Flight flight, LaneLease lane, LaneUse use) {
