@@ -39,7 +39,13 @@ run_waves() {
     export MALLOC_ARENA_MAX=2
     options+=(-Xms128m -XX:MaxNewSize=128m)
     ;;
-  simulate | audit) ;;
+  simulate | audit)
+    # One thread waits on memory, so small objects and large pages pay. What outlives one
+    # collection is evidence, and stays. Less inlining halves the compiler's work.
+    options+=(-XX:+UseSerialGC -Xmn256m -XX:MaxTenuringThreshold=1 -XX:MetaspaceSize=128m
+      -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
+    [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
+    ;;
   *)
     # The other commands end before the optimising compiler would pay for itself.
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)

@@ -37,7 +37,7 @@ final class Hypervisor {
   private @Nullable List<Guest> listing;
 
   Hypervisor(Halls halls, Host host, Runnable onChange) {
- this.onChange = onChange;
+    this.onChange = onChange;
     this.halls = halls;
     scene = halls.scene;
     this.host = host;
