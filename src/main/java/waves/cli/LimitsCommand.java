@@ -23,12 +23,15 @@ final class LimitsCommand extends SteeringCommand {
       description = "How far it may be slowed.")
   @Nullable Double throttlePct;
 
+  @Option(names = "--with-group", description = "For every VM of its declared group.")
+  boolean withGroup;
+
   @Override
   void ask(Builder command, ApiClient client) {
     if (downtimeMs == null && throttlePct == null) {
       throw new BadInput("Give --max-downtime-ms, --max-throttle-pct or both.");
     }
-    SetVmLimits.Builder limits = SetVmLimits.newBuilder().setVm(vm);
+    SetVmLimits.Builder limits = SetVmLimits.newBuilder().setVm(vm).setWithGroup(withGroup);
     if (downtimeMs != null) {
       limits.setMaxDowntimeS(downtimeMs / 1000);
     }

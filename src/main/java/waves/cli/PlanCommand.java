@@ -71,6 +71,7 @@ final class PlanCommand implements Callable<Integer> {
     if (cluster.file == null) {
       return Assessment.of(Backlog.of(site, System.currentTimeMillis()), Map.of(), Map.of());
     }
+    System.err.println("Planning from what the cluster of " + cluster.file + " knows.");
     try (ApiClient client = cluster.connect()) {
       return new Preview(site, client).ofHall();
     }

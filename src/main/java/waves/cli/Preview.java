@@ -158,7 +158,8 @@ final class Preview {
             deadline,
             budgets,
             Set.copyOf(status.hosts().cordoned()),
-            Set.copyOf(status.stagingGroups()));
+            Set.copyOf(status.stagingGroups()),
+            Set.copyOf(status.hosts().off()));
     return Assessment.of(new Backlog(site, goals, Map.of(), controls, start), measured, links);
   }
 }

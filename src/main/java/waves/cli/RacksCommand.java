@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.HostStatus;
+import waves.site.BadInput;
 
 @Command(
     name = "racks",
@@ -20,6 +21,9 @@ final class RacksCommand extends ClientCommand {
   @Override
   int run(ApiClient client) throws IOException {
     String hall = client.status().fromHall();
+    if (hall.isEmpty()) {
+      throw new BadInput("The cluster knows no racks yet. Run: waves survey SITE");
+    }
     List<Rack> racks =
         client.hosts().stream()
             .filter(host -> host.hall().equals(hall))

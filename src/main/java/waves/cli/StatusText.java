@@ -53,14 +53,17 @@ final class StatusText {
           case SCHEDULED -> "Scheduled: %s.".formatted(moved);
           case PAUSED -> "PAUSED: %s.".formatted(moved);
           case MOVING ->
-              "Moving: %s%s."
-                  .formatted(
-                      moved, vms.blocked() > 0 ? ", %,d blocked".formatted(vms.blocked()) : "");
-          case BLOCKED -> "BLOCKED: %s, and the rest cannot move.".formatted(moved);
-          case DONE ->
-              "Done: %s%s."
+              "Moving: %s%s%s."
                   .formatted(
                       moved,
+                      some(vms.blocked(), "blocked"),
+                      some(vms.unheard(), "held up by SILENT agents"));
+          case BLOCKED -> "BLOCKED: %s, and the rest cannot move.".formatted(moved);
+          case DONE ->
+              "Done: %s%s%s."
+                  .formatted(
+                      moved,
+                      some(vms.gone(), "GONE"),
                       vms.staying() > 0
                           ? ", but %s is NOT EMPTY".formatted(status.fromHall())
                           : "");
@@ -70,6 +73,10 @@ final class StatusText {
       return state;
     }
     return (deadline < status.epochMs() ? "DEADLINE MISSED. " : "DEADLINE AT RISK. ") + state;
+  }
+
+  private static String some(int vms, String what) {
+    return vms > 0 ? ", %,d %s".formatted(vms, what) : "";
   }
 
   static String names(List<String> names) {
@@ -112,13 +119,16 @@ final class StatusText {
     Long finish = status.finishEpochMs();
     Long deadline = status.deadlineEpochMs();
     if (finish == null) {
-      return "no forecast"
+      return (status.vms().unheard() > 0 ? "not until the silent agents answer" : "no forecast")
           + (deadline == null ? "" : "; the deadline is " + When.words(deadline, now));
     }
     String text =
         When.words(finish, now) + (finish > now ? ", in " + words((finish - now) / 1e3) : "");
     if (status.vms().blocked() > 0) {
       text += " for those that can move";
+    }
+    if (status.vms().unheard() > 0) {
+      text += ", only if the silent agents answer now";
     }
     if (deadline == null) {
       return text;

@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import waves.planner.Blocked.Cause;
 import waves.planner.Forecast.Bound;
+import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Times;
 import waves.site.Units;
@@ -87,9 +89,23 @@ final class Advice {
         blocked(Cause.NO_ROOM).stream().map(Blocked::vm).collect(Collectors.toSet());
     List<Vm> homeless = site.vms().stream().filter(vm -> names.contains(vm.name())).toList();
     if (!homeless.isEmpty()) {
+      List<String> cordoned =
+          plan.backlog().cordoned().stream()
+              .filter(host -> host.hall().equals(site.evacuation().to()))
+              .map(Host::name)
+              .toList();
+      if (!cordoned.isEmpty()) {
+        remedies.add(
+            "lift cordons in %s, which has %,d: %s"
+                .formatted(
+                    site.evacuation().to(),
+                    cordoned.size(),
+                    Shell.command("waves cordon --undo", cordoned.getFirst())));
+      }
       remedies.add(
-          "add hosts to %s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
+          "%sadd hosts to %s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
               .formatted(
+                  cordoned.isEmpty() ? "" : "or ",
                   site.evacuation().to(),
                   Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),

@@ -1,6 +1,7 @@
 package waves.planner;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +21,14 @@ public record Backlog(
     Map<String, String> inFlight,
     Controls controls,
     long epochMs) {
+
+  /** The hosts that would take VMs but for their cordons. */
+  List<Host> cordoned() {
+    return site.hosts().stream()
+        .filter(host -> controls.cordoned().contains(host.name()))
+        .filter(host -> !controls.off().contains(host.name()))
+        .toList();
+  }
 
   /** A site's whole evacuation, as if acknowledged at the given time. */
   public static Backlog of(Site site, long epochMs) {

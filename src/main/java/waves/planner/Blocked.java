@@ -1,11 +1,16 @@
 package waves.planner;
 
-/**
- * A VM that cannot move as things stand.
- *
- * @param reason why, and what would free it
- */
-public record Blocked(String vm, Cause cause, String reason) {
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** A VM that cannot move as things stand. */
+public record Blocked(String vm, Cause cause, @JsonIgnore Obstacle obstacle) {
+  /** Why, and what would free it. */
+  @JsonProperty
+  public String reason() {
+    return obstacle.words();
+  }
+
   /** What is in the way. */
   public enum Cause {
     /** No destination can take it, or another VM of its declared group. */

@@ -12,6 +12,7 @@ import waves.site.Site;
  * @param deadlineEpochMs 0 where there is none yet
  * @param budgets bytes a second, for the links whose budget was changed
  * @param cordoned hosts that take no new VMs
+ * @param off hosts that were declared off, which take none either
  * @param stagingGroups declared groups that may be staged though the site does not allow it
  */
 public record Controls(
@@ -20,9 +21,30 @@ public record Controls(
     long deadlineEpochMs,
     Map<String, Double> budgets,
     Set<String> cordoned,
-    Set<String> stagingGroups) {
+    Set<String> stagingGroups,
+    Set<String> off) {
 
   public static final Controls NONE = new Controls(false, 0, 0, Map.of(), Set.of(), Set.of());
+
+  /** With no host off. */
+  public Controls(
+      boolean paused,
+      long startEpochMs,
+      long deadlineEpochMs,
+      Map<String, Double> budgets,
+      Set<String> cordoned,
+      Set<String> stagingGroups) {
+    this(paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, Set.of());
+  }
+
+  public Controls withOff(Set<String> hosts) {
+    return new Controls(
+        paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, hosts);
+  }
+
+  boolean takesVms(String host) {
+    return !cordoned.contains(host) && !off.contains(host);
+  }
 
   public double budgetBytesPerS(Site site, Link link) {
     return budgets.getOrDefault(link.name(), site.budgetBytesPerS(link));

@@ -53,7 +53,7 @@ final class Job {
   double timeS;
   boolean staged;
   boolean throttled;
-  @Nullable String tooFast;
+  @Nullable Obstacle tooFast;
 
   // Group and order.
   int cluster;

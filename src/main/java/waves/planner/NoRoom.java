@@ -3,6 +3,8 @@ package waves.planner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Units;
 import waves.site.Vm;
 
@@ -14,21 +16,34 @@ final class NoRoom {
   private final Map<Map.Entry<String, Shape>, Hosts> byShape = new HashMap<>();
   private final Backlog backlog;
   private final Destinations book;
+  private final List<Host> cordoned;
 
   NoRoom(Backlog backlog, Destinations book) {
     this.backlog = backlog;
     this.book = book;
+    cordoned = backlog.cordoned();
   }
 
-  String reason(Job job, Vm misfit) {
+  Obstacle obstacle(Job job, Vm misfit) {
     String hall = job.legs.getFirst().goal.hall();
+    String reason = reason(job, misfit, hall);
+    for (Host host : cordoned) {
+      if (host.hall().equals(hall) && couldHold(host, misfit)) {
+        return new Obstacle(
+            reason + "; or lift a cordon", Shell.command("waves cordon --undo", host.name()));
+      }
+    }
+    return new Obstacle(reason, null);
+  }
+
+  private String reason(Job job, Vm misfit, String hall) {
     List<Berth> berths = book.hall(hall);
     String who = misfit.name() + (job.declared ? " of group " + job.name : "");
     String size =
         "%.0f GiB and %.0f vCPUs"
             .formatted(Math.ceil(misfit.memoryBytes() / Units.GIB), Math.ceil(misfit.vcpus()));
     if (berths.isEmpty()) {
-      return "%s has no host that takes new VMs; add one, or lift a cordon".formatted(hall);
+      return "%s has no host that takes new VMs; add one".formatted(hall);
     }
     Hosts hosts =
         byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(berths, misfit));
@@ -46,14 +61,14 @@ final class NoRoom {
         : "%s has no room left for its %s; add hosts there, or free some".formatted(hall, size);
   }
 
-  private boolean couldHold(Berth berth, Vm vm) {
-    return berth.host.memoryBytes() >= vm.memoryBytes()
-        && berth.host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
+  private boolean couldHold(Host host, Vm vm) {
+    return host.memoryBytes() >= vm.memoryBytes()
+        && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
   }
 
   private Hosts count(List<Berth> berths, Vm vm) {
     return new Hosts(
-        berths.stream().filter(berth -> couldHold(berth, vm)).count(),
+        berths.stream().filter(berth -> couldHold(berth.host, vm)).count(),
         berths.stream().filter(berth -> !berth.clashes(vm)).count());
   }
 

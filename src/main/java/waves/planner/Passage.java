@@ -1,5 +1,6 @@
 package waves.planner;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.planner.GroupCopy.Member;
@@ -8,13 +9,19 @@ import waves.site.Limits;
 import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Units;
+import waves.site.Vm;
 
 /**
  * How a unit can cross, by what is known now.
  *
- * @param obstacle why it cannot, and the command that frees it; null if it can
+ * @param obstacle why it cannot; null if it can
  */
-public record Passage(boolean staged, boolean throttled, @Nullable String obstacle) {
+public record Passage(boolean staged, boolean throttled, @Nullable Obstacle obstacle) {
+  private static final double MOST_THROTTLE = 0.99;
+
+  /** The pause limits that may be suggested. */
+  private static final List<Integer> PAUSES_MS = List.of(500, 1000, 2000, 5000, 10_000, 30_000);
+
   /** A throttled guest's writes are left this share of the rate that could just hold them. */
   private static final double THROTTLED_LOAD = 0.2;
 
@@ -36,7 +43,7 @@ public record Passage(boolean staged, boolean throttled, @Nullable String obstac
       GroupCopy.Verdict own = GroupCopy.judge(List.of(member), limits, roomBytesPerS);
       double top = Math.min(member.topBytesPerS(limits), roomBytesPerS);
       if (own.shortfall() != null) {
-        return new Passage(false, false, tooFast(member, own.shortfall(), top));
+        return new Passage(false, false, tooFast(member, own.shortfall(), limits, top));
       }
       throttled |= own.needsThrottle();
     }
@@ -47,19 +54,15 @@ public record Passage(boolean staged, boolean throttled, @Nullable String obstac
     var haul = new Haul(limits, roomBytesPerS);
     members.forEach(member -> haul.add(member, (double) member.vm().memoryBytes()));
     double splitS = haul.timeS();
-    String way;
+    String why = "group %s cannot commit at once: %s; ".formatted(group, words(shortfall));
     if (splitS > limits.maxSplitS() / 2) {
-      way = "staging it would need a max_split_s of %.0f".formatted(Math.ceil(2 * splitS));
+      why += "staging it would need a max_split_s of %.0f; ".formatted(Math.ceil(2 * splitS));
+      return new Passage(false, false, loosened(why, members, limits, roomBytesPerS));
     } else if (controls.allowsStaging(site, group)) {
       return new Passage(true, throttled, null);
-    } else {
-      way = "or let it cross VM by VM: waves staging " + Shell.word(group);
     }
-    return new Passage(
-        false,
-        false,
-        "group %s cannot commit at once: %s; waves limits VM --max-throttle-pct 99 for its VMs; %s"
-            .formatted(group, words(shortfall), way));
+    why += "raise its VMs' limits, or let it cross VM by VM";
+    return new Passage(false, false, new Obstacle(why, Shell.command("waves staging", group)));
   }
 
   /** At the least throttle a move takes endless rounds, so one that needs any gets more. */
@@ -68,17 +71,51 @@ public record Passage(boolean staged, boolean throttled, @Nullable String obstac
     return Math.min(Math.ceil(100 * throttle) / 100, member.vm().maxThrottle());
   }
 
-  private static String tooFast(Member member, Shortfall shortfall, double top) {
+  private static Obstacle tooFast(Member member, Shortfall shortfall, Limits limits, double top) {
     String vm = member.vm().name();
+    String why = "%s writes too fast: %s; ".formatted(vm, words(shortfall));
     double throttle =
         PreCopy.leastThrottle(member.writes(), top, PauseBudget.copyS(member.vm().maxDowntimeS()));
-    String way =
-        throttle <= 0.99
-            ? "waves limits %s --max-throttle-pct %.0f"
-                .formatted(Shell.word(vm), Math.min(99, Math.ceil(100 * throttle) + 10))
-            : "give it a faster path, or a longer pause: waves limits %s --max-downtime-ms N"
-                .formatted(Shell.word(vm));
-    return "%s writes too fast: %s; %s".formatted(vm, words(shortfall), way);
+    if (throttle > MOST_THROTTLE) {
+      return loosened(why, List.of(member), limits, top);
+    }
+    String raise =
+        "waves limits --max-throttle-pct %.0f"
+            .formatted(Math.min(99, Math.ceil(100 * throttle) + 10));
+    return new Obstacle(why + "allow a deeper throttle", Shell.command(raise, vm));
+  }
+
+  /** Names the shortest pause with which, under the deepest throttle, they would converge. */
+  private static Obstacle loosened(
+      String why, List<Member> members, Limits limits, double roomBytesPerS) {
+    String vm = members.getFirst().vm().name();
+    String raise =
+        "waves limits" + (members.size() > 1 ? " --with-group" : "") + " --max-throttle-pct 99";
+    if (converge(members, 0, limits, roomBytesPerS)) {
+      return new Obstacle(why + "allow a deeper throttle", Shell.command(raise, vm));
+    }
+    for (int pauseMs : PAUSES_MS) {
+      if (converge(members, pauseMs / 1000.0, limits, roomBytesPerS)) {
+        return new Obstacle(
+            why + "give it a faster path, or allow a longer pause",
+            Shell.command(raise + " --max-downtime-ms " + pauseMs, vm));
+      }
+    }
+    return new Obstacle(
+        why + "give it a faster path, or leave it out and move it cold",
+        Shell.command("waves exclude", vm));
+  }
+
+  /** Under the deepest throttle, and with this pause limit unless it is 0. */
+  private static boolean converge(
+      List<Member> members, double pauseS, Limits limits, double roomBytesPerS) {
+    List<Member> loose = new ArrayList<>();
+    for (Member member : members) {
+      Vm vm =
+          member.vm().withLimits(pauseS > 0 ? pauseS : member.vm().maxDowntimeS(), MOST_THROTTLE);
+      loose.add(new Member(vm, member.writes(), member.from(), member.to()));
+    }
+    return GroupCopy.judge(loose, limits, roomBytesPerS).shortfall() == null;
   }
 
   private static String words(Shortfall shortfall) {

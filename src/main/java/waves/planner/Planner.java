@@ -191,7 +191,7 @@ public final class Planner {
     NoRoom noRoom = new NoRoom(backlog, book);
     for (Job job : jobs) {
       Vm misfit = homeless.get(job);
-      String reason = misfit != null ? noRoom.reason(job, misfit) : job.tooFast;
+      Obstacle reason = misfit != null ? noRoom.obstacle(job, misfit) : job.tooFast;
       Blocked.Cause cause = misfit != null ? Blocked.Cause.NO_ROOM : Blocked.Cause.WRITES_TOO_FAST;
       if (reason != null) {
         job.legs.forEach(leg -> blocked.add(new Blocked(leg.vm.name(), cause, reason)));

@@ -38,7 +38,8 @@ final class Predictor {
     job.throttled = passage.throttled();
     job.tooFast = passage.obstacle();
     if (job.tooFast != null && job.legs.stream().anyMatch(leg -> rates.isGuess(leg.vm))) {
-      job.tooFast += " (this rests on a guess in vms.csv; waves survey measures it)";
+      String doubt = "by a guess in vms.csv, which a survey would check, ";
+      job.tooFast = new Obstacle(doubt + job.tooFast.reason(), job.tooFast.fix());
     }
     estimate(job);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.report.Report.Tone;
 
@@ -22,16 +23,32 @@ public record Notice(Tone tone, String label, String subject, String text, @Null
   private static final int MOST_NAMED = 4;
   private static final int MOST_REASONS = 100;
 
+  /** One VM's trouble. */
+  public record Case(String vm, String reason, @Nullable String fix) {}
+
   /** One notice for each reason that keeps VMs in this state. */
   public static List<Notice> about(String state, List<VmRow> vms) {
-    Map<String, List<String>> byReason =
+    return about(
+        state,
         vms.stream()
             .filter(vm -> vm.state().equals(state))
-            .collect(groupingBy(VmRow::reason, LinkedHashMap::new, mapping(VmRow::vm, toList())));
+            .map(vm -> new Case(vm.vm(), vm.reason(), null)));
+  }
+
+  /** The same, with the command that would end each. */
+  public static List<Notice> about(String state, Stream<Case> cases) {
+    Map<Case, List<String>> byReason =
+        cases.collect(
+            groupingBy(
+                one -> new Case("", one.reason(), one.fix()),
+                LinkedHashMap::new,
+                mapping(Case::vm, toList())));
     List<Notice> notices = new ArrayList<>();
-    byReason.entrySet().stream()
-        .limit(MOST_REASONS)
-        .forEach(same -> notices.add(warning(state, names(same.getValue()), same.getKey())));
+    byReason.forEach((same, vms) -> {
+      if (notices.size() < MOST_REASONS) {
+        notices.add(new Notice(Tone.WARNING, state, names(vms), same.reason(), same.fix()));
+      }
+    });
     int unlisted = byReason.values().stream().skip(MOST_REASONS).mapToInt(List::size).sum();
     if (unlisted > 0) {
       notices.add(warning(state, unlisted + " more", "Search for \"" + state + "\" to see all."));

@@ -21,6 +21,7 @@ import waves.planner.Dispatcher;
 import waves.planner.Estate;
 import waves.planner.LinkReading;
 import waves.planner.Move;
+import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Pace;
 import waves.planner.PauseBudget;
@@ -51,7 +52,7 @@ final class FixedDispatcher implements Dispatcher {
   private final int concurrency;
   private final Order order;
   private final Set<String> queue = new LinkedHashSet<>();
-  private final Map<String, String> blocked = new LinkedHashMap<>();
+  private final Map<String, Obstacle> blocked = new LinkedHashMap<>();
   private final Map<String, Queue<Double>> rooms = new HashMap<>();
   private final Map<String, AutoConverge> copies = new HashMap<>();
   private final Map<String, Integer> givenUp = new HashMap<>();
@@ -114,7 +115,7 @@ final class FixedDispatcher implements Dispatcher {
     blocked.clear();
     plan.blocked().stream()
         .filter(left -> !queue.contains(left.vm()))
-        .forEach(left -> blocked.put(left.vm(), left.reason()));
+        .forEach(left -> blocked.put(left.vm(), left.obstacle()));
   }
 
   private void admit(
@@ -187,7 +188,7 @@ final class FixedDispatcher implements Dispatcher {
     copies.remove(vm);
     queue.remove(vm);
     if (reason.equals(GAVE_UP) && givenUp.merge(vm, 1, Integer::sum) >= MOST_GIVING_UP) {
-      blocked.put(vm, GAVE_UP);
+      blocked.put(vm, new Obstacle(GAVE_UP, null));
     } else if (estate.goal(vm) != null) {
       queue.add(vm);
     }
@@ -195,12 +196,13 @@ final class FixedDispatcher implements Dispatcher {
 
   @Override
   public Outlook outlook(double nowS) {
-    return new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), blocked, List.of());
+    return new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), blocked, Map.of(), List.of());
   }
 
   @Override
   public String why(String vm, double nowS) {
-    return blocked.getOrDefault(vm, "it waits for one of " + concurrency + " slots");
+    Obstacle obstacle = blocked.get(vm);
+    return obstacle != null ? obstacle.words() : "it waits for one of " + concurrency + " slots";
   }
 
   @Override

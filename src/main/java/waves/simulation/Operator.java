@@ -21,6 +21,7 @@ import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
 import waves.planner.Dispatcher;
+import waves.planner.Obstacle;
 
 /**
  * The client. It asks every scheduler, again and again until one answers, and records every answer.
@@ -104,7 +105,7 @@ final class Operator {
   private List<Event.StatusRead> status(LeaderView view, Collection<String> vms, double sentS) {
     Ledger ledger = view.ledger();
     Dispatcher dispatcher = requireNonNull(view.dispatcher());
-    Map<String, String> blocked = dispatcher.outlook(view.nowS()).blocked();
+    Map<String, Obstacle> blocked = dispatcher.outlook(view.nowS()).blocked();
     List<Event.StatusRead> reads = new ArrayList<>();
     for (String vm : vms) {
       Tracked tracked = ledger.fleet().get(vm);
@@ -119,7 +120,7 @@ final class Operator {
       }
       String reason =
           switch (standing) {
-            case BLOCKED -> blocked.getOrDefault(vm, "");
+            case BLOCKED -> requireNonNull(blocked.get(vm)).words();
             case WAITING -> dispatcher.why(vm, view.nowS());
             default -> "";
           };

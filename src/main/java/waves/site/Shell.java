@@ -8,6 +8,11 @@ public final class Shell {
 
   private Shell() {}
 
+  /** A command that ends in a name, which stays a name though it looks like an option. */
+  public static String command(String start, String name) {
+    return start + (name.startsWith("-") ? " -- " : " ") + word(name);
+  }
+
   /** The name as one word that is safe to paste into a shell. */
   public static String word(String name) {
     return PLAIN.matcher(name).matches() ? name : "'" + name.replace("'", "'\\''") + "'";

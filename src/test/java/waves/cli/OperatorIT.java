@@ -67,6 +67,11 @@ class OperatorIT {
     ok("evacuate", tight.toString(), "--anyway");
     JsonNode first = json("status");
     assertThat(ok("status"))
+        .contains("14 held up by SILENT agents", "not until the silent agents answer");
+    for (String host : List.of("a-1", "a-2", "a-3")) {
+      connect(host);
+    }
+    assertThat(ok("status"))
         .containsPattern("^DEADLINE (AT RISK|MISSED)")
         .contains("AFTER the deadline");
     ok("evacuate", tight.toString());
@@ -81,8 +86,13 @@ class OperatorIT {
     assertThat(json("status").at("/vms/due").asInt())
         .as("the rack's 5, and 2 group mates")
         .isEqualTo(7);
-    assertThat(ok("why", "mail")).contains("a-3 does not answer", "waves resolve --host-off a-3");
+    assertThat(ok("why", "mail")).contains("a-3 does not answer").doesNotContain("--host-off");
     connect("a-3");
+    assertThat(ok("why", "shop-db"))
+        .contains("which holds part of the same group, does not answer");
+    assertThat(ok("status")).startsWith("DEADLINE AT RISK").contains("only if the silent agents");
+    connect("a-1");
+    connect("a-2");
     assertThat(ok("why", "mail")).contains("waves schedule --start now");
     ok("schedule", "--start", "now", "--deadline", "+2h");
     ok("pause");
@@ -117,10 +127,12 @@ class OperatorIT {
     assertThat(status.at("/hosts/cordoned/0").asText()).isEqualTo("b-1");
     assertThat(status.at("/staging_groups/0").asText()).isEqualTo("shop");
     assertThat(ok("status", "mail")).contains("pause 900 ms, throttle 40%");
+    ok("limits", "shop-db", "--with-group", "--max-throttle-pct", "7");
+    assertThat(ok("status", "shop-cache")).contains("throttle 7%");
     assertThat(ok("history").lines())
-        .hasSize(6)
+        .hasSize(7)
         .allMatch(line -> line.contains("olga"))
-        .last()
+        .element(5)
         .asString()
         .contains("REFUSED");
     assertThat(ok("replicas")).startsWith("s0: leader");

@@ -1,5 +1,6 @@
 package waves.planner;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -146,17 +147,42 @@ class PlannerTest {
   void aGuestThatOutrunsItsStreamIsToldTheThrottleThatFreesIt() {
     Hall hall = Hall.of(1, 1);
     hall.addWriter("hot", "a0", "", 2000, 0.3);
-    assertThat(hall.plan().blocked().getFirst().reason()).endsWith("--max-throttle-pct 51");
+    assertThat(hall.plan().blocked().getFirst().reason())
+        .endsWith("waves limits --max-throttle-pct 51 hot");
     hall.vms.replaceAll(vm -> vm.withLimits(0.3, 0.41));
     assertThat(hall.plan().blocked()).isEmpty();
     assertThat(hall.assess().throttled()).containsExactly("hot");
   }
 
   @Test
+  void aGuestThatNoThrottleFreesIsToldThePauseThatDoes() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("hot", "a0", "", 400_000, 0.99);
+    String fix = requireNonNull(hall.plan().blocked().getFirst().obstacle().fix());
+    assertThat(fix).matches("waves limits --max-throttle-pct 99 --max-downtime-ms \\d+ hot");
+    double pauseS = Double.parseDouble(fix.replaceAll(".*-ms | hot", "")) / 1000;
+    hall.vms.replaceAll(vm -> vm.withLimits(pauseS, 0.99));
+    assertThat(hall.plan().blocked()).isEmpty();
+  }
+
+  @Test
+  void aCordonIsOfferedAsTheWayOutButAHostThatIsOffIsNot() {
+    Hall hall = Hall.of(1, 2);
+    hall.add("vm", "a0", 4, "");
+    Backlog all = Backlog.of(hall.site(), 0);
+    var closed = new Controls(false, 0, 0, Map.of(), Set.of("b1"), Set.of(), Set.of("b0"));
+    Assessment plan =
+        Assessment.of(
+            new Backlog(all.site(), all.goals(), Map.of(), closed, 0), Map.of(), Map.of());
+    assertThat(plan.blocked().getFirst().obstacle().fix()).isEqualTo("waves cordon --undo b1");
+    assertThat(plan.remedies().getFirst()).endsWith("waves cordon --undo b1");
+  }
+
+  @Test
   void aBlockThatRestsOnAGuessSaysSoAndYieldsToAMeasurement() {
     Hall hall = Hall.of(1, 1);
     hall.vms.add(new Vm("vm", "a0", 1L << 34, 2, "", "", "", 0.3, 0, 2e9, null, List.of()));
-    assertThat(hall.plan().blocked().getFirst().reason()).contains("rests on a guess");
+    assertThat(hall.plan().blocked().getFirst().reason()).contains("by a guess");
     hall.measured.put("vm", Writes.IDLE);
     assertThat(hall.plan().blocked()).isEmpty();
   }

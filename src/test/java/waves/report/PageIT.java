@@ -77,7 +77,7 @@ class PageIT {
 
   @Test
   void theLivePageOutlivesItsServerAndCallsNoRackSafeOnOldNews() throws Exception {
-    var dispatcher = new StillDispatcher(60, Map.of(OddNames.BLOCKED, "no room: waves limits x"));
+    var dispatcher = new StillDispatcher(60, Map.of(OddNames.BLOCKED, "no room"));
     try (var browser = new Browser();
         var cluster = new LocalCluster(folder, 3).startAll(_ -> dispatcher);
         ApiClient client = cluster.client(OPERATOR);
@@ -95,8 +95,9 @@ class PageIT {
       browser.paste("#token", ReadToken.issue(cluster.credentials(VIEWER), expires));
       browser.awaitText(".rack-list", "Safe to power off: idle"::equals);
       assertThat(browser.texts(NAMES)).containsAll(OddNames.VMS);
-      assertThat(browser.texts("#notices code"))
-          .contains("waves limits x", "waves resolve --host-off '=from'");
+      assertThat(browser.texts("#notices code")).containsExactly("waves limits x");
+      assertThat(browser.texts("#notices p"))
+          .anyMatch(text -> text.contains("agent of =from does not"));
       assertThat(browser.texts(MARKUP)).isEmpty();
 
       cluster.stop(leader);

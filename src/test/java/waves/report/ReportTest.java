@@ -63,7 +63,8 @@ class ReportTest {
     assertThat(report.notices())
         .filteredOn(notice -> notice.subject().equals(OddNames.BLOCKED))
         .singleElement()
-        .satisfies(notice -> assertThat(notice.text()).contains("waves limits '<i>stuck' --max"));
+        .satisfies(notice ->
+            assertThat(notice.text()).contains("waves limits --max-throttle-pct 86 '<i>stuck'"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.LinkReading;
 import waves.planner.Move;
+import waves.planner.Obstacle;
 import waves.planner.Outlook;
 
 /** Admits nothing, so that a test sees requests exactly as the log left them. */
@@ -35,7 +37,14 @@ public record StillDispatcher(double remainingS, Map<String, String> blocked)
 
   @Override
   public Outlook outlook(double nowS) {
-    return new Outlook(remainingS, 1, 3, List.of(), blocked, List.of());
+    return new Outlook(
+        remainingS,
+        1,
+        3,
+        List.of(),
+        Maps.transformValues(blocked, reason -> new Obstacle(reason, "waves limits x")),
+        Map.of(),
+        List.of());
   }
 
   @Override

@@ -73,7 +73,7 @@ class DispatchTest {
     Drill drill = new Drill(with(Drill.hall(3, vm -> vm.withLimits(0.3, 0)), "vm0", load));
     Event.StatusRead read = drill.evacuate().pass(100).status().getFirst();
     assertThat(read.standing()).isEqualTo(Event.Standing.BLOCKED);
-    assertThat(read.reason()).contains("waves limits vm0");
+    assertThat(read.reason()).contains("waves limits --max-throttle-pct");
     Summary summary = drill.finish();
     assertThat(summary.moved()).isEqualTo(3);
     assertThat(summary.timeS()).isLessThan(230);

@@ -192,7 +192,8 @@ final class Commands {
   }
 
   private void limit(SetVmLimits change) throws Refusal {
-    String vm = requests.lookUp(List.of(change.getVm())).getFirst().name();
+    Tracked named = requests.lookUp(List.of(change.getVm())).getFirst();
+    boolean all = change.getWithGroup() && !named.group().isEmpty();
     double downtimeS = change.getMaxDowntimeS();
     if (change.hasMaxDowntimeS() && !(downtimeS > 0 && Double.isFinite(downtimeS))) {
       throw new Refusal("a pause limit must be above 0");
@@ -200,11 +201,13 @@ final class Commands {
     if (!(change.getMaxThrottle() >= 0 && change.getMaxThrottle() <= MOST_THROTTLE)) {
       throw new Refusal("a throttle limit must be from 0 to 99%");
     }
-    if (change.hasMaxDowntimeS()) {
-      ledger.fleet().update(vm, state -> state.setMaxDowntimeS(downtimeS));
-    }
-    if (change.hasMaxThrottle()) {
-      ledger.fleet().update(vm, state -> state.setMaxThrottle(change.getMaxThrottle()));
+    for (String vm : all ? ledger.fleet().members(named.group()) : List.of(named.name())) {
+      if (change.hasMaxDowntimeS()) {
+        ledger.fleet().update(vm, state -> state.setMaxDowntimeS(downtimeS));
+      }
+      if (change.hasMaxThrottle()) {
+        ledger.fleet().update(vm, state -> state.setMaxThrottle(change.getMaxThrottle()));
+      }
     }
   }
 

@@ -96,6 +96,7 @@ final class Details {
   private static String limits(SetVmLimits asked) {
     return "limits "
         + asked.getVm()
+        + only(asked.getWithGroup(), " --with-group")
         + only(
             asked.hasMaxDowntimeS(), " --max-downtime-ms " + number(asked.getMaxDowntimeS() * 1000))
         + only(

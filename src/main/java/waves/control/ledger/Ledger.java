@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -166,6 +167,14 @@ public final class Ledger {
 
   void putAgent(AgentState agent) {
     agents.put(agent.getHost(), agent);
+    if (agent.getOff() != controls.off().contains(agent.getHost())) {
+      Set<String> off = new TreeSet<>(controls.off());
+      if (!off.remove(agent.getHost())) {
+        off.add(agent.getHost());
+      }
+      controls = controls.withOff(off);
+      revise();
+    }
   }
 
   void changeSettings(Consumer<Settings.Builder> change) {
@@ -180,7 +189,8 @@ public final class Ledger {
             settings.getDeadlineEpochMs(),
             new TreeMap<>(settings.getBudgetsMap()),
             new TreeSet<>(settings.getCordonedList()),
-            new TreeSet<>(settings.getStagingGroupsList()));
+            new TreeSet<>(settings.getStagingGroupsList()),
+            controls.off());
     revision++;
     workRevision += controls.plansLike(before) ? 0 : 1;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import waves.planner.Estate;
+import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.site.Units;
 
@@ -26,7 +27,7 @@ final class Account {
   Outlook outlook(int wave, double leftS, double nowS) {
     Planning.Current current = planning.current();
     double chatter = planning.chatterBytesPerS();
-    Map<String, String> blocked = planning.isCurrent() ? lineup.blocked() : Map.of();
+    Map<String, Obstacle> blocked = planning.isCurrent() ? lineup.blocked() : Map.of();
     List<String> warnings = new ArrayList<>(rooms.warnings(chatter, nowS));
     int waves = current == null || planning.isPartial() ? 0 : current.plan().waves().size();
     return new Outlook(
@@ -35,22 +36,23 @@ final class Account {
         waves,
         rooms.outlooks(chatter, nowS),
         blocked,
+        lineup.unheard(),
         warnings);
   }
 
   String why(String vm, Supply supply) {
     Mover mover = convoys.of(vm);
     Ticket ticket = lineup.of(vm);
-    String homeless = lineup.homeless(vm);
+    Obstacle homeless = lineup.homeless(vm);
     boolean holding = estate.controls().holds(estate.epochMs());
     if (mover != null ? mover.convoy.held : holding) {
       return estate.controls().paused()
           ? "the evacuation is paused: waves resume"
           : "the evacuation's start time has not come";
     } else if (homeless != null && mover == null) {
-      return homeless;
+      return homeless.words();
     } else if (ticket != null && mover == null && lineup.isAside(ticket)) {
-      return ticket.blocked != null ? ticket.blocked : ticket.waitingFor;
+      return ticket.blocked != null ? ticket.blocked.words() : ticket.waitingFor;
     } else if (supply.usableBytesPerS() <= 0) {
       return "the links have no room";
     } else if (mover != null) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.Destinations;
 import waves.planner.Estate;
 import waves.planner.GroupCopy.Member;
+import waves.planner.Obstacle;
 import waves.planner.Passage;
 import waves.site.Host;
 import waves.site.Vm;
@@ -44,6 +45,7 @@ final class Clearance {
       lineup.setAside(ticket, ticket.waitingFor, ticket.backOffUntilS);
       return null;
     }
+    ticket.unheard = null;
     boolean split = splits.isSplit(ticket.unit);
     List<Member> members = new ArrayList<>();
     String obstacle = null;
@@ -57,7 +59,7 @@ final class Clearance {
       if (to != null) {
         members.add(new Member(vm, sampler.of(vm).writes, estate.host(vm.host()), to));
       } else if (mover == null || mover.convoy.abandoned != null) {
-        obstacle = obstacle(vm, book);
+        obstacle = obstacle(ticket, vm, book, nowS);
       }
     }
     if (obstacle != null && (!split || members.isEmpty())) {
@@ -85,11 +87,11 @@ final class Clearance {
       passage = Passage.of(members, split, estate.inventory(), estate.controls(), room);
     }
 
-    String obstacle = passage.obstacle();
+    Obstacle obstacle = passage.obstacle();
     if (obstacle != null) {
       members.forEach(member -> sampler.refresh(sampler.of(member.vm()), BLOCKED_FRESH_S, nowS));
       ticket.blocked = obstacle;
-      lineup.setAside(ticket, obstacle, nowS + BLOCKED_LOOK_AGAIN_S);
+      lineup.setAside(ticket, obstacle.words(), nowS + BLOCKED_LOOK_AGAIN_S);
       return null;
     } else if (passage.staged() && !split && splits.isStagingAny()) {
       lineup.setAside(
@@ -114,13 +116,14 @@ final class Clearance {
     return other != null ? other : host;
   }
 
-  private String obstacle(Vm vm, Destinations book) {
+  private String obstacle(Ticket ticket, Vm vm, Destinations book, double nowS) {
     Host to = book.hostOf(vm.name());
     if (!estate.reachable(vm.host())) {
       return "the agent of %s, the host of %s, is not connected".formatted(vm.host(), vm.name());
     } else if (!estate.mayStart(vm.name()) || convoys.of(vm.name()) != null) {
       return "the last attempt of %s has yet to be cleared away".formatted(vm.name());
     } else if (to != null && !estate.reachable(to.name())) {
+      ticket.unheard = nowS - ticket.homelessSinceS >= HOMELESS_S ? to.name() : null;
       return "the agent of %s, the destination of %s, is not connected, and no other host has room"
           .formatted(to.name(), vm.name());
     }

@@ -6,7 +6,6 @@ import waves.planner.Estate;
 import waves.planner.GroupCopy;
 import waves.planner.GroupCopy.Member;
 import waves.planner.Passage;
-import waves.site.Shell;
 
 /**
  * Watches convoys. The model says who needs a throttle; a convoy that stops converging all the same
@@ -118,12 +117,7 @@ final class Corrector {
       convoy.movers.forEach(mover -> sampler.refresh(mover.writer, 1, convoy.judgedAtS));
     }
     if (convoy.strikes > MOST_STRIKES || isOverdrawn(convoy, memory)) {
-      String vm = convoy.movers.size() == 1 ? convoy.movers.getFirst().vm.name() : "VM";
-      return new Failure(
-          ("it did not converge within its limits: waves limits %s --max-throttle-pct N, or"
-                  + " --max-downtime-ms N")
-              .formatted(Shell.word(vm)),
-          true);
+      return new Failure("it did not converge within its limits", true);
     }
     return null;
   }

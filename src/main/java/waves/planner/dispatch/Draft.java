@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import waves.planner.Blocked;
 import waves.planner.Cut;
 import waves.planner.Goal;
+import waves.planner.Obstacle;
 import waves.planner.Plan;
 import waves.planner.Unit;
 import waves.planner.Wave;
@@ -29,7 +30,7 @@ import waves.site.Vm;
 final class Draft {
   final NavigableSet<Ticket> tickets = new TreeSet<>(Lineup.BY_PLACE);
   final Map<String, Ticket> byVm = new HashMap<>();
-  final Map<String, String> homeless = new LinkedHashMap<>();
+  final Map<String, Obstacle> homeless = new LinkedHashMap<>();
   final Supply.Ports ports = new Supply.Ports();
 
   Draft(Plan plan, Cut cut) {
@@ -58,7 +59,7 @@ final class Draft {
     }
     for (Blocked blocked : plan.blocked()) {
       if (blocked.cause() == Blocked.Cause.NO_ROOM) {
-        homeless.put(blocked.vm(), blocked.reason());
+        homeless.put(blocked.vm(), blocked.obstacle());
       }
     }
   }

@@ -5,11 +5,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Obstacle;
+import waves.site.Shell;
 import waves.site.Vm;
 
 /**
@@ -31,7 +34,7 @@ final class Lineup {
   private final NavigableSet<Ticket> aside =
       new TreeSet<>(Comparator.<Ticket>comparingDouble(t -> t.lookAtS).thenComparing(BY_PLACE));
   private Map<String, Ticket> byVm = new HashMap<>();
-  private Map<String, String> homeless = new LinkedHashMap<>();
+  private Map<String, Obstacle> homeless = new LinkedHashMap<>();
 
   /** Only a ticket that has ever been set aside has a record to hand on. */
   private Set<Ticket> recorded = new LinkedHashSet<>();
@@ -125,7 +128,10 @@ final class Lineup {
   void failed(Ticket ticket, String reason, boolean futile, double nowS) {
     double waitS = Math.min(MOST_BACK_OFF_S, LEAST_BACK_OFF_S * Math.pow(2, ticket.failures++));
     if (futile && ++ticket.futile >= MOST_FUTILE) {
-      ticket.blocked = "it has failed %d times; the last time, %s".formatted(ticket.futile, reason);
+      String why =
+          "it has failed %d times; the last time, %s; loosen its limits"
+              .formatted(ticket.futile, reason);
+      ticket.blocked = new Obstacle(why, looser(ticket.unit.vms()));
       waitS = BLOCKED_BACK_OFF_S;
     } else if (futile) {
       waitS = Math.max(waitS, FUTILE_BACK_OFF_S * (ticket.futile - 1));
@@ -135,15 +141,26 @@ final class Lineup {
         ticket, "it backs off before its next attempt; the last ended as " + reason, nowS + waitS);
   }
 
+  /** The command that allows the deepest throttle, or where that is allowed, twice the pause. */
+  private static String looser(List<Vm> vms) {
+    double pauseS = vms.stream().mapToDouble(Vm::maxDowntimeS).max().orElseThrow();
+    String change =
+        vms.stream().anyMatch(vm -> vm.maxThrottle() < 0.99)
+            ? " --max-throttle-pct 99"
+            : " --max-downtime-ms %.0f".formatted(2000 * pauseS);
+    return Shell.command(
+        "waves limits" + (vms.size() > 1 ? " --with-group" : "") + change, vms.getFirst().name());
+  }
+
   boolean hasHomeless() {
     return !homeless.isEmpty();
   }
 
   /** By VM, why it cannot move. */
-  Map<String, String> blocked() {
-    Map<String, String> blocked = new LinkedHashMap<>(homeless);
+  Map<String, Obstacle> blocked() {
+    Map<String, Obstacle> blocked = new LinkedHashMap<>(homeless);
     for (Ticket ticket : aside) {
-      String reason = ticket.blocked;
+      Obstacle reason = ticket.blocked;
       if (reason != null) {
         for (Vm vm : ticket.unit.vms()) {
           blocked.put(vm.name(), reason);
@@ -153,7 +170,19 @@ final class Lineup {
     return blocked;
   }
 
-  @Nullable String homeless(String vm) {
+  /** By VM, the silent destination that it waits for. */
+  Map<String, String> unheard() {
+    Map<String, String> unheard = new LinkedHashMap<>();
+    for (Ticket ticket : aside) {
+      String host = ticket.unheard;
+      if (host != null) {
+        ticket.unit.vms().forEach(vm -> unheard.put(vm.name(), host));
+      }
+    }
+    return unheard;
+  }
+
+  @Nullable Obstacle homeless(String vm) {
     return homeless.get(vm);
   }
 }

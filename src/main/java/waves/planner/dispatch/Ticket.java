@@ -3,6 +3,7 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Obstacle;
 import waves.planner.Unit;
 
 /** A unit's place in the {@link Lineup}, and its record, which outlives plans. */
@@ -42,7 +43,10 @@ final class Ticket {
   String waitingFor = "";
 
   /** Why it cannot move as things stand, and what would free it. */
-  @Nullable String blocked;
+  @Nullable Obstacle blocked;
+
+  /** The silent destination that it is set aside for. */
+  @Nullable String unheard;
 
   int failures;
 

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The evacuation at one moment, after everything that was committed before it was asked for. Lists
  * of VMs and hosts hold the first {@link #MOST_LISTED}; the counts are whole.
  *
- * @param finishEpochMs when the last VM moved, or is forecast to; null where there is no forecast
+ * @param finishEpochMs when the last VM moved, or is forecast to if every silent agent answers at
+ *     once; null where there is no forecast
  * @param late whether the deadline is missed, or will be as things stand
  * @param wave the one under way, from 1; 0 before there is a plan
  * @param stopped guests that have run nowhere for longer than their limit, the longest first
@@ -63,9 +64,17 @@ public record Status(
    * @param due moved, moving, waiting and blocked together
    * @param moving admitted and not yet running at the destination, stopped ones included
    * @param staying in the hall that is being emptied, and not due to leave it
+   * @param unheard those of the moving and waiting that need a silent agent to answer
    */
   public record Counts(
-      int due, int moved, int moving, int waiting, int blocked, int staying, int gone) {}
+      int due,
+      int moved,
+      int moving,
+      int waiting,
+      int blocked,
+      int staying,
+      int gone,
+      int unheard) {}
 
   /**
    * One link's load.

@@ -3,10 +3,10 @@ package waves.scheduler.view;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import waves.report.Notice;
 import waves.report.Report.Tone;
-import waves.report.VmRow;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.site.Times;
@@ -17,11 +17,12 @@ final class Attention {
 
   private Attention() {}
 
-  static List<Notice> of(Status status, List<VmRow> vms) {
+  static List<Notice> of(Status status, List<VmStatus> vms) {
     var attention = new Attention();
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
-    attention.notices.addAll(Notice.about(VmRow.BLOCKED, vms));
+    attention.vms(vms, VmStatus.State.BLOCKED);
+    attention.vms(vms, VmStatus.State.GONE);
     attention.hosts(status.hosts());
     attention.queues(status);
     attention.notices.sort(Comparator.comparing(Notice::tone).reversed());
@@ -50,6 +51,15 @@ final class Attention {
       Tone tone = split.forS() > split.limitS() ? Tone.ALARM : Tone.WARNING;
       notices.add(new Notice(tone, "split", split.group(), text, null));
     }
+  }
+
+  private void vms(List<VmStatus> vms, VmStatus.State state) {
+    notices.addAll(
+        Notice.about(
+            state.name().toLowerCase(Locale.ROOT),
+            vms.stream()
+                .filter(vm -> vm.state() == state)
+                .map(vm -> new Notice.Case(vm.vm(), vm.reason(), vm.fix()))));
   }
 
   private void queues(Status status) {

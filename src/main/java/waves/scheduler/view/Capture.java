@@ -57,13 +57,14 @@ public final class Capture {
 
   public Picture picture() {
     boolean stocked = ledger.hasInventory();
+    List<Tracked> vms = stocked ? ledger.fleet().copyOfAll() : List.of();
     return new Picture(
         new Picture.Facts(
             leader,
             stocked ? ledger.fleet().site() : null,
             ledger.settings(),
-            stocked ? ledger.fleet().copyOfAll() : List.of(),
-            rows(flights(_ -> true)),
+            vms,
+            rows(flights(_ -> true), vms),
             glance.hosts(),
             links(),
             outlook,
@@ -81,7 +82,9 @@ public final class Capture {
     Dispatcher dispatcher = view.dispatcher();
     boolean due = ledger.fleet().goal(vm) != null;
     String turn = dispatcher != null && due ? dispatcher.why(name, view.nowS()) : null;
-    return rows(flights(name::equals)).row(vm, turn);
+    Fleet fleet = ledger.fleet();
+    List<Tracked> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
+    return rows(flights(name::equals), group).row(vm, turn);
   }
 
   /** The rest of the work, for another thread. */
@@ -112,7 +115,7 @@ public final class Capture {
     };
   }
 
-  private VmRows rows(Map<String, Flight> flights) {
+  private VmRows rows(Map<String, Flight> flights, List<Tracked> vms) {
     Map<String, SplitState> splits = new LinkedHashMap<>();
     List<String> splitVms = new ArrayList<>();
     String hall = "";
@@ -132,7 +135,7 @@ public final class Capture {
         outlook.blocked(),
         splits,
         splitVms,
-        glance.silent());
+        new Silence(glance.silent(), outlook.unheard(), vms));
   }
 
   /** By VM. An attempt that still holds its guest outranks a later one. */

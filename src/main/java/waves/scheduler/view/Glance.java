@@ -15,7 +15,7 @@ import waves.planner.Outlook;
 record Glance(Outlook outlook, List<HostFacts> hosts, Set<String> silent) {
   static final Glance NONE =
       new Glance(
-          new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), List.of()),
+          new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
           List.of(),
           Set.of());
 
@@ -28,6 +28,7 @@ record Glance(Outlook outlook, List<HostFacts> hosts, Set<String> silent) {
         live.waves(),
         List.copyOf(live.links()),
         new HashMap<>(live.blocked()),
+        new HashMap<>(live.unheard()),
         List.copyOf(live.warnings()));
   }
 }

@@ -80,7 +80,7 @@ public final class NightReport {
         heading(vms),
         Figures.costs(vms),
         List.of(),
-        Attention.of(status, vms),
+        Attention.of(status, night.vms()),
         burnDown(),
         links(),
         racks(vms),
@@ -134,7 +134,9 @@ public final class NightReport {
       case MOVING -> moving();
       case DONE -> {
         String rest = staying == 0 ? "" : "; " + Figures.count(staying) + " still in the hall";
-        Tone tone = late ? Tone.ALARM : staying == 0 ? Tone.GOOD : Tone.WARNING;
+        int gone = status.vms().gone();
+        rest += gone == 0 ? "" : "; " + Figures.count(gone) + " gone";
+        Tone tone = late ? Tone.ALARM : rest.isEmpty() ? Tone.GOOD : Tone.WARNING;
         yield new Verdict(tone, (late ? "Done, late" : "Done") + rest);
       }
     };
@@ -144,6 +146,9 @@ public final class NightReport {
     if (status.vms().blocked() > 0) {
       return new Verdict(
           Tone.ALARM, "Moving; " + Figures.count(status.vms().blocked()) + " blocked");
+    } else if (status.late() && status.vms().unheard() > 0) {
+      return new Verdict(
+          Tone.ALARM, "Silent agents hold up " + Figures.count(status.vms().unheard()));
     } else if (status.late()) {
       return new Verdict(Tone.ALARM, "Behind the deadline");
     }
@@ -157,7 +162,10 @@ public final class NightReport {
 
   /** All but the VMs that were outside the hall throughout. */
   private boolean takesPart(VmStatus vm) {
-    return vm.hall().equals(status.fromHall()) || vm.dueIn() != null || vm.attempts() > 0;
+    return vm.state() == VmStatus.State.GONE
+        || vm.hall().equals(status.fromHall())
+        || vm.dueIn() != null
+        || vm.attempts() > 0;
   }
 
   private VmRow row(VmStatus vm) {

@@ -158,7 +158,7 @@ public final class Picture {
     Status.Counts counts = tally.counts();
     if (state == State.DONE) {
       return orNull(tally.lastSwitchEpochMs);
-    } else if (counts.moving() + counts.waiting() == 0
+    } else if (counts.moving() + counts.waiting() == counts.unheard()
         || outlook.wave() == 0
         || !Double.isFinite(outlook.remainingS())) {
       return null;
@@ -177,7 +177,8 @@ public final class Picture {
     // A new leader has no forecast for a moment, and no warning either.
     Outlook outlook = facts.outlook();
     boolean choked = !Double.isFinite(outlook.remainingS()) && !outlook.warnings().isEmpty();
-    boolean stuck = counts.blocked() > 0 || choked;
+    boolean unheard = counts.unheard() > 0 && outlook.wave() > 0;
+    boolean stuck = counts.blocked() > 0 || unheard || choked;
     return counts.moved() < counts.due() && (stuck || facts.rows().epochMs() > deadline);
   }
 

@@ -1,12 +1,22 @@
 package waves.scheduler.view;
 
 import org.jspecify.annotations.Nullable;
+import waves.planner.Obstacle;
 import waves.site.Shell;
 
 /** Why a VM is where it is, and the command that would free it. */
 record Reason(String text, @Nullable String fix) {
   Reason(String text) {
     this(text, null);
+  }
+
+  /** An obstacle that no command removes is one of room, which only new files can add. */
+  static Reason of(Obstacle obstacle) {
+    return obstacle.fix() != null
+        ? new Reason(sentence(obstacle.reason()), obstacle.fix())
+        : new Reason(
+            sentence(obstacle.reason()) + " Then give the cluster the changed files.",
+            "waves survey SITE");
   }
 
   /**
@@ -23,10 +33,8 @@ record Reason(String text, @Nullable String fix) {
 
   /** A command about something that a user named, safe to paste into a shell. */
   static String command(String start, String name) {
-    String quoted = Shell.word(name);
-    if (!name.startsWith("-")) {
-      return start + " " + quoted;
-    }
-    return start + (start.endsWith("--host-off") ? "=" : " -- ") + quoted;
+    return name.startsWith("-") && start.endsWith("--host-off")
+        ? start + "=" + Shell.word(name)
+        : Shell.command(start, name);
   }
 }

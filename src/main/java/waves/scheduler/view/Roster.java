@@ -40,7 +40,7 @@ final class Roster {
       if (notable.get(i)) {
         tally.count(vms.get(i));
       } else if (states[i] == State.WAITING) {
-        tally.countQueued(vms.get(i), hosts[i], bytes[i]);
+        tally.countQueued(vms.get(i), bytes[i]);
       } else {
         tally.countSettled(states[i], halls[i], bytes[i], switchedEpochMs[i]);
       }

@@ -4,11 +4,11 @@ import static waves.scheduler.api.Status.MOST_LISTED;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -33,13 +33,14 @@ final class Tally {
   private final List<VmStatus> moving = new ArrayList<>();
   private final List<VmStatus> overstaying = new ArrayList<>();
   private final Map<Reason, Queue> queues = new LinkedHashMap<>();
-  private final Map<String, Queue> queuesByHost = new HashMap<>();
+  private @Nullable Queue plain;
   private int movedVms;
   private int movingVms;
   private int waitingVms;
   private int blockedVms;
   private int stayingVms;
   private int goneVms;
+  private int unheardVms;
 
   Tally(VmRows rows) {
     this.rows = rows;
@@ -47,7 +48,8 @@ final class Tally {
 
   Status.Counts counts() {
     int due = movedVms + movingVms + waitingVms + blockedVms;
-    return new Status.Counts(due, movedVms, movingVms, waitingVms, blockedVms, stayingVms, goneVms);
+    return new Status.Counts(
+        due, movedVms, movingVms, waitingVms, blockedVms, stayingVms, goneVms, unheardVms);
   }
 
   List<VmStatus> stopped() {
@@ -83,16 +85,18 @@ final class Tally {
     return new Status.Waiting(queue.vms, queue.first, reason.text(), reason.fix());
   }
 
-  /** Counts a VM that waits for nothing but its host and the operator's settings. */
-  void countQueued(Tracked vm, String host, long bytes) {
-    // The hosts that answer all have one reason.
-    String key = !rows.silent().isEmpty() && rows.silent().contains(host) ? host : "";
-    Queue queue = queuesByHost.get(key);
-    if (queue == null) {
-      queue = queue(rows.queuedOn(host), vm);
-      queuesByHost.put(key, queue);
+  /** Counts a VM that waits for nothing but silent agents and the operator's settings. */
+  void countQueued(Tracked vm, long bytes) {
+    Reason unheard = rows.silent().isEmpty() ? null : rows.unheard(vm);
+    if (unheard != null) {
+      unheardVms++;
+      enqueue(queue(unheard, vm), bytes);
+      return;
     }
-    enqueue(queue, bytes);
+    if (plain == null) {
+      plain = queue(rows.queued(), vm);
+    }
+    enqueue(plain, bytes);
   }
 
   /** Counts a VM that has no move ahead. */
@@ -113,6 +117,10 @@ final class Tally {
   void count(Tracked vm) {
     long bytes = vm.vm().memoryBytes();
     VmStatus.State state = rows.state(vm);
+    switch (state) {
+      case WAITING, MOVING, STOPPED -> unheardVms += rows.unheard(vm) != null ? 1 : 0;
+      default -> {}
+    }
     switch (state) {
       case GONE, STAYING, EXCLUDED, CANCELLED, MOVED ->
           countSettled(state, vm.host().hall(), bytes, vm.state().getSwitchedEpochMs());

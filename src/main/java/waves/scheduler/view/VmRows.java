@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
@@ -13,6 +12,7 @@ import waves.control.proto.SplitState;
 import waves.control.proto.Step;
 import waves.control.proto.VmState;
 import waves.planner.Controls;
+import waves.planner.Obstacle;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Times;
@@ -23,17 +23,16 @@ import waves.site.Times;
  * @param flights by VM, its latest unsettled attempt
  * @param blocked by VM, the dispatcher's reason
  * @param splitVms the members of the groups that are split
- * @param silent hosts whose agent the leader does not hear
  */
 record VmRows(
     long epochMs,
     String fromHall,
     Controls controls,
     Map<String, Flight> flights,
-    Map<String, String> blocked,
+    Map<String, Obstacle> blocked,
     Map<String, SplitState> splits,
     List<String> splitVms,
-    Set<String> silent) {
+    Silence silent) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
       new Reason("The start time has not come.", "waves schedule --start now");
@@ -41,7 +40,7 @@ record VmRows(
       new Reason("Admitted, and waiting for its share of the links.");
   static final Reason QUEUED = new Reason("Queued behind other moves, for room on the links.");
 
-  /** The VMs of which there may be more to say than {@link #atRest} and {@link #queuedOn} do. */
+  /** The VMs of which there may be more to say than {@link #atRest} and {@link #queued} do. */
   Stream<String> notable() {
     return Stream.of(flights.keySet(), blocked.keySet(), splitVms).flatMap(Collection::stream);
   }
@@ -118,9 +117,11 @@ record VmRows(
 
   /** What a VM in the state {@code WAITING} waits for. */
   Reason waiting(Tracked vm) {
-    String host = vm.host().name();
-    Reason reason =
-        splits.containsKey(vm.group()) && !silent.contains(host) ? QUEUED : queuedOn(host);
+    Reason unheard = unheard(vm);
+    if (unheard != null) {
+      return unheard;
+    }
+    Reason reason = splits.containsKey(vm.group()) ? QUEUED : queued();
     Flight earlier = flights.get(vm.name());
     if (reason.equals(QUEUED)
         && earlier != null
@@ -132,13 +133,29 @@ record VmRows(
     return reason;
   }
 
-  /** What holds up a host's VMs as a whole. */
-  Reason queuedOn(String host) {
-    if (silent.contains(host)) {
-      String advice =
-          " does not answer. Start it. Only if the host is powered off, give its VMs up as gone.";
-      return new Reason("The agent of " + host + advice, hostOff(host));
-    } else if (controls.holds(epochMs)) {
+  /**
+   * The silent agent that keeps a VM from starting, if one does. No command is offered: to declare
+   * its host off would give up guests that are most likely running.
+   */
+  @Nullable Reason unheard(Tracked vm) {
+    String host = vm.host().name();
+    String whose = "";
+    if (!silent.contains(host)) {
+      host = splits.containsKey(vm.group()) ? null : silent.ofMate(vm);
+      whose = ", which holds part of the same group,";
+    }
+    if (host == null) {
+      host = silent.ofDestination(vm);
+      whose = ", the only destination with room,";
+    }
+    return host == null
+        ? null
+        : new Reason("The agent of %s%s does not answer. Start it.".formatted(host, whose));
+  }
+
+  /** What the operator's settings leave a queued VM to wait for. */
+  Reason queued() {
+    if (controls.holds(epochMs)) {
       return controls.paused() ? PAUSED : EARLY;
     }
     return QUEUED;
@@ -168,7 +185,7 @@ record VmRows(
           new Reason(
               "Its move was cancelled.", inHall ? Reason.command("waves move", vm.name()) : null);
       case WAITING -> waiting(vm);
-      case BLOCKED -> new Reason(Reason.sentence(blocked.getOrDefault(vm.name(), "")));
+      case BLOCKED -> Reason.of(requireNonNull(blocked.get(vm.name())));
       case MOVED -> new Reason("It has moved.");
       case GONE ->
           new Reason("It no longer runs: it was shut down or deleted, or its host is off.");

@@ -19,6 +19,7 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.control.proto.VmState;
 import waves.planner.Controls;
+import waves.planner.Obstacle;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.VmStatus.State;
@@ -33,10 +34,18 @@ class VmRowsTest {
   private static final Host DESTINATION = new Host("b-1", "b", "r", 0, 0, 0);
 
   private final Map<String, Flight> flights = new HashMap<>();
-  private final Map<String, String> blocked = new HashMap<>();
+  private final Map<String, Obstacle> blocked = new HashMap<>();
   private final Set<String> silent = new HashSet<>();
   private final VmRows rows =
-      new VmRows(0, "a", Controls.NONE, flights, blocked, Map.of(), List.of(), silent);
+      new VmRows(
+          0,
+          "a",
+          Controls.NONE,
+          flights,
+          blocked,
+          Map.of(),
+          List.of(),
+          new Silence(silent, Map.of(), List.of()));
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
@@ -44,10 +53,34 @@ class VmRowsTest {
     for (int i = 0; i < 5; i++) {
       vms.add(vm("vm-" + i, DESTINATION));
     }
-    blocked.put("stuck", "It writes too fast.");
+    blocked.put("stuck", new Obstacle("it writes too fast", "waves limits stuck"));
     var tally = new Roster().tally(vms, rows);
-    assertThat(tally.counts()).isEqualTo(new Status.Counts(6, 5, 0, 0, 1, 0, 0));
+    assertThat(tally.counts()).isEqualTo(new Status.Counts(6, 5, 0, 0, 1, 0, 0, 0));
     assertThat(tally.blocked).extracting(VmStatus::reason).containsExactly("It writes too fast.");
+    assertThat(tally.blocked).extracting(VmStatus::fix).containsExactly("waves limits stuck");
+  }
+
+  @Test
+  void aSilentAgentHoldsUpItsVmsTheirGroupsAndThoseBoundForItAndNoCommandIsOffered() {
+    var other = new Host("a-2", "a", "r", 0, 0, 0);
+    List<Tracked> vms =
+        List.of(
+            vm("own", SOURCE, "g"), vm("mate", other, "g"), vm("bound", other), vm("free", other));
+    var silence = new Silence(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), vms);
+    var tally =
+        new Roster()
+            .tally(
+                vms,
+                new VmRows(0, "a", Controls.NONE, flights, blocked, Map.of(), List.of(), silence));
+    assertThat(tally.counts().unheard()).isEqualTo(3);
+    assertThat(tally.waiting())
+        .allMatch(some -> some.fix() == null)
+        .extracting(Status.Waiting::reason)
+        .containsExactly(
+            "The agent of a-1 does not answer. Start it.",
+            "The agent of a-1, which holds part of the same group, does not answer. Start it.",
+            "The agent of b-1, the only destination with room, does not answer. Start it.",
+            VmRows.QUEUED.text());
   }
 
   @Test
@@ -110,7 +143,8 @@ class VmRowsTest {
       switch (random.nextInt(7)) {
         case 0 -> fly(name, Outcome.forNumber(random.nextInt(5)), Step.COPYING, Step.COPYING, 0);
         case 1 -> flights.remove(name);
-        case 2 -> blocked.compute(name, (_, was) -> was == null ? "No room." : null);
+        case 2 ->
+            blocked.compute(name, (_, was) -> was == null ? new Obstacle("no room", null) : null);
         case 3 -> vms.removeIf(vm -> vm.name().equals(name));
         case 4 -> Collections.shuffle(vms, random);
         default -> {
@@ -157,7 +191,11 @@ class VmRowsTest {
   }
 
   private static Tracked vm(String name, Host host) {
-    var vm = new Vm(name, host.name(), 1, 1, "", "", "", 0.3, 0, null, null, List.of());
+    return vm(name, host, "");
+  }
+
+  private static Tracked vm(String name, Host host, String group) {
+    var vm = new Vm(name, host.name(), 1, 1, "", group, "", 0.3, 0, null, null, List.of());
     var state =
         VmState.newBuilder().setGoalHall("b").setSwitchedEpochMs(host.equals(SOURCE) ? 0 : 1);
     return new Tracked(vm, vm, host, state.build());
