@@ -71,6 +71,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     }
     inOrder(() -> {
       var copied = host.hypervisor().progress(id.vm());
+      stream.expect(stopping ? 0 : copied.remainingBytes());
       progressed(
           Progress.newBuilder()
               .setSentBytes(copied.sentBytes())
@@ -87,6 +88,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
 
   void stop() {
     stopping = true;
+    stream.expect(0);
     inOrder(() -> host.hypervisor().stopAndFinish(id.vm()));
   }
 

@@ -1,15 +1,17 @@
 package waves.agent.stream;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 
 /**
  * A lane's format. The source sends one {@link Opening}, then frames: an eight-byte header with a
- * stream offset and a length, and that many bytes. An empty frame is a ping. The destination sends
- * replies, each a kind byte and its fields.
+ * bulk flag, a stream offset and a length, and that many bytes. An empty frame is a ping. The
+ * destination sends replies, each a kind byte and its fields.
  */
 final class Frames {
   static final int HEADER_BYTES = Long.BYTES;
@@ -19,45 +21,66 @@ final class Frames {
 
   /**
    * Followed by a byte, how many more frames have arrived (the opening counts as one), and a long,
-   * how much of the stream the destination's hypervisor has taken.
+   * how much of the stream the destination has taken.
    */
   static final int ACK = 1;
+
+  static final int ACK_BYTES = 2 + Long.BYTES;
+  static final int MOST_FRAMES_AN_ACK = 255;
 
   /** The destination holds the full state. Each connection repeats it. */
   static final int CONFIRMED = 2;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int LENGTH_BITS = 16;
 
-  static final long MAX_STREAM_BYTES = 1L << (Long.SIZE - LENGTH_BITS);
+  static final long MAX_STREAM_BYTES = 1L << (Long.SIZE - 1 - LENGTH_BITS);
 
   private Frames() {}
 
-  static long header(long offset, int length) {
-    return offset << LENGTH_BITS | length;
+  /**
+   * A frame's header.
+   *
+   * @param bulk much more follows, so the destination may keep this until it has a batch
+   */
+  static long header(long offset, int length, boolean bulk) {
+    return (bulk ? Long.MIN_VALUE : 0) | offset << LENGTH_BITS | length;
+  }
+
+  static boolean isBulk(long header) {
+    return header < 0;
   }
 
   static long offset(long header) {
-    return header >>> LENGTH_BITS;
+    return (header & Long.MAX_VALUE) >>> LENGTH_BITS;
   }
 
   static int length(long header) {
     return (int) (header & ((1 << LENGTH_BITS) - 1));
   }
 
-  /** Says which stream a connection carries, and for which link. */
+  /** Adds to a field that may span TLS records, and returns whether it is now whole. */
+  static boolean collect(ByteBuffer from, ByteBuffer field) {
+    int length = Math.min(from.remaining(), field.remaining());
+    field.put(from.array(), from.position(), length);
+    from.position(from.position() + length);
+    return !field.hasRemaining();
+  }
+
+  /** Says which stream a connection carries, and for which link. It is one TLS record. */
   record Opening(StreamId stream, String link) {
-    byte[] toBytes() throws IOException {
+    ByteBuffer toBytes() throws IOException {
       var bytes = new ByteArrayOutputStream();
       var out = new DataOutputStream(bytes);
       out.writeByte(VERSION);
       out.writeUTF(stream.vm());
       out.writeLong(stream.attempt());
       out.writeUTF(link);
-      return bytes.toByteArray();
+      return ByteBuffer.wrap(bytes.toByteArray());
     }
 
-    static Opening read(DataInputStream in) throws IOException {
+    static Opening read(ByteBuffer record) throws IOException {
+      var in = new DataInputStream(new ByteArrayInputStream(record.array(), 0, record.limit()));
       int version = in.readUnsignedByte();
       if (version != VERSION) {
         throw new ProtocolException("stream format " + version + " is not " + VERSION);

@@ -1,8 +1,8 @@
 package waves.agent.stream;
 
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -12,20 +12,21 @@ import java.util.function.Consumer;
 import waves.net.Identity;
 import waves.net.SecureSocket;
 
-/** The destination's end of a stream: it puts the lanes' frames in order for the hypervisor. */
+/**
+ * The destination's end of a stream. Its lanes put their frames in order, and one thread writes
+ * them to the hypervisor, so a slow guest holds up no other.
+ */
 public final class IncomingStream implements Closeable {
   private static final int MAX_LANES = 64;
 
-  /** A destination that is behind saves the cost of answering every frame. */
-  private static final int MOST_FRAMES_AN_ACK = 8;
-
   final Identity source;
+  final Reassembly reassembly;
+  final StreamSettings settings;
 
   private final WritableByteChannel hypervisor;
-  private final Reassembly reassembly;
   private final Consumer<IOException> onFailure;
   private final Runnable onClose;
-  private final Map<String, SecureSocket> lanes = new ConcurrentHashMap<>();
+  private final Map<String, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile boolean confirmed;
   private volatile boolean closed;
 
@@ -39,86 +40,70 @@ public final class IncomingStream implements Closeable {
     this.hypervisor = hypervisor;
     this.onFailure = onFailure;
     this.onClose = onClose;
-    this.reassembly = new Reassembly(hypervisor, settings.windowBytes());
+    this.settings = settings;
+    reassembly = new Reassembly(settings.windowBytes());
+    Thread.ofPlatform().daemon().name("stream-writer").start(this::writeHypervisor);
   }
 
   /** Tells the source, on every lane that it has or opens later, that the full state is here. */
   public void confirm() {
     confirmed = true;
-    // Each on its own thread, so that a lane that blocks holds up no other.
-    lanes.values().forEach(lane -> Thread.startVirtualThread(() -> sayConfirmed(lane)));
+    lanes.values().forEach(IncomingLane::poke);
   }
 
   /** Resets every lane, refuses new ones, and closes the hypervisor's channel. */
   @Override
   public void close() {
-    closed = true;
+    synchronized (this) {
+      closed = true;
+    }
     onClose.run();
-    lanes.values().forEach(SecureSocket::close);
+    lanes.values().forEach(IncomingLane::close);
+    reassembly.close();
     SecureSocket.closeQuietly(hypervisor);
   }
 
-  /** Serves a connection until it ends. It replaces any earlier one for its link. */
-  void serve(String link, SecureSocket socket, DataInputStream in) throws IOException {
+  /** Serves a connection from now on, in place of any earlier one for its link. */
+  synchronized void adopt(String link, TlsChannel channel, Runnable onEnd) throws IOException {
+    if (closed) {
+      throw new ProtocolException("the stream is closed");
+    }
     if (lanes.size() >= MAX_LANES) {
       throw new ProtocolException("a stream is limited to " + MAX_LANES + " lanes");
     }
-    SecureSocket replaced = lanes.put(link, socket);
+    var lane = new IncomingLane(this, channel, onEnd);
+    IncomingLane replaced = lanes.put(link, lane);
     if (replaced != null) {
       replaced.close();
     }
+    settings.pumps.seat(channel, lane);
+  }
+
+  void forget(IncomingLane lane) {
+    lanes.values().remove(lane);
+  }
+
+  boolean confirmed() {
+    return confirmed;
+  }
+
+  private void writeHypervisor() {
     try {
-      acknowledge(socket, 1, 0);
-      if (confirmed) {
-        sayConfirmed(socket);
-      }
-      byte[] payload = new byte[Frames.MAX_PAYLOAD_BYTES];
-      int unanswered = 0;
-      while (!closed) {
-        long header = in.readLong();
-        int length = Frames.length(header);
-        if (length > payload.length) {
-          throw new ProtocolException("a frame is over the limit of " + payload.length + " bytes");
-        }
-        in.readFully(payload, 0, length);
-        long delivered = deliver(Frames.offset(header), payload, length);
-        if (++unanswered == MOST_FRAMES_AN_ACK || !socket.hasUnread()) {
-          acknowledge(socket, unanswered, delivered);
-          unanswered = 0;
+      for (ByteBuffer next = reassembly.next(); next != null; next = reassembly.next()) {
+        if (reassembly.written(hypervisor.write(next))) {
+          lanes.values().forEach(IncomingLane::poke);
         }
       }
-    } finally {
-      lanes.remove(link, socket);
+    } catch (IOException e) {
+      fail(e);
+    } catch (InterruptedException e) {
+      fail(new InterruptedIOException("interrupted while writing to the hypervisor"));
     }
   }
 
-  private long deliver(long offset, byte[] payload, int length) throws IOException {
-    try {
-      return reassembly.accept(offset, payload, length);
-    } catch (IOException e) {
-      if (!closed && !confirmed) {
-        onFailure.accept(e);
-      }
-      throw e;
-    }
-  }
-
-  private static void acknowledge(SecureSocket lane, int frames, long delivered)
-      throws IOException {
-    lane.out()
-        .write(
-            ByteBuffer.allocate(2 + Long.BYTES)
-                .put((byte) Frames.ACK)
-                .put((byte) frames)
-                .putLong(delivered)
-                .array());
-  }
-
-  private static void sayConfirmed(SecureSocket lane) {
-    try {
-      lane.out().write(Frames.CONFIRMED);
-    } catch (IOException e) {
-      lane.close();
+  private void fail(IOException cause) {
+    if (!closed && !confirmed) {
+      onFailure.accept(cause);
     }
   }
 }

@@ -1,6 +1,7 @@
 package waves.agent.stream;
 
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.locks.Condition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ final class Lane {
   private int fullPayloadBytes;
   private @Nullable LaneConnection connection;
   private double diallingSinceS;
-  private boolean hungry;
+  private String lastFailure = "";
   private boolean closed;
 
   private Lane(OutgoingStream stream, Route route) {
@@ -38,14 +39,15 @@ final class Lane {
 
   static Lane start(OutgoingStream stream, Route route) {
     Lane lane = new Lane(stream, route);
-    Thread.ofPlatform().daemon().name("lane-writer").start(lane::run);
+    lane.dialAt(Double.NEGATIVE_INFINITY);
     return lane;
   }
 
   void renew(Lease lease) {
-    pacer.renew(lease, stream.settings.nowS());
-    fullPayloadBytes = cost.fullPayloadBytes(lease.bytesPerS(), lease.allowanceBytes());
-    wake();
+    if (pacer.renew(lease, stream.settings.nowS())) {
+      fullPayloadBytes = cost.fullPayloadBytes(lease.bytesPerS(), lease.allowanceBytes());
+      wake();
+    }
   }
 
   WireCost cost() {
@@ -55,6 +57,11 @@ final class Lane {
   /** The payload that is worth waiting for: longer frames waste less on headers. */
   int fullPayloadBytes() {
     return fullPayloadBytes;
+  }
+
+  /** The time between full frames. */
+  double frameGapS() {
+    return cost.ofFrame(fullPayloadBytes) / pacer.bytesPerS();
   }
 
   boolean isSending(double nowS) {
@@ -74,10 +81,9 @@ final class Lane {
     }
   }
 
-  /** Waits for a change or for a time, and for more of the stream too if asked. */
+  /** Waits, while dialling, for a change or for a time. */
   @SuppressWarnings("WaitNotInLoop") // The callers loop.
-  void await(double seconds, boolean forBytes) {
-    hungry = forBytes;
+  void await(double seconds) {
     try {
       changed.awaitNanos((long) Math.ceil(seconds * 1e9));
     } catch (InterruptedException e) {
@@ -87,11 +93,14 @@ final class Lane {
 
   void wake() {
     changed.signalAll();
+    if (connection != null) {
+      connection.poke();
+    }
   }
 
-  void wakeIfHungry() {
-    if (hungry) {
-      wake();
+  void wakeIfFed() {
+    if (connection != null) {
+      connection.pokeIfFed();
     }
   }
 
@@ -103,32 +112,62 @@ final class Lane {
     wake();
   }
 
-  private void run() {
-    double dialAtS = Double.NEGATIVE_INFINITY;
-    String lastFailure = "";
-    for (var next = connect(dialAtS); next != null; next = connect(dialAtS)) {
-      IOException failure = next.run();
-      if (failure != null && !failure.toString().equals(lastFailure)) {
-        lastFailure = failure.toString();
-        LOG.warn("lane failed {} {} cause=\"{}\"", stream.id, next, lastFailure);
-      }
-      dialAtS = stream.settings.nowS() + REDIAL_S;
+  /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */
+  void awaitSilence() {
+    if (connection != null) {
+      connection.awaitSilence();
     }
   }
 
-  /** Waits until a time, and returns a connection yet to be dialled, or null once closed. */
+  /** Its connection has ended, or could not be made. */
+  void failed(IOException cause) {
+    if (!cause.toString().equals(lastFailure)) {
+      lastFailure = cause.toString();
+      LOG.warn(
+          "lane failed {} link={} address={} cause=\"{}\"",
+          stream.id,
+          route.link(),
+          route.address(),
+          lastFailure);
+    }
+    dialAt(stream.settings.nowS() + REDIAL_S);
+  }
+
+  private void dialAt(double atS) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("lane-dialler")
+        .start(() -> {
+          LaneConnection next = connect(atS);
+          if (next != null) {
+            next.dial();
+          }
+        });
+  }
+
+  /** Waits until a time, and returns a connection yet to be dialled, if there is to be one. */
   private @Nullable LaneConnection connect(double atS) {
+    if (connection != null) {
+      connection.awaitSilence();
+    }
     stream.lock.lock();
     try {
       while (!closed && stream.settings.nowS() < atS) {
-        await(atS - stream.settings.nowS(), false);
+        await(atS - stream.settings.nowS());
+      }
+      if (closed) {
+        return null;
       }
       pacer.settle(pacer.spentBytes(), stream.settings.nowS());
       if (connection != null) {
         diallingSinceS = connection.waitingSinceS(diallingSinceS);
       }
-      connection = closed ? null : new LaneConnection(this, route);
+      var channel = new TlsChannel(SocketChannel.open(), stream.context, true);
+      connection = new LaneConnection(this, route, channel);
       return connection;
+    } catch (IOException e) {
+      failed(e);
+      return null;
     } finally {
       stream.lock.unlock();
     }

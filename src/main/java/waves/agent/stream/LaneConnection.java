@@ -1,27 +1,30 @@
 package waves.agent.stream;
 
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
-import waves.net.SecureSocket;
 
 /**
- * One TLS connection of a lane: a thread that writes frames as tokens allow, and one that reads the
- * replies. Guarded by the stream's lock.
+ * One TLS connection of a lane. A thread of its own dials it. Then a pump writes its frames as
+ * tokens allow, and reads the replies. Guarded by the stream's lock.
  */
-final class LaneConnection {
+final class LaneConnection implements Pump.Client {
   private static final double PING_S = 0.05;
   private static final double STALLED_S = 0.05;
   private static final double DEAD_S = 3;
-  private static final int DEAD_CHECK_MS = 500;
+
+  /** A frame goes beside another lane's once this much of it is paid for. */
+  private static final double EARLY_SHARE = 0.67;
+
+  /** Then the replies are read, and the pump's other lanes have their turn. */
+  private static final int MOST_FRAMES_A_TURN = 8;
 
   /**
    * How long the hypervisor gets to fill a frame before a short one goes. A held guest has only a
@@ -36,6 +39,7 @@ final class LaneConnection {
   private static final int BARE_PACKETS = 3;
 
   private static final Piece NOTHING = new Piece(0, 0);
+  private static final ByteBuffer[] NO_FRAME = {};
 
   private record Unanswered(Piece piece, double spentBytes, double sentAtS) {}
 
@@ -43,44 +47,47 @@ final class LaneConnection {
   private final OutgoingStream stream;
   private final Pacer pacer;
   private final Route route;
-  private final GatedSocket tcp;
+  private final TlsChannel channel;
+  private final TlsChannel.Reader reader = this::takeReplies;
+  private final ByteBuffer ack = ByteBuffer.allocate(Frames.ACK_BYTES);
   private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>();
-  private double prepaidBytes;
+  private volatile Pump.@Nullable Seat seat;
+
+  /** What sealed bytes cost beyond their frame, as a TLS key update does. */
+  private double owedBytes;
+
+  /** It has nothing to do until so many bytes are ready. */
+  private int hungryForBytes;
+
   private double sentAtS;
   private boolean open;
-  private boolean awaitingAck;
   private boolean closed;
-  private @Nullable IOException failure;
 
   /** What is unanswered has been offered to other lanes, and no more goes until it is answered. */
   private boolean stalled;
 
-  LaneConnection(Lane lane, Route route) {
+  LaneConnection(Lane lane, Route route, TlsChannel channel) {
     this.lane = lane;
     this.stream = lane.stream;
     this.pacer = lane.pacer;
     this.route = route;
-    this.tcp = new GatedSocket(this::pass, WireCost.realFrameBytes(Frames.MAX_PAYLOAD_BYTES));
+    this.channel = channel;
   }
 
-  /** Dials and sends until the connection ends. Returns why, or null if it was told to close. */
-  @Nullable IOException run() {
+  /** Opens the connection and gives it to a pump. Called without the lock. */
+  void dial() {
     try {
+      TlsChannel.Gate gate = bytes -> locked(() -> pay(lane.cost().ofWrite(bytes)));
       locked(() -> pay(lane.cost().ofPackets(BARE_PACKETS)));
-      SecureSocket socket =
-          SecureSocket.dial(stream.context, tcp, stream.settings.localAddress(), route.address());
-      socket.readTimeoutMs(DEAD_CHECK_MS);
-      OutputStream out = socket.out();
-      out.write(new Frames.Opening(stream.id, route.link()).toBytes());
-      locked(() -> sent(NOTHING));
-      var in = new DataInputStream(socket.in());
-      Thread.ofPlatform().daemon().name("lane-reader").start(() -> readReplies(in));
-      byte[] frame = new byte[Frames.HEADER_BYTES + Frames.MAX_PAYLOAD_BYTES];
-      while (true) {
-        tcp.writeThrough(out, frame, nextFrame(frame));
-      }
+      channel.connect(stream.settings.localAddress(), route.address());
+      channel.handshake(gate);
+      channel.send(gate, new Frames.Opening(stream.id, route.link()).toBytes());
+      locked(() -> {
+        sent(NOTHING, stream.settings.nowS());
+        seat = stream.settings.pumps.seat(channel, this);
+      });
     } catch (IOException e) {
-      return fail(e);
+      failed(e);
     }
   }
 
@@ -106,86 +113,157 @@ final class LaneConnection {
     }
   }
 
+  void poke() {
+    Pump.Seat known = seat;
+    if (known != null) {
+      known.poke();
+    }
+  }
+
+  void pokeIfFed() {
+    if (hungryForBytes > 0 && stream.outbox.readyBytes() >= hungryForBytes) {
+      hungryForBytes = 0;
+      poke();
+    }
+  }
+
   void close() {
     closed = true;
-    SecureSocket.closeQuietly(tcp);
+    channel.close();
     giveBack();
+    poke();
     stream.wakeLanes();
   }
 
-  @Override
-  public String toString() {
-    return "link=" + route.link() + " address=" + route.address();
+  /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */
+  void awaitSilence() {
+    Pump.Seat known = seat;
+    if (known != null && !unanswered.isEmpty()) {
+      known.awaitReset();
+    }
   }
 
-  /** Waits until a frame is due and paid for, fills it in, and returns its length. */
-  private int nextFrame(byte[] frame) throws IOException {
+  @Override
+  public void serve(Pump.Seat seat, boolean readable) throws IOException {
+    // After a freeze the timer comes first, and the answers that are waiting must count.
+    if (readable || overdue(DEAD_S, stream.settings.nowS())) {
+      channel.read(reader);
+    }
+    for (int frames = 0; frames < MOST_FRAMES_A_TURN; frames++) {
+      if (!channel.hasUnsent()) {
+        ByteBuffer[] frame = nextFrame(seat, frames == 0 && !readable);
+        if (frame.length == 0) {
+          return;
+        }
+        int payloadBytes = Frames.length(frame[0].getLong(0));
+        int extraBytes = channel.seal(frame) - WireCost.realFrameBytes(payloadBytes);
+        owedBytes = extraBytes > 0 ? lane.cost().ofWrite(extraBytes) : 0;
+      }
+      if (!mayWrite(seat)) {
+        channel.hold();
+        return;
+      }
+      if (!channel.flush()) {
+        return;
+      }
+    }
+    seat.comeBack(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
+  }
+
+  @Override
+  public void failed(IOException cause) {
     stream.lock.lock();
     try {
-      while (true) {
-        requireNotClosed();
-        double nowS = stream.settings.nowS();
-        if (!isOpen() || !pacer.live(nowS)) {
-          awaitingAck = true;
-          lane.await(Double.POSITIVE_INFINITY, false);
-          continue;
-        }
-        stream.rescueStalled(lane, nowS);
-        int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
-        double waitS = waitS(ready, nowS);
-        if (waitS <= 0) {
-          return fill(frame, lane.cost().payloadFor(pacer.tokens(nowS), ready));
-        }
-        awaitingAck = Double.isInfinite(waitS);
-        lane.await(waitS, ready < lane.fullPayloadBytes());
+      if (!closed) {
+        close();
+        lane.failed(cause);
       }
     } finally {
       stream.lock.unlock();
     }
   }
 
-  /** How long until a frame is due, with so many bytes ready. */
-  private double waitS(int readyBytes, double nowS) {
-    int wantedBytes = lane.fullPayloadBytes();
-    double notBeforeS = nowS;
-    if (readyBytes == 0) {
-      notBeforeS = sentAtS + PING_S;
-    } else if (stream.ended()) {
-      wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
-    } else if (readyBytes < wantedBytes) {
-      notBeforeS = stream.takenAtS() + REFILL_S;
-    }
-    double wireBytes = lane.cost().ofFrame(Math.min(readyBytes, wantedBytes));
-    return Math.max(notBeforeS - nowS, pacer.waitS(wireBytes, nowS));
-  }
-
-  private int fill(byte[] frame, int length) {
-    Piece piece = length == 0 ? NOTHING : stream.take(length, frame);
-    ByteBuffer.wrap(frame).putLong(Frames.header(piece.offset(), length));
-    prepaidBytes = lane.cost().ofFrame(length);
-    pacer.spend(prepaidBytes);
-    sent(piece);
-    return Frames.HEADER_BYTES + length;
-  }
-
-  private void sent(Piece piece) {
-    sentAtS = stream.settings.nowS();
-    unanswered.add(new Unanswered(piece, pacer.spentBytes(), sentAtS));
-  }
-
-  /** The last step before the kernel gets any byte: it is paid for, and the lease is live now. */
-  private void pass(int bytes) throws IOException {
+  /** The header and the payload of a frame, paid for, or nothing if none is due yet. */
+  private ByteBuffer[] nextFrame(Pump.Seat seat, boolean early) throws IOException {
     stream.lock.lock();
     try {
-      double wireBytes = lane.cost().ofWrite(bytes);
-      double prepaid = Math.min(prepaidBytes, wireBytes);
-      prepaidBytes -= prepaid;
-      pay(wireBytes - prepaid);
+      double nowS = stream.settings.nowS();
+      double deadAtS = requireAlive(nowS);
+      hungryForBytes = 0;
+      if (!isOpen() || !pacer.live(nowS)) {
+        seat.comeBack(deadAtS, deadAtS);
+        return NO_FRAME;
+      }
+      stream.rescueStalled(lane, nowS);
+      seat.framesEvery(lane.frameGapS());
+      int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
+      double earliestS = waitS(ready, EARLY_SHARE, nowS);
+      double dueS = waitS(ready, 1, nowS);
+      if ((early ? earliestS : dueS) <= 0) {
+        return frame(lane.cost().payloadFor(pacer.tokens(nowS), ready), nowS);
+      }
+      hungryForBytes = ready < lane.fullPayloadBytes() ? ready + 1 : 0;
+      seat.comeBack(Math.min(deadAtS, nowS + earliestS), Math.min(deadAtS, nowS + dueS));
+      return NO_FRAME;
     } finally {
       stream.lock.unlock();
     }
   }
 
+  /** How long until this share of a frame is due, with so many bytes ready. */
+  private double waitS(int readyBytes, double share, double nowS) {
+    int wantedBytes = lane.fullPayloadBytes();
+    double notBeforeS = nowS;
+    if (readyBytes == 0) {
+      notBeforeS = sentAtS + share * PING_S;
+    } else if (stream.ended()) {
+      wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
+    } else if (readyBytes < wantedBytes) {
+      notBeforeS = stream.takenAtS() + share * REFILL_S;
+    }
+    double wireBytes =
+        lane.cost().ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
+    return Math.max(notBeforeS - nowS, pacer.waitS(wireBytes, nowS));
+  }
+
+  private ByteBuffer[] frame(int length, double nowS) {
+    List<ByteBuffer> parts = new ArrayList<>(4);
+    parts.add(ByteBuffer.allocate(Frames.HEADER_BYTES));
+    Piece piece = length == 0 ? NOTHING : stream.take(length, parts, nowS);
+    // A ping's offset has the destination write all that it has.
+    long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
+    parts.getFirst().putLong(0, Frames.header(offset, length, length > 0 && stream.bulk()));
+    pacer.spend(lane.cost().ofFrame(length));
+    sent(piece, nowS);
+    stream.wantMore();
+    return parts.toArray(NO_FRAME);
+  }
+
+  private void sent(Piece piece, double nowS) {
+    sentAtS = nowS;
+    unanswered.add(new Unanswered(piece, pacer.spentBytes(), nowS));
+  }
+
+  /** The last step before the kernel gets any byte: it is paid for, and the lease is live now. */
+  private boolean mayWrite(Pump.Seat seat) throws IOException {
+    stream.lock.lock();
+    try {
+      double nowS = stream.settings.nowS();
+      double deadAtS = requireAlive(nowS);
+      double waitS = pacer.waitS(owedBytes, nowS);
+      double backAtS = waitS == 0 ? deadAtS : Math.min(deadAtS, nowS + waitS);
+      seat.comeBack(backAtS, backAtS);
+      if (waitS == 0) {
+        pacer.spend(owedBytes);
+        owedBytes = 0;
+      }
+      return waitS == 0;
+    } finally {
+      stream.lock.unlock();
+    }
+  }
+
+  /** Waits, while dialling, until these bytes are paid for and the lease is live. */
   private void pay(double wireBytes) throws IOException {
     while (true) {
       requireNotClosed();
@@ -195,88 +273,66 @@ final class LaneConnection {
         pacer.spend(wireBytes);
         return;
       }
-      if (unanswered.isEmpty() && pacer.live(nowS) && wireBytes > pacer.headroom()) {
+      if (pacer.live(nowS) && wireBytes > pacer.headroom()) {
         throw new IOException("the allowance is too small for the TLS handshake");
       }
-      awaitingAck = true;
-      lane.await(waitS, false);
+      lane.await(waitS);
     }
   }
 
-  private void readReplies(DataInputStream in) {
-    try {
-      while (true) {
-        int kind = nextKind(in);
-        switch (kind) {
-          case Frames.ACK -> {
-            int frames = in.readUnsignedByte();
-            long delivered = in.readLong();
-            locked(() -> acknowledged(frames, delivered));
-          }
-          case Frames.CONFIRMED -> stream.listener.confirmed();
-          case -1 -> throw new EOFException("closed by the destination");
-          default -> throw new ProtocolException("unknown reply " + kind);
-        }
-      }
-    } catch (IOException e) {
-      fail(e);
-    }
-  }
-
-  private int nextKind(DataInputStream in) throws IOException {
-    while (true) {
-      try {
-        return in.read();
-      } catch (SocketTimeoutException quiet) {
-        locked(() -> {
-          if (overdue(DEAD_S, stream.settings.nowS())) {
-            throw new SocketTimeoutException("no answer for " + DEAD_S + " s");
-          }
-        });
+  private void takeReplies(ByteBuffer plain) throws IOException {
+    while (plain.hasRemaining()) {
+      int kind = ack.position() > 0 ? Frames.ACK : plain.get(plain.position());
+      if (kind == Frames.CONFIRMED) {
+        plain.get();
+        stream.listener.confirmed();
+      } else if (kind != Frames.ACK) {
+        throw new ProtocolException("unknown reply " + kind);
+      } else if (Frames.collect(plain, ack)) {
+        ack.clear();
+        locked(() -> acknowledged(Byte.toUnsignedInt(ack.get(1)), ack.getLong(2)));
       }
     }
   }
 
   private void acknowledged(int frames, long delivered) throws IOException {
     requireNotClosed();
-    if (frames < 1 || frames > unanswered.size()) {
+    if (frames > unanswered.size()) {
       throw new ProtocolException("an ack for " + frames + " of " + unanswered.size() + " frames");
     }
     stream.outbox.delivered(delivered);
-    Unanswered frame = unanswered.remove();
-    for (int more = 1; more < frames; more++) {
-      frame = unanswered.remove();
+    if (frames > 0) {
+      Unanswered frame = unanswered.remove();
+      for (int more = 1; more < frames; more++) {
+        frame = unanswered.remove();
+      }
+      pacer.settle(frame.spentBytes(), stream.settings.nowS());
+      open = true;
+      stalled &= !unanswered.isEmpty();
+      stream.answered(frame.sentAtS());
     }
-    pacer.settle(frame.spentBytes(), stream.settings.nowS());
-    open = true;
-    stalled &= !unanswered.isEmpty();
-    stream.answered(frame.sentAtS());
-    if (awaitingAck) {
-      lane.wake();
+    stream.wantMore();
+  }
+
+  /** Returns when it will count as dead, unless it is answered. */
+  private double requireAlive(double nowS) throws IOException {
+    requireNotClosed();
+    if (overdue(DEAD_S, nowS)) {
+      throw new SocketTimeoutException("no answer for " + DEAD_S + " s");
     }
+    return unanswered.isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : unanswered.element().sentAtS() + DEAD_S;
   }
 
   private boolean overdue(double afterS, double nowS) {
-    return !unanswered.isEmpty() && nowS - unanswered.element().sentAtS() > afterS;
+    return !unanswered.isEmpty() && nowS >= unanswered.element().sentAtS() + afterS;
   }
 
   private void giveBack() {
     if (!stalled) {
       stalled = true;
       unanswered.forEach(frame -> stream.outbox.giveBack(frame.piece()));
-    }
-  }
-
-  private @Nullable IOException fail(IOException cause) {
-    stream.lock.lock();
-    try {
-      if (!closed) {
-        failure = cause;
-        close();
-      }
-      return failure;
-    } finally {
-      stream.lock.unlock();
     }
   }
 

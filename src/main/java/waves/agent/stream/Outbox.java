@@ -3,11 +3,12 @@ package waves.agent.stream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
- * The part of a stream that the source's hypervisor has given and the destination's has not yet
- * taken, in a ring, and which of it still needs a lane.
+ * The part of a stream that the source's hypervisor has given and the destination has not yet
+ * taken, and which of it still needs a lane.
  */
 final class Outbox {
   /** A span of the stream. */
@@ -15,9 +16,14 @@ final class Outbox {
     long end() {
       return offset + length;
     }
+
+    private Piece from(long start) {
+      return start <= offset ? this : new Piece(start, (int) (end() - start));
+    }
   }
 
-  private final byte[] ring;
+  private final int windowBytes;
+  private final Spool spool;
   private final PriorityQueue<Piece> resends =
       new PriorityQueue<>(Comparator.comparingLong(Piece::offset));
   private long delivered;
@@ -25,14 +31,18 @@ final class Outbox {
   private long filled;
 
   Outbox(int windowBytes) {
-    ring = new byte[windowBytes];
+    this.windowBytes = windowBytes;
+    spool = new Spool(windowBytes);
   }
 
-  /** Where to put more, so that at most this much waits for its first lane. It may be empty. */
+  /** How much more fits, if at most this much may wait for its first lane. */
+  long room(long readAheadBytes) {
+    return Math.min(windowBytes - undeliveredBytes(), readAheadBytes - (filled - taken));
+  }
+
+  /** Where to put some of that. */
   ByteBuffer space(long readAheadBytes) {
-    long free = Math.min(ring.length - undeliveredBytes(), readAheadBytes - (filled - taken));
-    int at = index(filled);
-    return ByteBuffer.wrap(ring, at, Math.clamp(free, 0, ring.length - at));
+    return spool.at(filled, room(readAheadBytes));
   }
 
   void filled(int bytes) throws ProtocolException {
@@ -42,31 +52,34 @@ final class Outbox {
     }
   }
 
+  long filledBytes() {
+    return filled;
+  }
+
   /** The longest piece that {@link #take} could return. */
   int readyBytes() {
-    while (!resends.isEmpty() && resends.element().end() <= delivered) {
-      resends.remove();
+    while (!resends.isEmpty() && resends.element().offset() < delivered) {
+      giveBack(resends.remove().from(delivered));
     }
     return resends.isEmpty() ? (int) (filled - taken) : resends.element().length();
   }
 
   /**
-   * Copies the earliest bytes that need a lane. A resent piece may begin with bytes that have been
-   * delivered and overwritten since; the destination drops those unread.
+   * Adds views of the earliest bytes that need a lane. Those that another lane delivers meanwhile
+   * may be overwritten; the destination drops them unread.
    */
-  Piece take(int maxBytes, byte[] into, int at) {
+  Piece take(int maxBytes, List<ByteBuffer> views) {
     int length = Math.min(maxBytes, readyBytes());
     Piece resend = resends.poll();
     Piece piece = new Piece(resend == null ? taken : resend.offset(), length);
     if (resend == null) {
       taken += length;
     } else {
-      giveBack(new Piece(piece.end(), resend.length() - length));
+      giveBack(resend.from(piece.end()));
     }
-    int from = index(piece.offset());
-    int first = Math.min(length, ring.length - from);
-    System.arraycopy(ring, from, into, at, first);
-    System.arraycopy(ring, 0, into, at + first, length - first);
+    for (long at = piece.offset(); at < piece.end(); at += views.getLast().remaining()) {
+      views.add(spool.at(at, piece.end() - at));
+    }
     return piece;
   }
 
@@ -82,13 +95,10 @@ final class Outbox {
       throw new ProtocolException("the destination claims " + upTo + " of " + taken + " bytes");
     }
     delivered = Math.max(delivered, upTo);
+    spool.release(delivered);
   }
 
   long undeliveredBytes() {
     return filled - delivered;
-  }
-
-  private int index(long offset) {
-    return (int) (offset % ring.length);
   }
 }

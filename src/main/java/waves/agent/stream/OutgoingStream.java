@@ -39,6 +39,12 @@ public final class OutgoingStream implements Closeable {
 
   private static final double READ_AHEAD_S = 0.002;
 
+  /** Far from its end a stream is read further ahead, in batches: by the least of these three. */
+  private static final double BULK_S = 0.5;
+
+  private static final int BULK_BYTES = 192 << 10;
+  private static final double BULK_SHARE_OF_REST = 0.125;
+
   final ReentrantLock lock = new ReentrantLock();
   final StreamId id;
   final StreamSettings settings;
@@ -53,6 +59,8 @@ public final class OutgoingStream implements Closeable {
   private double heardAtS = Double.NEGATIVE_INFINITY;
   private volatile @Nullable ReadableByteChannel hypervisor;
   private double takenAtS = Double.NEGATIVE_INFINITY;
+  private long expectedBytes;
+  private boolean bulk;
   private boolean ended;
   private volatile boolean closed;
 
@@ -78,11 +86,13 @@ public final class OutgoingStream implements Closeable {
 
   /** Replaces all its leases, opening lanes to match and resetting those that are left out. */
   public void lease(Map<Route, Lease> leases) {
+    List<Lane> dropped = new ArrayList<>();
     lock.lock();
     try {
       lanes.forEach((route, lane) -> {
         if (!leases.containsKey(route)) {
           lane.close();
+          dropped.add(lane);
           closedLanesGivenBytes += lane.pacer.givenBytes();
           closedLanesBytes.merge(route.link(), lane.pacer.spentBytes(), Double::sum);
         }
@@ -92,7 +102,18 @@ public final class OutgoingStream implements Closeable {
         leases.forEach((route, lease) ->
             lanes.computeIfAbsent(route, _ -> Lane.start(this, route)).renew(lease));
       }
-      wanted.signal();
+      wantMore();
+    } finally {
+      lock.unlock();
+    }
+    dropped.forEach(Lane::awaitSilence);
+  }
+
+  /** Says how many more modelled bytes the hypervisor has, at least. It is only a hint. */
+  public void expect(long remainingBytes) {
+    lock.lock();
+    try {
+      expectedBytes = outbox.filledBytes() + remainingBytes / settings.scale();
     } finally {
       lock.unlock();
     }
@@ -130,13 +151,8 @@ public final class OutgoingStream implements Closeable {
   /** Resets every lane and closes the hypervisor's channel. */
   @Override
   public void close() {
-    lock.lock();
-    try {
-      closed = true;
-      lease(Map.of());
-    } finally {
-      lock.unlock();
-    }
+    closed = true;
+    lease(Map.of());
     ReadableByteChannel channel = hypervisor;
     if (channel != null) {
       SecureSocket.closeQuietly(channel);
@@ -147,9 +163,13 @@ public final class OutgoingStream implements Closeable {
     return ended;
   }
 
+  /** Whether it is far from its end, so that nothing waits for any one frame. */
+  boolean bulk() {
+    return bulk && !ended;
+  }
+
   void answered(double sentAtS) {
     heardAtS = Math.max(heardAtS, sentAtS);
-    wantMore();
   }
 
   /** When a lane last took bytes. */
@@ -157,15 +177,14 @@ public final class OutgoingStream implements Closeable {
     return takenAtS;
   }
 
-  Outbox.Piece take(int bytes, byte[] frame) {
-    Outbox.Piece piece = outbox.take(bytes, frame, Frames.HEADER_BYTES);
-    takenAtS = settings.nowS();
-    wantMore();
-    return piece;
+  Outbox.Piece take(int bytes, List<ByteBuffer> views, double nowS) {
+    takenAtS = nowS;
+    return outbox.take(bytes, views);
   }
 
-  private void wantMore() {
-    if (space().hasRemaining()) {
+  /** Wakes the reader, if that is worth it. */
+  void wantMore() {
+    if (closed || readAheadBytes() > 0) {
       wanted.signal();
     }
   }
@@ -208,11 +227,11 @@ public final class OutgoingStream implements Closeable {
     lock.lock();
     try {
       outbox.filled(justRead);
-      lanes.values().forEach(Lane::wakeIfHungry);
+      lanes.values().forEach(Lane::wakeIfFed);
       while (!closed) {
-        ByteBuffer space = space();
-        if (space.hasRemaining()) {
-          return space;
+        long readAheadBytes = readAheadBytes();
+        if (readAheadBytes > 0) {
+          return outbox.space(readAheadBytes);
         }
         wanted.awaitUninterruptibly();
       }
@@ -222,17 +241,25 @@ public final class OutgoingStream implements Closeable {
     }
   }
 
-  /** What is read ahead counts in the pause, so it is one frame and a moment's sending. */
-  private ByteBuffer space() {
+  /**
+   * How far ahead to read now, or 0 to wait. What is read ahead counts in the pause, so near the
+   * end it is one frame and a moment's sending.
+   */
+  private long readAheadBytes() {
     int frameBytes = 0;
     double bytesPerS = 0;
     double nowS = settings.nowS();
     for (Lane lane : lanes.values()) {
       if (lane.isSending(nowS)) {
         frameBytes = Math.max(frameBytes, lane.fullPayloadBytes());
-        bytesPerS += lane.pacer.bytesPerS();
+        bytesPerS += lane.pacer.bytesPerS() / settings.scale();
       }
     }
-    return outbox.space(frameBytes + (long) (bytesPerS * READ_AHEAD_S / settings.scale()));
+    double restBytes = Math.max(0, expectedBytes - outbox.filledBytes());
+    long batchBytes =
+        (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
+    bulk = batchBytes > 2L * frameBytes;
+    long aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
+    return outbox.room(aheadBytes) > batchBytes * 3 / 4 ? aheadBytes : 0;
   }
 }

@@ -13,10 +13,16 @@ final class Pacer {
   private double spentBytes;
   private double settledBytes;
 
-  void renew(Lease next, double nowS) {
+  /** Returns whether that does more than prolong a live lease. */
+  boolean renew(Lease next, double nowS) {
+    boolean prolongs =
+        live(nowS)
+            && next.bytesPerS() == lease.bytesPerS()
+            && next.allowanceBytes() == lease.allowanceBytes();
     fill(nowS);
     lease = next;
     fill(nowS);
+    return !prolongs;
   }
 
   double bytesPerS() {

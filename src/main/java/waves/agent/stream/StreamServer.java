@@ -1,18 +1,23 @@
 package waves.agent.stream;
 
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ProtocolException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.net.Acceptor;
 import waves.net.Address;
 import waves.net.Identity;
 import waves.net.Role;
@@ -26,23 +31,28 @@ public final class StreamServer implements Closeable {
   /** A source may hear of an admission before its destination does. */
   private static final long EARLY_LANE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final StreamSettings settings;
-  private final Acceptor acceptor;
+  private final SSLContext context;
+  private final ServerSocketChannel listener = ServerSocketChannel.open();
+  private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
   private final Map<StreamId, IncomingStream> expected = new HashMap<>();
 
   public StreamServer(StreamSettings settings, Address address) throws IOException {
     this.settings = settings;
-    acceptor = new Acceptor(address, MAX_CONNECTIONS);
-    acceptor
-        .readAhead(Frames.MAX_PAYLOAD_BYTES)
-        .start(
-            settings.credentials().context(peer -> peer.role() == Role.AGENT),
-            Thread.ofPlatform().daemon().name("lane-receiver").factory(),
-            this::serve);
+    context = settings.credentials().context(peer -> peer.role() == Role.AGENT);
+    try {
+      listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
+    } catch (IOException e) {
+      listener.close();
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+    Thread.ofVirtual().name("lane-acceptor").start(this::accept);
   }
 
   public int port() {
-    return acceptor.port();
+    return listener.socket().getLocalPort();
   }
 
   /**
@@ -65,28 +75,55 @@ public final class StreamServer implements Closeable {
 
   @Override
   public void close() {
-    acceptor.close();
+    SecureSocket.closeQuietly(listener);
+    List<IncomingStream> streams;
+    synchronized (this) {
+      streams = List.copyOf(expected.values());
+    }
+    streams.forEach(IncomingStream::close);
+    open.forEach(SecureSocket::closeQuietly);
   }
 
   private synchronized void forget(StreamId id) {
     expected.remove(id);
   }
 
-  private void serve(SecureSocket socket) throws IOException {
-    var in = new DataInputStream(socket.in());
-    Frames.Opening opening = Frames.Opening.read(in);
-    IncomingStream stream = await(opening.stream());
-    if (!stream.source.equals(socket.peer())) {
-      throw new ProtocolException(socket.peer() + " is not the source of " + opening.stream());
+  private void accept() {
+    while (listener.isOpen()) {
+      try {
+        SocketChannel tcp = listener.accept();
+        if (open.size() < MAX_CONNECTIONS) {
+          open.add(tcp);
+          Thread.ofPlatform().daemon().name("lane-greeter").start(() -> greet(tcp));
+        } else {
+          LOG.warn("refused a lane: {} are open", MAX_CONNECTIONS);
+          tcp.close();
+        }
+      } catch (IOException e) {
+        if (listener.isOpen()) {
+          LOG.warn("cannot accept a lane: {}", e.toString());
+          LockSupport.parkNanos(RETRY_NANOS);
+        }
+      }
     }
-    // A lane with no lease may not even ping, so its silence means nothing.
-    socket.readTimeoutMs(0);
+  }
+
+  /** A handshake takes milliseconds of processor time, which a pump's other lanes cannot spare. */
+  private void greet(SocketChannel tcp) {
+    var from = tcp.socket().getRemoteSocketAddress();
     try {
-      stream.serve(opening.link(), socket, in);
-    } catch (ProtocolException e) {
-      throw e;
+      var channel = new TlsChannel(tcp, context, false);
+      Identity peer = channel.handshake(_ -> {});
+      Frames.Opening opening = Frames.Opening.read(channel.receive());
+      IncomingStream stream = await(opening.stream());
+      if (!stream.source.equals(peer)) {
+        throw new ProtocolException(peer + " is not the source of " + opening.stream());
+      }
+      stream.adopt(opening.link(), channel, () -> open.remove(tcp));
     } catch (IOException e) {
-      LOG.debug("lane ended {} link={}", opening.stream(), opening.link(), e);
+      LOG.info("dropped {}: {}", from, e.toString());
+      SecureSocket.closeQuietly(tcp);
+      open.remove(tcp);
     }
   }
 

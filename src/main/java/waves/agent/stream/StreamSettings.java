@@ -5,19 +5,50 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.net.Credentials;
 
-/**
- * What all of an agent's streams share.
- *
- * @param localAddress the address to dial from, or null to leave that to the routes
- * @param scale how many modelled bytes one real byte stands for
- * @param clock the agent's monotonic clock, in seconds
- */
-public record StreamSettings(
-    Credentials credentials, @Nullable InetAddress localAddress, int scale, DoubleSupplier clock) {
+/** What all of an agent's streams share. */
+public final class StreamSettings {
+  final Pumps pumps;
 
-  /** How far the sender may run ahead of what the destination's hypervisor has taken. */
+  private final Credentials credentials;
+  private final @Nullable InetAddress localAddress;
+  private final int scale;
+  private final DoubleSupplier clock;
+
+  /**
+   * Starts nothing until a stream needs it.
+   *
+   * @param localAddress the address to dial from, or null to leave that to the routes
+   * @param scale how many modelled bytes one real byte stands for
+   * @param clock the agent's monotonic clock, in seconds
+   */
+  public StreamSettings(
+      Credentials credentials,
+      @Nullable InetAddress localAddress,
+      int scale,
+      DoubleSupplier clock) {
+    this.credentials = credentials;
+    this.localAddress = localAddress;
+    this.scale = scale;
+    this.clock = clock;
+    // A lane of real bytes can keep a core busy. Scaled ones are that many times lighter.
+    pumps = new Pumps(scale, clock);
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public int scale() {
+    return scale;
+  }
+
+  @Nullable InetAddress localAddress() {
+    return localAddress;
+  }
+
+  /** How far the source's hypervisor may run ahead of what the destination has taken. */
   int windowBytes() {
-    return Math.max(256 << 10, (16 << 20) / scale);
+    return Math.max(512 << 10, (16 << 20) / scale);
   }
 
   double nowS() {

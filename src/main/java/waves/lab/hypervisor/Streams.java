@@ -9,6 +9,9 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   /** An empty answer to a pull makes the driver ask again, which shows that it is still there. */
   private static final long IDLE_WAIT_MS = Math.round(Outgoing.MIN_ROUND_S * 1e3);
 
+  /** The wait doubles while a held guest writes nothing. A stop ends it at once. */
+  private static final long LONGEST_IDLE_WAIT_MS = 8 * IDLE_WAIT_MS;
+
   void serve(Request request) throws IOException, InterruptedException {
     Copy copy = start(request);
     String why = "its stream was closed early";
@@ -50,16 +53,19 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   private void send(Copy copy) throws IOException, InterruptedException {
     var answer = ByteBuffer.allocate(Integer.BYTES + Wire.MAX_PULL_BYTES);
     boolean complete = false;
+    long waitMs = IDLE_WAIT_MS;
     while (!complete) {
       int wanted = Math.clamp(wire.in.readInt(), 1, Wire.MAX_PULL_BYTES);
       answer.limit(Integer.BYTES + wanted).position(Integer.BYTES);
       synchronized (machine) {
         complete = copy.fill(wire, answer);
         if (answer.remaining() == wanted) {
-          machine.wait(IDLE_WAIT_MS);
+          machine.wait(waitMs);
           complete = copy.fill(wire, answer);
         }
       }
+      boolean idle = answer.remaining() == wanted;
+      waitMs = idle ? Math.min(2 * waitMs, LONGEST_IDLE_WAIT_MS) : IDLE_WAIT_MS;
       wire.writeAll(answer.putInt(0, answer.position() - Integer.BYTES).flip());
     }
     wire.in.readInt();

@@ -1,9 +1,9 @@
 package waves.agent.stream;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +17,10 @@ class ReassemblyTest {
   private record InFlight(Piece piece, byte[] bytes) {}
 
   private final MemoryChannel sink = new MemoryChannel(new byte[0]);
-  private final Reassembly reassembly = new Reassembly(sink, WINDOW);
+  private final Reassembly reassembly = new Reassembly(WINDOW);
 
   @Test
-  void anOutboxArrivesIntactThroughLossRepeatsAndReordering() throws IOException {
+  void anOutboxArrivesIntactThroughLossRepeatsAndReordering() throws Exception {
     Random random = new Random(1);
     byte[] stream = new byte[100_000];
     random.nextBytes(stream);
@@ -31,8 +31,11 @@ class ReassemblyTest {
       ByteBuffer space = outbox.space(random.nextInt(60));
       outbox.filled(Math.max(0, source.read(space)));
       if (outbox.readyBytes() > 0) {
-        byte[] bytes = new byte[1 + random.nextInt(30)];
-        network.add(new InFlight(outbox.take(bytes.length, bytes, 0), bytes));
+        List<ByteBuffer> views = new ArrayList<>();
+        Piece piece = outbox.take(1 + random.nextInt(30), views);
+        ByteBuffer bytes = ByteBuffer.allocate(piece.length());
+        views.forEach(bytes::put);
+        network.add(new InFlight(piece, bytes.array()));
       }
       while (!network.isEmpty() && random.nextBoolean()) {
         InFlight frame = network.remove(random.nextInt(network.size()));
@@ -44,16 +47,21 @@ class ReassemblyTest {
         if (fate == 0) {
           network.add(frame);
         } else if (fate > 1) {
-          outbox.delivered(reassembly.accept(piece.offset(), frame.bytes(), piece.length()));
+          reassembly.accept(piece.offset(), ByteBuffer.wrap(frame.bytes()));
+          reassembly.push(random.nextBoolean() || piece.end() == stream.length ? piece.end() : 0);
         }
       }
+      while (reassembly.hasWork() && random.nextInt(4) > 0) {
+        reassembly.written(sink.write(requireNonNull(reassembly.next())));
+      }
+      outbox.delivered(reassembly.taken());
     }
     assertThat(sink.kept()).isEqualTo(stream);
   }
 
   @Test
   void refusesAPiecePastItsWindow() {
-    assertThatThrownBy(() -> reassembly.accept(WINDOW, new byte[1], 1))
+    assertThatThrownBy(() -> reassembly.accept(WINDOW, ByteBuffer.allocate(1)))
         .hasMessageContaining("more than 100 bytes ahead");
   }
 }

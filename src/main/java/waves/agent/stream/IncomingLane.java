@@ -1,0 +1,135 @@
+package waves.agent.stream;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The destination's end of one connection: it takes frames and answers them, on a pump. */
+final class IncomingLane implements Pump.Client {
+  private static final Logger LOG = LoggerFactory.getLogger(IncomingLane.class);
+
+  /** A destination that is behind saves the cost of answering after every read. */
+  private static final int MOST_READS_AN_ACK = 4;
+
+  /** The time between frames is a moving mean, which soon forgets that a lane was idle. */
+  private static final double GAP_WEIGHT = 0.25;
+
+  private static final double LONGEST_GAP_S = 0.02;
+
+  private final IncomingStream stream;
+  private final TlsChannel channel;
+  private final Runnable onClose;
+  private final TlsChannel.Reader reader = this::take;
+  private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
+  private final ByteBuffer reply = ByteBuffer.allocate(Frames.ACK_BYTES + 1);
+  private volatile Pump.@Nullable Seat seat;
+  private long offset;
+  private long frameEnd;
+  private long urgentUpTo;
+  private double frameAtS = Double.NEGATIVE_INFINITY;
+  private double frameGapS = LONGEST_GAP_S;
+
+  /** The opening counts as a frame. */
+  private int unanswered = 1;
+
+  private long toldBytes;
+  private boolean toldConfirmed;
+
+  IncomingLane(IncomingStream stream, TlsChannel channel, Runnable onClose) {
+    this.stream = stream;
+    this.channel = channel;
+    this.onClose = onClose;
+  }
+
+  /** Has it tell the source what is new. */
+  void poke() {
+    Pump.Seat known = seat;
+    if (known != null) {
+      known.poke();
+    }
+  }
+
+  void close() {
+    channel.close();
+    poke();
+    onClose.run();
+  }
+
+  @Override
+  public void serve(Pump.Seat seat, boolean readable) throws IOException {
+    this.seat = seat;
+    for (int reads = 0; readable && reads < MOST_READS_AN_ACK; reads++) {
+      readable = channel.read(reader);
+    }
+    if (unanswered > 0) {
+      double nowS = stream.settings.nowS();
+      frameGapS += GAP_WEIGHT * (Math.min(nowS - frameAtS, LONGEST_GAP_S) - frameGapS);
+      frameAtS = nowS;
+      seat.framesEvery(frameGapS);
+    }
+    long taken = stream.reassembly.push(urgentUpTo);
+    boolean free = !channel.hasUnsent() || channel.flush();
+    while (free && compose(taken)) {
+      channel.seal(reply);
+      free = channel.flush();
+    }
+  }
+
+  @Override
+  public void failed(IOException cause) {
+    if (cause instanceof ProtocolException) {
+      LOG.warn("dropped a lane from {}: {}", stream.source, cause.getMessage());
+    } else {
+      LOG.debug("a lane from {} ended", stream.source, cause);
+    }
+    close();
+    stream.forget(this);
+  }
+
+  private boolean compose(long taken) {
+    reply.clear();
+    if (unanswered > 0 || (taken > toldBytes && offset == frameEnd)) {
+      int frames = Math.min(unanswered, Frames.MOST_FRAMES_AN_ACK);
+      reply.put((byte) Frames.ACK).put((byte) frames).putLong(taken);
+      unanswered -= frames;
+      toldBytes = taken;
+    }
+    if (stream.confirmed() && !toldConfirmed) {
+      reply.put((byte) Frames.CONFIRMED);
+      toldConfirmed = true;
+    }
+    return reply.flip().hasRemaining();
+  }
+
+  private void take(ByteBuffer plain) throws ProtocolException {
+    while (plain.hasRemaining()) {
+      if (offset < frameEnd) {
+        int limit = plain.limit();
+        int length = (int) Math.min(plain.remaining(), frameEnd - offset);
+        stream.reassembly.accept(offset, plain.limit(plain.position() + length));
+        plain.limit(limit);
+        offset += length;
+      } else if (Frames.collect(plain, header)) {
+        begin(header.clear().getLong(0));
+      } else {
+        return;
+      }
+      unanswered += offset == frameEnd ? 1 : 0;
+    }
+  }
+
+  private void begin(long fields) throws ProtocolException {
+    if (Frames.length(fields) > Frames.MAX_PAYLOAD_BYTES) {
+      throw new ProtocolException(
+          "a frame is over the limit of " + Frames.MAX_PAYLOAD_BYTES + " bytes");
+    }
+    offset = Frames.offset(fields);
+    frameEnd = offset + Frames.length(fields);
+    if (!Frames.isBulk(fields)) {
+      urgentUpTo = Math.max(urgentUpTo, frameEnd);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package waves.agent.stream;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A moving span of a stream, in blocks. It has only as many as it has needed at once, and uses the
+ * one freed last, which is still in the processor's cache.
+ */
+final class Spool {
+  private static final int MOST_BLOCK_BYTES = 256 << 10;
+  private static final int LEAST_BLOCKS = 16;
+
+  private final int blockBytes;
+  private final byte[] @Nullable [] blocks;
+  private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+  private long firstBlock;
+
+  Spool(int spanBytes) {
+    blockBytes = Math.clamp(spanBytes / LEAST_BLOCKS, 1, MOST_BLOCK_BYTES);
+    blocks = new byte[Math.ceilDiv(spanBytes, blockBytes) + 1][];
+  }
+
+  /** The bytes from an offset on, as many of them as lie in one block. */
+  ByteBuffer at(long offset, long mostBytes) {
+    int slot = (int) (offset / blockBytes % blocks.length);
+    byte[] block = blocks[slot];
+    if (block == null) {
+      block = spare.isEmpty() ? new byte[blockBytes] : spare.pop();
+      blocks[slot] = block;
+    }
+    int from = (int) (offset % blockBytes);
+    return ByteBuffer.wrap(block, from, Math.clamp(mostBytes, 0, blockBytes - from));
+  }
+
+  /** Lets go of everything before an offset. All of it has been used. */
+  void release(long offset) {
+    for (; firstBlock < offset / blockBytes; firstBlock++) {
+      int slot = (int) (firstBlock % blocks.length);
+      spare.push(blocks[slot]);
+      blocks[slot] = null;
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package waves.agent.stream;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import waves.net.Address;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.SecureSocket;
+
+/**
+ * A lane's TLS connection. It blocks while it is being opened, on a thread of its own, and never
+ * once a pump has it. Sealing and sending are apart, so that a lease is checked between the two.
+ */
+final class TlsChannel implements Closeable {
+  /** Blocks until this many real bytes may be written. */
+  @FunctionalInterface
+  interface Gate {
+    void pass(int bytes) throws IOException;
+  }
+
+  /** Takes one TLS record's contents, which are gone when it returns. */
+  @FunctionalInterface
+  interface Reader {
+    void take(ByteBuffer plain) throws IOException;
+  }
+
+  /** Buffers that one thread's connections share. The JDK's fastest cipher code wants arrays. */
+  record Scratch(ByteBuffer wire, ByteBuffer plain) {
+    static Scratch forFrames() {
+      return of(2 * Frames.MAX_PAYLOAD_BYTES);
+    }
+
+    private static Scratch of(int wireBytes) {
+      return new Scratch(ByteBuffer.allocate(wireBytes), ByteBuffer.allocate(RECORD_BYTES));
+    }
+  }
+
+  /** More than the longest TLS record, for which the JDK wants room at every step. */
+  private static final int RECORD_BYTES = 17 << 10;
+
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+  private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
+  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  private final SocketChannel tcp;
+  private final SSLEngine engine;
+  private Scratch scratch = Scratch.of(2 * RECORD_BYTES);
+
+  /** Received and not yet opened: part of a record, once a pump has the connection. */
+  private ByteBuffer unopened = NOTHING;
+
+  private ByteBuffer unsent = NOTHING;
+  private boolean blocked;
+
+  /** Owns the channel, which may be yet to connect. */
+  TlsChannel(SocketChannel tcp, SSLContext context, boolean dials) throws IOException {
+    this.tcp = tcp;
+    engine = context.createSSLEngine();
+    engine.setUseClientMode(dials);
+    engine.setSSLParameters(Credentials.parameters());
+    try {
+      tcp.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      tcp.setOption(StandardSocketOptions.SO_LINGER, 0);
+      tcp.socket().setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  void connect(@Nullable InetAddress from, Address to) throws IOException {
+    if (from != null) {
+      tcp.bind(new InetSocketAddress(from, 0));
+    }
+    tcp.socket().connect(to.resolve(), CONNECT_TIMEOUT_MS);
+  }
+
+  /** Returns whom the peer's certificate names. */
+  Identity handshake(Gate gate) throws IOException {
+    try {
+      engine.beginHandshake();
+      while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+        if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+          send(gate, NOTHING);
+        } else {
+          receive();
+        }
+      }
+    } catch (SSLException refusal) {
+      try {
+        send(gate, NOTHING); // The alert that tells the peer why.
+      } catch (IOException e) {
+        refusal.addSuppressed(e);
+      }
+      throw refusal;
+    }
+    return Identity.of(engine.getSession());
+  }
+
+  /** Seals and sends, blocking. */
+  void send(Gate gate, ByteBuffer plain) throws IOException {
+    gate.pass(seal(plain));
+    flush();
+  }
+
+  /** Blocks for one record, and returns its contents. */
+  ByteBuffer receive() throws IOException {
+    while (!open(unopened)) {
+      ByteBuffer wire = scratch.wire.clear().put(unopened);
+      int read = tcp.socket().getInputStream().read(wire.array(), wire.position(), RECORD_BYTES);
+      keepUnopened(wire.position(wire.position() + requireMore(read)).flip());
+    }
+    return scratch.plain;
+  }
+
+  SelectionKey register(Selector selector, Scratch shared, Object attachment) throws IOException {
+    scratch = shared;
+    return tcp.configureBlocking(false).register(selector, SelectionKey.OP_READ, attachment);
+  }
+
+  /** What a selector should wait for. */
+  int interest() {
+    return SelectionKey.OP_READ | (blocked ? SelectionKey.OP_WRITE : 0);
+  }
+
+  /** Reads once from the kernel. Returns whether it seems to hold more. */
+  boolean read(Reader reader) throws IOException {
+    ByteBuffer wire = scratch.wire.clear().put(unopened);
+    requireMore(tcp.read(wire));
+    boolean full = !wire.hasRemaining();
+    wire.flip();
+    while (open(wire)) {
+      reader.take(scratch.plain);
+    }
+    keepUnopened(wire);
+    return full;
+  }
+
+  /**
+   * Encrypts a frame or less, and whatever TLS itself has to say. Nothing may be unsent, and {@link
+   * #flush} or {@link #hold} must come next. Returns how many bytes that makes.
+   */
+  int seal(ByteBuffer... plain) throws IOException {
+    ByteBuffer wire = scratch.wire.clear();
+    ByteBuffer last = plain[plain.length - 1];
+    SSLEngineResult result;
+    do {
+      result = engine.wrap(plain, wire);
+      if (result.bytesProduced() == 0 && (last.hasRemaining() || wire.position() == 0)) {
+        throw new SSLException("cannot encrypt: " + result.getStatus());
+      }
+    } while (last.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP);
+    unsent = wire.flip();
+    return unsent.remaining();
+  }
+
+  boolean hasUnsent() {
+    return unsent.hasRemaining();
+  }
+
+  /** Gives the kernel what it takes of the sealed bytes. Returns whether that was all. */
+  boolean flush() throws IOException {
+    tcp.write(unsent);
+    hold();
+    blocked = hasUnsent();
+    return !blocked;
+  }
+
+  /** Keeps the sealed bytes for a later {@link #flush}. */
+  @SuppressWarnings("ReferenceEquality") // It is the buffer that is shared, whatever it holds.
+  void hold() {
+    blocked = false;
+    if (!hasUnsent()) {
+      unsent = NOTHING;
+    } else if (unsent == scratch.wire) {
+      unsent = ByteBuffer.allocate(unsent.remaining()).put(unsent).flip();
+    }
+  }
+
+  /** Resets the connection, so that the kernel sends none of what it still holds. */
+  @Override
+  public void close() {
+    SecureSocket.closeQuietly(tcp);
+  }
+
+  /** Decrypts the next record into the scratch, if it is whole. */
+  private boolean open(ByteBuffer wire) throws IOException {
+    if (!wire.hasRemaining()) {
+      return false;
+    }
+    SSLEngineResult result = engine.unwrap(wire, scratch.plain.clear());
+    scratch.plain.flip();
+    if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
+      for (var task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+        task.run();
+      }
+    }
+    return switch (result.getStatus()) {
+      case OK -> true;
+      case BUFFER_UNDERFLOW -> false;
+      case CLOSED, BUFFER_OVERFLOW -> throw new SSLException("cannot decrypt: " + result);
+    };
+  }
+
+  private void keepUnopened(ByteBuffer wire) {
+    if (wire.hasRemaining()) {
+      boolean fits = wire.remaining() <= unopened.capacity();
+      unopened = fits ? unopened.clear() : ByteBuffer.allocate(wire.remaining());
+      unopened.put(wire).flip();
+    }
+  }
+
+  private static int requireMore(int read) throws EOFException {
+    if (read < 0) {
+      throw new EOFException("closed by the other end");
+    }
+    return read;
+  }
+}
