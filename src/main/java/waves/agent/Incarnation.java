@@ -10,6 +10,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.stream.Route;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
@@ -17,6 +18,7 @@ import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
 import waves.control.proto.ToScheduler;
+import waves.net.Address;
 import waves.net.ProcessClock;
 import waves.net.SecureSocket;
 
@@ -63,7 +65,10 @@ final class Incarnation implements HostEffects, Closeable {
     this.loop = loop;
     machinery = new Machinery(hypervisor, new CommandQueues(loop), loop);
     guests = new Guests(machinery);
-    core = new HostAgent(host, new SecureRandom().nextLong(), addresses, this);
+    boolean real =
+        addresses.values().stream()
+            .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
+    core = new HostAgent(host, new SecureRandom().nextLong(), addresses, real, this);
     this.schedulers = schedulers;
   }
 

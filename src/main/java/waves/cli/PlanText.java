@@ -11,6 +11,7 @@ import waves.planner.Assessment;
 import waves.planner.Assessment.Group;
 import waves.planner.Assessment.WaveView;
 import waves.planner.Blocked;
+import waves.planner.Headers;
 import waves.site.Site;
 import waves.site.Units;
 
@@ -53,6 +54,13 @@ final class PlanText {
     if (deadlineS != null) {
       out.printf("  deadline  %s%n", deadlineS > 0 ? words(deadlineS) : "already past");
     }
+    String headers = Headers.warning(plan);
+    if (headers != null) {
+      out.println("  headers   " + headers);
+    } else if (!site.namesEveryMtu() && plan.timeS() != null) {
+      out.println(
+          "  headers   counted at 1,500 where site.yaml names no mtu; jumbo frames save 6%");
+    }
     out.printf("  floor     %s%n", time(plan.floorS()));
     out.printf(
         "  sends     %,.0f GiB, beside %.3f TB of chatter%n",
@@ -74,6 +82,8 @@ final class PlanText {
   private static String verdict(Assessment plan) {
     if (!plan.fits()) {
       return "Does not fit";
+    } else if (Headers.makeLate(plan)) {
+      return "Fits only without packet headers";
     }
     return plan.atRisk() ? "Fits, unless the unmeasured guests write heavily" : "Fits";
   }

@@ -51,7 +51,7 @@ final class Preview {
         links.put(link.link(), new LinkState(link.capacityBytesPerS(), link.tenantBytesPerS()));
       }
     }
-    site = corrected(files);
+    site = corrected(status.assumesMtu() ? files.withAssumedMtu() : files);
   }
 
   /** The plan for emptying the whole hall from here. */

@@ -131,6 +131,10 @@ final class SimulateCommand implements Callable<Integer> {
     }
     summary.write(outDir);
     SummaryText.print(summary, spec.commandLine().getOut());
+    if (!world.site().namesEveryMtu()) {
+      System.err.println(
+          "Packet headers are not counted where site.yaml names no mtu. At 1,500 they add 8%.");
+    }
     System.err.println("The report is " + page);
     return SummaryText.exitStatus(summary);
   }

@@ -17,7 +17,8 @@ import waves.site.Vm;
  * links have no room.
  *
  * @param fits every VM can move, and the expected end is within the deadline
- * @param atRisk it fits, but not at the far end of the range
+ * @param atRisk it fits, but not at the far end of the range, or not with packet headers
+ * @param timeWithHeadersS about what real agents would take, where a link names no MTU; else null
  * @param deadlineS from now; null where there is none
  * @param measuredShare of the moving VMs, those whose writes were measured
  * @param guessedShare those that have only the operator's guess
@@ -33,6 +34,7 @@ public record Assessment(
     @Nullable Double timeS,
     @Nullable Double earliestS,
     @Nullable Double latestS,
+    @Nullable Double timeWithHeadersS,
     @Nullable Double deadlineS,
     int vms,
     double memoryBytes,
@@ -92,18 +94,21 @@ public record Assessment(
     boolean ends = Double.isFinite(forecast.timeS()) && forecast.chokedS() == 0;
     boolean inTime = ends && forecast.timeS() <= deadlineS;
     boolean fits = moving.isEmpty() || (inTime && plan.blocked().isEmpty());
+    double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
+    double withHeadersS = Headers.timeS(backlog.site(), forecast, memoryBytes);
     Trunk trunk = new Trunk(backlog, links);
     Advice advice = new Advice(plan, trunk, deadlineS);
     return new Assessment(
         fits,
-        fits && !moving.isEmpty() && ranged.latestS() > deadlineS,
+        fits && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) > deadlineS,
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
         rounded(ranged.earliestS()),
         rounded(ranged.latestS()),
+        backlog.site().namesEveryMtu() ? null : rounded(withHeadersS),
         rounded(deadlineS),
         moving.size(),
-        moving.stream().mapToDouble(Vm::memoryBytes).sum(),
+        memoryBytes,
         Math.rint(forecast.bytes()),
         Math.rint(forecast.chatterBytes()),
         1 - (double) unmeasured.size() / Math.max(1, moving.size()),

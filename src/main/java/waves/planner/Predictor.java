@@ -13,12 +13,14 @@ import waves.site.Limits;
 final class Predictor {
   private final Backlog backlog;
   private final Limits limits;
+  private final double payloadShare;
   private final Rates rates;
   private final double roomBytesPerS;
 
   Predictor(Backlog backlog, Rates rates, double roomBytesPerS) {
     this.backlog = backlog;
     this.limits = backlog.site().limits();
+    this.payloadShare = backlog.site().payloadShare();
     this.rates = rates;
     this.roomBytesPerS = roomBytesPerS;
   }
@@ -27,7 +29,7 @@ final class Predictor {
     List<Member> members = new ArrayList<>(job.legs.size());
     for (Leg leg : job.legs) {
       Member member = new Member(leg.vm, rates.known(leg.vm), leg.from, leg.to);
-      leg.topBytesPerS = Math.min(member.topBytesPerS(limits), roomBytesPerS);
+      leg.topBytesPerS = Math.min(payloadShare * member.topBytesPerS(limits), roomBytesPerS);
       leg.leastBytesPerS =
           PreCopy.leastRate(member.writes(), PauseBudget.copyS(leg.vm.maxDowntimeS()));
       members.add(member);

@@ -79,7 +79,7 @@ final class Rehearsal {
   private double chokedS;
 
   private Rehearsal(Traffic traffic, Trunk trunk, Limits limits, double portShare) {
-    this.portShare = portShare;
+    this.portShare = portShare * trunk.payloadShare;
     this.trunk = trunk;
     this.cut = new Cut(traffic);
     this.limits = limits;

@@ -16,12 +16,16 @@ final class Trunk {
   /** One link, with the most that migration may put on it and what tenants leave of it. */
   record Member(Link link, double capacity, double budget, double spare) {}
 
+  /** What packet headers leave of a lease, which binds hosts and racks as it does the links. */
+  final double payloadShare;
+
   private final List<Member> members = new ArrayList<>();
   private double capacity;
   private double ratedBytesPerS;
 
   Trunk(Backlog backlog, Map<String, LinkState> states) {
     Site site = backlog.site();
+    payloadShare = site.payloadShare();
     for (Link link : site.crossings()) {
       LinkState state = states.getOrDefault(link.name(), new LinkState(link.bytesPerS(), 0));
       double now = state.capacityBytesPerS();

@@ -10,6 +10,7 @@ import waves.planner.Assessment;
 import waves.planner.Assessment.MoveView;
 import waves.planner.Assessment.WaveView;
 import waves.planner.Blocked;
+import waves.planner.Headers;
 import waves.planner.LinkForecast;
 import waves.report.Report.Figure;
 import waves.report.Report.Heading;
@@ -114,6 +115,11 @@ public final class PlanReport {
     List<Notice> notices = new ArrayList<>();
     Tone tone = plan.fits() ? Tone.PLAIN : Tone.ALARM;
     plan.binds().forEach(text -> notices.add(new Notice(tone, "limit", "", text, null)));
+    String headers = Headers.warning(plan);
+    if (headers != null) {
+      Tone weight = Headers.makeLate(plan) ? Tone.WARNING : Tone.PLAIN;
+      notices.add(new Notice(weight, "headers", "", "Packet headers are " + headers, null));
+    }
     plan.remedies().forEach(text -> notices.add(new Notice(Tone.PLAIN, "remedy", "", text, null)));
     notices.addAll(Notice.about(VmRow.BLOCKED, vms));
     list(notices, "split", plan.splitGroups(), "These declared groups are in both halls already.");

@@ -46,7 +46,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
   @Override
   public void start() {
     HostEffects effects = halls.parts.agent(node.name, this);
-    agent = new HostAgent(node.name, scene.random.nextLong(), Map.of("*", node.name), effects);
+    agent =
+        new HostAgent(node.name, scene.random.nextLong(), Map.of("*", node.name), false, effects);
     tell(agent -> agent.start(node.nowS()));
   }
 

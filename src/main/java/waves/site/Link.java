@@ -13,6 +13,9 @@ public record Link(String name, String hallA, String hallB, double bytesPerS, in
   /** Header, checksum, preamble and gap. */
   public static final int ETHERNET_BYTES = 38;
 
+  /** What real agents pay for where the site names no MTU: plain Ethernet's. */
+  public static final int ASSUMED_MTU = 1500;
+
   /** The part of a full packet that is not headers. */
   public double payloadShare() {
     return mtu == 0 ? 1 : (double) (mtu - IP_HEADER_BYTES) / (mtu + ETHERNET_BYTES);

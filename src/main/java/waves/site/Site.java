@@ -23,6 +23,38 @@ public record Site(
     return link.bytesPerS() * limits.migrationShare();
   }
 
+  /** The part of what migration may put on the crossings that is not packet headers. */
+  public double payloadShare() {
+    double all = 0;
+    double payload = 0;
+    for (Link link : crossings()) {
+      all += link.bytesPerS();
+      payload += link.bytesPerS() * link.payloadShare();
+    }
+    return all > 0 ? payload / all : 1;
+  }
+
+  public boolean namesEveryMtu() {
+    return crossings().stream().allMatch(link -> link.mtu() > 0);
+  }
+
+  /** The same site as real agents take it, with {@link Link#ASSUMED_MTU} where it names none. */
+  public Site withAssumedMtu() {
+    List<Link> assumed =
+        links.stream()
+            .map(link ->
+                link.mtu() > 0
+                    ? link
+                    : new Link(
+                        link.name(),
+                        link.hallA(),
+                        link.hallB(),
+                        link.bytesPerS(),
+                        Link.ASSUMED_MTU))
+            .toList();
+    return new Site(assumed, limits, evacuation, hosts, vms, traffic);
+  }
+
   /** The VMs that live in the hall to be emptied. */
   public List<Vm> moving() {
     Set<String> leaving =

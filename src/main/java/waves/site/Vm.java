@@ -25,26 +25,40 @@ public record Vm(
     List<String> ips) {
 
   public Vm on(String otherHost) {
-    return with(otherHost, maxDowntimeS, maxThrottle);
+    return with(otherHost, memoryBytes, maxDowntimeS, maxThrottle, dirtyBytesPerS, hotBytes);
   }
 
   public Vm withLimits(double downtimeS, double throttle) {
-    return with(host, downtimeS, throttle);
+    return with(host, memoryBytes, downtimeS, throttle, dirtyBytesPerS, hotBytes);
   }
 
-  private Vm with(String otherHost, double downtimeS, double throttle) {
+  public Vm withMemory(long bytes) {
+    return with(host, bytes, maxDowntimeS, maxThrottle, dirtyBytesPerS, hotBytes);
+  }
+
+  public Vm withGuesses(@Nullable Double dirty, @Nullable Long hot) {
+    return with(host, memoryBytes, maxDowntimeS, maxThrottle, dirty, hot);
+  }
+
+  private Vm with(
+      String otherHost,
+      long bytes,
+      double downtimeS,
+      double throttle,
+      @Nullable Double dirty,
+      @Nullable Long hot) {
     return new Vm(
         name,
         otherHost,
-        memoryBytes,
+        bytes,
         vcpus,
         app,
         affinityGroup,
         spreadGroup,
         downtimeS,
         throttle,
-        dirtyBytesPerS,
-        hotBytes,
+        dirty,
+        hot,
         ips);
   }
 }

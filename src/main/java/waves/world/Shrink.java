@@ -65,19 +65,8 @@ record Shrink(int factor) {
   }
 
   private Vm of(Vm vm) {
-    return new Vm(
-        vm.name(),
-        vm.host(),
-        Math.max(1, vm.memoryBytes() / factor),
-        vm.vcpus(),
-        vm.app(),
-        vm.affinityGroup(),
-        vm.spreadGroup(),
-        vm.maxDowntimeS(),
-        vm.maxThrottle(),
-        vm.dirtyBytesPerS(),
-        vm.hotBytes() == null ? null : vm.hotBytes() / factor,
-        vm.ips());
+    return vm.withMemory(Math.max(1, vm.memoryBytes() / factor))
+        .withGuesses(vm.dirtyBytesPerS(), vm.hotBytes() == null ? null : vm.hotBytes() / factor);
   }
 
   private GuestLoad of(GuestLoad load) {

@@ -39,10 +39,25 @@ public final class HostAgent {
   /** What exists once the log has named the incarnation. */
   private record Member(long incarnation, Reporter reporter, Census census) {}
 
-  public HostAgent(String host, long nonce, Map<String, String> addresses, HostEffects effects) {
+  /**
+   * Makes an agent that has yet to start.
+   *
+   * @param assumesMtu its streams pay for packet headers even where the site names no MTU
+   */
+  public HostAgent(
+      String host,
+      long nonce,
+      Map<String, String> addresses,
+      boolean assumesMtu,
+      HostEffects effects) {
     this.effects = effects;
     sides = new Sides(host, effects);
-    join = Join.newBuilder().setNonce(nonce).putAllAddresses(addresses).build();
+    join =
+        Join.newBuilder()
+            .setNonce(nonce)
+            .putAllAddresses(addresses)
+            .setAssumesMtu(assumesMtu)
+            .build();
   }
 
   public void start(double nowS) {

@@ -31,6 +31,7 @@ final class HostRecords {
       AgentState.Builder next =
           AgentState.newBuilder()
               .setNonce(joined.getJoin().getNonce())
+              .setAssumesMtu(joined.getJoin().getAssumesMtu())
               .putAllAddresses(joined.getJoin().getAddressesMap());
       succeed(host, next, "the agent of " + host + " restarted");
     }

@@ -42,6 +42,7 @@ public final class Ledger {
   private Controls controls = Controls.NONE;
   private long revision;
   private long workRevision;
+  private int assumingMtu;
 
   /**
    * What an entry did.
@@ -134,11 +135,16 @@ public final class Ledger {
     return workRevision;
   }
 
+  /** Whether some agents pay for packet headers on the links that name no MTU. */
+  public boolean assumesMtu() {
+    return assumingMtu > 0;
+  }
+
   /** The work that is left now. Another thread may gather it, at any later time. */
   public Supplier<Backlog> backlog(long epochMs) {
     List<Tracked> all = fleet().copyOfAll();
     Function<Tracked, @Nullable Goal> goalOf = fleet().goals();
-    Site site = fleet().site();
+    Site site = assumesMtu() ? fleet().site().withAssumedMtu() : fleet().site();
     Controls controlsNow = controls;
     Map<String, String> inFlight = new LinkedHashMap<>();
     attempts.all().stream()
@@ -166,7 +172,13 @@ public final class Ledger {
   }
 
   void putAgent(AgentState agent) {
-    agents.put(agent.getHost(), agent);
+    boolean assumed = assumesMtu();
+    AgentState before = agents.put(agent.getHost(), agent);
+    assumingMtu +=
+        (agent.getAssumesMtu() ? 1 : 0) - (before != null && before.getAssumesMtu() ? 1 : 0);
+    if (assumed != assumesMtu()) {
+      revise();
+    }
     if (agent.getOff() != controls.off().contains(agent.getHost())) {
       Set<String> off = new TreeSet<>(controls.off());
       if (!off.remove(agent.getHost())) {

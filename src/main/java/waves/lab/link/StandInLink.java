@@ -18,9 +18,6 @@ import waves.world.World;
  * the night starts, the link stays as it is at time zero.
  */
 final class StandInLink {
-  /** Ethernet's framing, which travels beside the MTU: preamble, header, checksum and gap. */
-  private static final int FRAMING_BYTES = 38;
-
   /** IPv4 and TCP with timestamps. */
   private static final int HEADER_BYTES = 52;
 
@@ -45,7 +42,9 @@ final class StandInLink {
             .map(Host::name)
             .collect(toSet());
     double withHeaders =
-        link.mtu() == 0 ? 1 : (double) (link.mtu() + FRAMING_BYTES) / (link.mtu() - HEADER_BYTES);
+        link.mtu() == 0
+            ? 1
+            : (double) (link.mtu() + Link.ETHERNET_BYTES) / (link.mtu() - HEADER_BYTES);
     forward = new Wire(link.name(), false, scale * withHeaders);
     back = new Wire(link.name(), true, scale * withHeaders);
     load = loadAt(nowS);

@@ -30,8 +30,10 @@ final class Account {
     Map<String, Obstacle> blocked = planning.isCurrent() ? lineup.blocked() : Map.of();
     List<String> warnings = new ArrayList<>(rooms.warnings(chatter, nowS));
     int waves = current == null || planning.isPartial() ? 0 : current.plan().waves().size();
+    // Rates are handed out as bytes on the wire, of which packet headers take their part.
+    double payloadShare = current == null ? 1 : current.plan().backlog().site().payloadShare();
     return new Outlook(
-        planning.isPartial() ? Double.POSITIVE_INFINITY : leftS,
+        planning.isPartial() ? Double.POSITIVE_INFINITY : leftS / payloadShare,
         Math.min(waves, Math.max(1, wave)),
         waves,
         rooms.outlooks(chatter, nowS),

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     once; null where there is no forecast
  * @param late whether the deadline is missed, or will be as things stand
  * @param wave the one under way, from 1; 0 before there is a plan
+ * @param assumesMtu agents pay for 1,500-byte packets on links that name no MTU, and forecasts
+ *     count that; false in a lab
  * @param stopped guests that have run nowhere for longer than their limit, the longest first
  * @param waiting why the queued VMs wait, the commonest reason first
  * @param warnings what holds up the whole evacuation, each with the way out
@@ -32,6 +34,7 @@ public record Status(
     double bytesMoved,
     double bytesLeft,
     List<LinkStatus> links,
+    boolean assumesMtu,
     List<VmStatus> stopped,
     List<VmStatus> moving,
     List<VmStatus> blocked,

@@ -67,6 +67,7 @@ public final class Capture {
             rows(flights(_ -> true), vms),
             glance.hosts(),
             links(),
+            ledger.assumesMtu(),
             outlook,
             new ArrayList<>(ledger.history().actions()),
             new ArrayList<>(ledger.history().usage())),

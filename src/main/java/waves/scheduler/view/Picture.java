@@ -37,6 +37,7 @@ public final class Picture {
       VmRows rows,
       List<HostFacts> hosts,
       List<Status.LinkStatus> links,
+      boolean assumesMtu,
       Outlook outlook,
       List<waves.control.proto.Action> actions,
       List<Usage> usage) {}
@@ -120,6 +121,7 @@ public final class Picture {
         tally.bytesMoved,
         tally.bytesLeft,
         facts.links(),
+        facts.assumesMtu(),
         tally.stopped(),
         tally.moving(),
         tally.blocked,

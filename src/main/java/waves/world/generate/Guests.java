@@ -58,19 +58,7 @@ final class Guests {
     long hot =
         Math.round(
             Dice.tidy(Math.min(dice.logNormal(truth.hotBytes(), 0.7), vm.memoryBytes()), GIB));
-    return new Vm(
-        vm.name(),
-        vm.host(),
-        vm.memoryBytes(),
-        vm.vcpus(),
-        vm.app(),
-        vm.affinityGroup(),
-        vm.spreadGroup(),
-        vm.maxDowntimeS(),
-        vm.maxThrottle(),
-        dirty,
-        dice.chance(0.5) ? hot : null,
-        vm.ips());
+    return vm.withGuesses(dirty, dice.chance(0.5) ? hot : null);
   }
 
   private Habit habit(Vm vm) {

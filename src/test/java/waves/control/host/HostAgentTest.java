@@ -22,7 +22,7 @@ class HostAgentTest {
   private static final long ID = 5;
 
   private final Transcript did = new Transcript();
-  private final HostAgent agent = new HostAgent("me", NONCE, Map.of(), did);
+  private final HostAgent agent = new HostAgent("me", NONCE, Map.of(), false, did);
   private long grantSeq;
 
   private static Attempt attempt(boolean sending, long incarnation, Outcome outcome) {

@@ -39,7 +39,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     this.crowd = crowd;
     vms.forEach(vm -> house(vm.name(), vm.memoryBytes(), vm.vcpus(), GuestState.RUNNING));
     long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    agent = new HostAgent(name, nonce, Map.of("*", "127.0.0.1:1"), this);
+    agent = new HostAgent(name, nonce, Map.of("*", "127.0.0.1:1"), false, this);
   }
 
   void start() {
