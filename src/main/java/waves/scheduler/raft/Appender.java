@@ -26,6 +26,8 @@ final class Appender extends GrpcLogAppender {
   /** It lasts until the follower is known to hold more than {@code matchIndex}. */
   private record Search(long matchIndex, long stride) {}
 
+  static final long HEARTBEAT_MS = 100;
+
   private final AwaitForSignal wakeUp = new KeptSignal();
 
   /** Where the latest appends began. Ratis forgets all that are in flight at the first refusal. */
@@ -45,6 +47,13 @@ final class Appender extends GrpcLogAppender {
   @Override
   public AwaitForSignal getEventAwaitForSignal() {
     return wakeUp;
+  }
+
+  /** Ratis would take half its own election timeout. */
+  @Override
+  public long getHeartbeatWaitTimeMs() {
+    long sinceMs = getFollower().getLastRpcSendTime().elapsedTimeMs();
+    return Math.min(super.getHeartbeatWaitTimeMs(), HEARTBEAT_MS - sinceMs);
   }
 
   @Override

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -19,18 +21,22 @@ import org.apache.ratis.server.protocol.TermIndex;
  * that, one of five replicas could vote twice in a term.
  */
 final class Canvass {
-  private record Round(long term, Set<RaftPeerId> voters, CountDownLatch majority) {
+  private static final long CHECK_MS = 10;
+
+  private record Round(long term, Set<String> voters, CompletableFuture<Boolean> majority) {
     Round(long term) {
-      this(term, new HashSet<>(), new CountDownLatch(1));
+      this(term, new HashSet<>(), new CompletableFuture<>());
     }
   }
 
   private final LocalRaft raft;
   private final Guard guard;
   private final Peers peers;
+  private final Elections elections;
   private Round round = new Round(0);
 
-  Canvass(LocalRaft raft, Guard guard, Peers peers) {
+  Canvass(LocalRaft raft, Guard guard, Peers peers, Elections elections) {
+    this.elections = elections;
     this.raft = raft;
     this.guard = guard;
     this.peers = peers;
@@ -43,18 +49,18 @@ final class Canvass {
     if (!guard.admitsCandidate(term, request.getPreVote(), logEnd)) {
       throw new IOException("this replica may not stand until it has caught up");
     }
-    RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
-    PeerLink link = peers.link(voter.toString());
-    RequestVoteReplyProto reply = link.requestVote(request);
+    String voter = request.getServerRequest().getReplyId().toStringUtf8();
+    PeerLink link = peers.link(voter);
+    RequestVoteReplyProto reply = await(term, link.requestVote(request));
     if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
-      awaitMajority(count(term, voter));
-      reply = link.requestVote(request);
+      await(term, count(term, voter).majority().copy());
+      reply = await(term, link.requestVote(request));
     }
     // Ratis ignores a voter whose log is empty. The restart rule has taken that check's place.
     return reply.toBuilder().clearLastEntry().build();
   }
 
-  private synchronized Round count(long term, RaftPeerId voter) throws IOException {
+  private synchronized Round count(long term, String voter) throws IOException {
     if (term < round.term()) {
       throw new IOException("the election of term " + term + " is over");
     }
@@ -63,19 +69,30 @@ final class Canvass {
     }
     round.voters().add(voter);
     if (raft.isMajorityWith(round.voters())) {
-      round.majority().countDown();
+      round.majority().complete(true);
     }
     return round;
   }
 
-  private static void awaitMajority(Round round) throws IOException {
+  /** Ratis takes no append from the winner until these calls end, so they end with the election. */
+  private <T> T await(long term, Future<T> answer) throws IOException {
     try {
-      if (!round.majority().await(RatisSettings.ELECTION_TIMEOUT_MAX_MS, TimeUnit.MILLISECONDS)) {
-        throw new IOException("no majority in term " + round.term());
+      long patienceMs = elections.votePatienceMs();
+      for (long waitedMs = 0; waitedMs < patienceMs && raft.standsIn(term); ) {
+        try {
+          return answer.get(CHECK_MS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException notYet) {
+          waitedMs += CHECK_MS;
+        }
       }
+      throw new IOException("no answer in term " + term);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
+    } finally {
+      answer.cancel(true);
     }
   }
 }

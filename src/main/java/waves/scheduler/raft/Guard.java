@@ -117,6 +117,10 @@ final class Guard {
     advance(rule::vouch);
   }
 
+  synchronized boolean takesPart() {
+    return !rule.waiting();
+  }
+
   synchronized boolean caughtUp() {
     return rule.caughtUp();
   }

@@ -2,6 +2,7 @@ package waves.scheduler.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -38,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class LocalRaft {
   private static final long REQUEST_TIMEOUT_MS = 5_000;
 
+  /** Ratis's public way to start an election needs a log that ends in the present term. */
+  private static final Method CHANGE_TO_CANDIDATE = changeToCandidate();
+
   private final ClientId client = ClientId.randomId();
   private volatile RaftServer.@Nullable Division division;
 
@@ -52,6 +54,18 @@ final class LocalRaft {
 
   boolean leads() {
     return division().getInfo().isLeader();
+  }
+
+  boolean follows() {
+    return division().getInfo().isFollower();
+  }
+
+  boolean standsIn(long term) {
+    return division().getInfo().isCandidate() && term() == term;
+  }
+
+  Optional<String> vote() {
+    return Optional.of(stored().getVotedFor().toString()).filter(id -> !id.isEmpty());
   }
 
   boolean leadsIn(long term) {
@@ -107,28 +121,32 @@ final class LocalRaft {
   }
 
   /** Whether these peers and this replica are a majority. */
-  boolean isMajorityWith(Set<RaftPeerId> peers) {
+  boolean isMajorityWith(Set<String> peers) {
     return memberLists()
         .allMatch(list ->
             list.stream()
-                    .filter(peer -> peer.getId().equals(id()) || peers.contains(peer.getId()))
+                    .filter(peer ->
+                        peer.getId().equals(id()) || peers.contains(peer.getId().toString()))
                     .count()
                 > list.size() / 2);
   }
 
   /** On a leader: the followers that have answered it lately. */
-  Set<RaftPeerId> followersHeardWithin(long millis) {
+  Set<String> followersHeardWithin(long millis) {
     return division().getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
         .filter(follower -> follower.getLastRpcElapsedTimeMs() <= millis)
-        .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
+        .map(follower -> follower.getId().getId().toStringUtf8())
         .collect(Collectors.toSet());
   }
 
-  /** Whether Ratis is holding back its election timer for a leader that has long been silent. */
-  boolean awaitsSilentLeader(long millis) {
-    FollowerInfoProto follower = division().getInfo().getRoleInfoProto().getFollowerInfo();
-    return follower.getOutstandingOp() != 0
-        && follower.getLeaderInfo().getLastRpcElapsedTimeMs() > millis;
+  /** On a follower: since it last heard from its leader, or gave a vote. */
+  long silentMs() {
+    return division()
+        .getInfo()
+        .getRoleInfoProto()
+        .getFollowerInfo()
+        .getLeaderInfo()
+        .getLastRpcElapsedTimeMs();
   }
 
   /** Returns once the message is in the log's queue or refused; the future ends when it commits. */
@@ -157,26 +175,26 @@ final class LocalRaft {
                 REQUEST_TIMEOUT_MS));
   }
 
-  /** Stands for election now, with no timeout and no pre-vote. */
-  void stand() throws IOException {
-    server()
-        .startLeaderElection(
-            StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(toSelf())
-                .setLeaderLastEntry(logEnd().toProto())
-                .build());
-  }
-
-  /**
-   * Moves to the next term, by a request for a vote that has no log to show, to get a new timer.
-   */
-  void restartElectionTimer() throws IOException {
-    server()
-        .requestVote(
-            RequestVoteRequestProto.newBuilder()
-                .setServerRequest(toSelf())
-                .setCandidateTerm(term() + 1)
-                .build());
+  /** If it still follows in {@code term}, stands at once for the term after {@code highest}. */
+  void stand(long term, long highest) throws IOException {
+    if (highest > term) {
+      // Asking itself for a vote, with no log to show, only moves it to that term.
+      server()
+          .requestVote(
+              RequestVoteRequestProto.newBuilder()
+                  .setServerRequest(toSelf())
+                  .setCandidateTerm(highest)
+                  .build());
+    }
+    synchronized (division()) {
+      if (follows() && term() == highest) {
+        try {
+          CHANGE_TO_CANDIDATE.invoke(division(), true);
+        } catch (ReflectiveOperationException e) {
+          throw new IOException("cannot stand for election", e);
+        }
+      }
+    }
   }
 
   /** Has Ratis ask the state machine for its snapshot, and drop the log behind it. */
@@ -197,6 +215,18 @@ final class LocalRaft {
         .setConfigurationAsync(
             new SetConfigurationRequest(
                 client, id(), RatisSettings.GROUP, CallId.getAndIncrement(), members));
+  }
+
+  private static Method changeToCandidate() {
+    try {
+      Method method =
+          Class.forName("org.apache.ratis.server.impl.RaftServerImpl")
+              .getDeclaredMethod("changeToCandidate", boolean.class);
+      method.setAccessible(true);
+      return method;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis cannot be told to stand", e);
+    }
   }
 
   private RaftRpcRequestProto.Builder toSelf() {

@@ -3,8 +3,8 @@ package waves.scheduler.raft;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -15,6 +15,7 @@ import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusException;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
@@ -35,8 +36,8 @@ final class PeerLink implements AutoCloseable {
           .setType(MethodDescriptor.MethodType.UNARY)
           .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, "Poll"))
           .build();
-  private static final long TIMEOUT_MS = 1_000;
-  private static final int POLLS_OF_PATIENCE = 4;
+  private static final long TIMEOUT_MS = 2_000;
+  private static final int POLLS_OF_PATIENCE = 2;
 
   private final ManagedChannel channel;
   private ConnectivityState failedIn = ConnectivityState.IDLE;
@@ -54,19 +55,20 @@ final class PeerLink implements AutoCloseable {
   }
 
   /** Called from one thread. */
-  Report poll(Poll poll) throws IOException {
+  Report poll(Poll poll) throws StatusException {
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS);
     try {
-      Report report = call(POLL, poll);
+      Report report = ClientCalls.blockingUnaryCall(channel, POLL, options, poll);
       failedPolls = 0;
       return report;
-    } catch (IOException e) {
+    } catch (StatusRuntimeException e) {
       redialIfStuck();
-      throw e;
+      throw e.getStatus().asException();
     }
   }
 
-  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    return call(RaftServerProtocolServiceGrpc.getRequestVoteMethod(), request);
+  Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request) {
+    return RaftServerProtocolServiceGrpc.newFutureStub(channel).requestVote(request);
   }
 
   @Override
@@ -84,15 +86,6 @@ final class PeerLink implements AutoCloseable {
     if (state == ConnectivityState.TRANSIENT_FAILURE || failedPolls >= POLLS_OF_PATIENCE) {
       failedPolls = 0;
       channel.enterIdle();
-    }
-  }
-
-  private <Q, A> A call(MethodDescriptor<Q, A> method, Q request) throws IOException {
-    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    try {
-      return ClientCalls.blockingUnaryCall(channel, method, options, request);
-    } catch (StatusRuntimeException e) {
-      throw new IOException(e);
     }
   }
 

@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Monitor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusException;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.slf4j.Logger;
@@ -20,21 +22,31 @@ import waves.scheduler.raft.wire.Report;
 /** Polls every other member for as long as this replica runs, and answers their polls. */
 final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(40);
 
-  /** Between replicas that are both caught up. One that has restarted polls the others itself. */
+  /**
+   * Between replicas that are both caught up and hear their leader. One that has restarted polls
+   * the others itself.
+   */
   private static final Duration CALM_POLL_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration LONG_OUTAGE = Duration.ofSeconds(2);
 
   private final ReplicaConfig config;
   private final Guard guard;
+  private final Elections elections;
+  private final Soundings soundings;
+  private final Monitor pace = new Monitor();
+  private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private volatile Consumer<String> onReturn = _ -> {};
   private volatile long refusedTerm;
+  private boolean hurry;
   private boolean closed;
 
-  Peers(ReplicaConfig config, Guard guard) {
+  Peers(ReplicaConfig config, Guard guard, Elections elections, Soundings soundings) {
+    this.elections = elections;
+    this.soundings = soundings;
     this.config = config;
     this.guard = guard;
   }
@@ -69,6 +81,13 @@ final class Peers implements AutoCloseable {
     });
   }
 
+  /** Sets whether every peer is polled without pause. */
+  void hurry(boolean wanted) {
+    pace.enter();
+    hurry = wanted;
+    pace.leave();
+  }
+
   PeerLink link(String id) throws IOException {
     PeerLink link = links.get(id);
     if (link == null) {
@@ -98,7 +117,7 @@ final class Peers implements AutoCloseable {
     synchronized (this) {
       refusedTerm = Math.max(refusedTerm, poll.getRefusedTerm());
     }
-    guard
+    elections
         .answer()
         .ifPresentOrElse(
             report -> {
@@ -108,14 +127,20 @@ final class Peers implements AutoCloseable {
             () -> reply.onError(Status.UNAVAILABLE.asException()));
   }
 
+  private boolean isHurried() {
+    return hurry;
+  }
+
   private void poll(String id, PeerLink link) {
     long heardNanos = System.nanoTime();
     boolean lost = false;
     try {
       while (link.equals(links.get(id))) {
         boolean calm = false;
+        long askedMs = Soundings.nowMs();
         try {
           Report report = link.poll(Poll.newBuilder().setRefusedTerm(guard.refusedTerm()).build());
+          soundings.answered(id, report, askedMs, Soundings.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);
           if (lost) {
@@ -124,14 +149,20 @@ final class Peers implements AutoCloseable {
           }
           lost = false;
           heardNanos = System.nanoTime();
-        } catch (IOException e) {
+        } catch (StatusException e) {
+          if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
+            soundings.refused(id, Soundings.nowMs());
+          }
           guard.unreachable(id);
           if (!lost && System.nanoTime() - heardNanos > LONG_OUTAGE.toNanos()) {
             lost = true;
             LOG.warn("scheduler {} does not answer: {}", id, Throwables.getRootCause(e).toString());
           }
         }
-        Thread.sleep(calm ? CALM_POLL_PERIOD : POLL_PERIOD);
+        Thread.sleep(POLL_PERIOD);
+        if (calm && pace.enterWhen(hurried, CALM_POLL_PERIOD)) {
+          pace.leave();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

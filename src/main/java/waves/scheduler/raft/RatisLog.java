@@ -42,7 +42,9 @@ public final class RatisLog implements ReplicatedLog {
   private final Path folder;
   private final LocalRaft raft = new LocalRaft();
   private final Submitter submitter = new Submitter(raft);
-  private final Tenure tenure = new Tenure(raft);
+  private final Soundings soundings = new Soundings();
+  private final Tenure tenure = new Tenure(raft, soundings);
+  private final Elections elections;
   private final MarkFile mark;
   private final Guard guard;
   private final Peers peers;
@@ -64,7 +66,8 @@ public final class RatisLog implements ReplicatedLog {
     mendTermFile(folder);
     mark = new MarkFile(config.runtimeFolder(), id);
     guard = new Guard(id, raft, mark, this::fail);
-    peers = new Peers(config, guard);
+    elections = new Elections(id, raft, guard, soundings);
+    peers = new Peers(config, guard, elections, soundings);
     delivery = new Delivery(listener, raft);
     machine =
         new Machine(raft, guard, delivery, new Snapshots(folder), snapshotEveryEntries, this::fail);
@@ -78,7 +81,7 @@ public final class RatisLog implements ReplicatedLog {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) -> builder.addService(peers.service()).intercept(new Gate(id, guard)));
-    Transport.provide(parameters, new Canvass(raft, guard, peers), peers);
+    Transport.provide(parameters, new Canvass(raft, guard, peers, elections), peers);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))
@@ -125,7 +128,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public Optional<String> leaderHint() {
-    return stoppedBecause.get() == null ? raft.leader() : Optional.empty();
+    return stoppedBecause.get() == null ? elections.leader() : Optional.empty();
   }
 
   @Override
@@ -151,7 +154,8 @@ public final class RatisLog implements ReplicatedLog {
           ? health(State.LEADER, "leading in term " + raft.term(), List.of())
           : health(State.ELECTING, "elected, and applying the log", List.of());
     }
-    return raft.leader()
+    return elections
+        .leader()
         .map(leader -> health(State.FOLLOWER, "following " + leader, List.of()))
         .orElseGet(() -> health(State.ELECTING, "no leader is known", List.of()));
   }
@@ -172,7 +176,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private boolean seemsRunning(String id) {
-    return raft.followersHeardWithin(Tenure.SILENCE_MS).contains(RaftPeerId.valueOf(id))
+    return raft.followersHeardWithin(Tenure.SILENCE_MS).contains(id)
         || raft.leader().equals(Optional.of(id));
   }
 
@@ -255,6 +259,8 @@ public final class RatisLog implements ReplicatedLog {
       }
       peers.follow(guard.members());
       tenure.review(Math.max(peers.refusedTerm(), submitter.spoiledTerm()));
+      elections.review();
+      peers.hurry(elections.doubts() || tenure.doubts());
       if (machine.hasDraft()) {
         raft.compact();
       }

@@ -27,8 +27,13 @@ import waves.net.Identity;
 final class RatisSettings {
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("77617665-7300-4000-8000-000000000001"));
-  static final long ELECTION_TIMEOUT_MIN_MS = 400;
-  static final long ELECTION_TIMEOUT_MAX_MS = 600;
+
+  /**
+   * The {@link Succession} acts long before. A replaced replica learns so by this timer's votes.
+   */
+  private static final long ELECTION_TIMEOUT_MIN_MS = Soundings.MOST_PATIENCE_MS + 1_000;
+
+  private static final long ELECTION_TIMEOUT_MAX_MS = ELECTION_TIMEOUT_MIN_MS + 1_000;
 
   private RatisSettings() {}
 

@@ -13,15 +13,16 @@ final class Tenure {
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
   private final LocalRaft raft;
+  private final Soundings soundings;
   private long term;
-  private long sinceNanos;
+  private long sinceMs;
   private int ticksWithoutMajority;
   private int ticksWithoutSync;
-  private int ticksStuck;
   private long syncedIndex;
   private DiskLag lag = new DiskLag();
 
-  Tenure(LocalRaft raft) {
+  Tenure(LocalRaft raft, Soundings soundings) {
+    this.soundings = soundings;
     this.raft = raft;
   }
 
@@ -30,12 +31,12 @@ final class Tenure {
    */
   void review(long spentTerm) {
     if (!raft.leads()) {
-      restartTimerIfStuck();
+      ticksWithoutMajority = 0;
       return;
     }
     if (term != raft.term()) {
       term = raft.term();
-      sinceNanos = System.nanoTime();
+      sinceMs = Soundings.nowMs();
       ticksWithoutSync = 0;
       lag = new DiskLag();
     }
@@ -52,24 +53,10 @@ final class Tenure {
       } else if (term <= spentTerm && raft.logEnd().getTerm() == term) {
         LOG.info("standing again, since term {} cannot go on", term);
         raft.stepDown();
-        raft.stand();
+        raft.stand(term, term);
       }
     } catch (IOException e) {
       LOG.debug("the leadership ended by itself", e);
-    }
-  }
-
-  /** After one append that ended in an exception, Ratis's election timer never fires again. */
-  private void restartTimerIfStuck() {
-    ticksStuck = raft.awaitsSilentLeader(SILENCE_MS) ? ticksStuck + 1 : 0;
-    if (ticksStuck * TICK_MS >= SILENCE_MS) {
-      ticksStuck = 0;
-      LOG.warn("the leader is silent, and the election timer has not fired; restarting it");
-      try {
-        raft.restartElectionTimer();
-      } catch (IOException e) {
-        LOG.warn("cannot restart the election timer", e);
-      }
     }
   }
 
@@ -82,11 +69,24 @@ final class Tenure {
     return ticksWithoutSync * TICK_MS >= HUNG_DISK_MS;
   }
 
-  /** Ratis checks this only when idle, and a scheduler's log never is. */
+  /** Whether it wants fresh news of the others. */
+  boolean doubts() {
+    return raft.leads() && !raft.isMajorityWith(raft.followersHeardWithin(2 * Succession.DOUBT_MS));
+  }
+
+  /**
+   * Ratis checks this only when idle, and a scheduler's log never is. Followers that still answer
+   * polls are slow and not gone, and get longer.
+   */
   private boolean isCutOff() {
+    long nowMs = Soundings.nowMs();
+    long patienceMs = Math.max(SILENCE_MS, soundings.patienceMs(nowMs));
+    long silenceMs =
+        raft.isMajorityWith(soundings.since(nowMs - patienceMs).keySet())
+            ? Soundings.MOST_PATIENCE_MS
+            : patienceMs;
     boolean supported =
-        System.nanoTime() - sinceNanos < SILENCE_MS * 1_000_000
-            || raft.isMajorityWith(raft.followersHeardWithin(SILENCE_MS));
+        nowMs - sinceMs < silenceMs || raft.isMajorityWith(raft.followersHeardWithin(silenceMs));
     // A leader that has just woken is given time to read the answers that wait for it.
     ticksWithoutMajority = supported ? 0 : ticksWithoutMajority + 1;
     return ticksWithoutMajority >= TICKS_OF_DOUBT;

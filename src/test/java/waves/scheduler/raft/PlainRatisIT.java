@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -19,10 +21,12 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,13 +93,22 @@ class PlainRatisIT {
     assertThat(read(old)).isZero();
   }
 
+  /** Ours, but with Ratis's own election timer in charge. */
+  static RaftProperties properties(ReplicaConfig config) {
+    RaftProperties properties =
+        RatisSettings.properties(config.listen(), config.dataFolder(), 1000);
+    Rpc.setTimeoutMin(properties, TimeDuration.valueOf(400, TimeUnit.MILLISECONDS));
+    Rpc.setTimeoutMax(properties, TimeDuration.valueOf(600, TimeUnit.MILLISECONDS));
+    return properties;
+  }
+
   private void start(String id) throws IOException {
     ReplicaConfig config = network.plugIn(id, IDS);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))
             .setGroup(RatisSettings.group(config.cluster()))
-            .setProperties(RatisSettings.properties(config.listen(), config.dataFolder(), 1000))
+            .setProperties(properties(config))
             .setStateMachine(new Counter())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();

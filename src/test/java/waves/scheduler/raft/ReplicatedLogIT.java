@@ -157,7 +157,7 @@ class ReplicatedLogIT {
   }
 
   @Test
-  void theRaftPortTakesOnlySchedulersAndOnlyInTheirOwnName() throws IOException {
+  void theRaftPortTakesOnlySchedulersAndOnlyInTheirOwnName() throws Exception {
     try (Cluster cluster = Cluster.started(root, 1)) {
       Path folder = cluster.network.credentials();
       Identity agent = Identity.agent(Cluster.SPARE);
@@ -173,8 +173,8 @@ class ReplicatedLogIT {
         assertThatThrownBy(() -> ofAgent.poll(poll)).hasMessageContaining("UNAVAILABLE");
         assertThatThrownBy(() -> misdialled.poll(poll))
             .hasStackTraceContaining("scheduler:s0 is not expected");
-        assertThat(honest.requestVote(preVoteOf(Cluster.SPARE)).getTerm()).isPositive();
-        assertThatThrownBy(() -> honest.requestVote(preVoteOf("s1")))
+        assertThat(honest.requestVote(preVoteOf(Cluster.SPARE)).get().getTerm()).isPositive();
+        assertThatThrownBy(() -> honest.requestVote(preVoteOf("s1")).get())
             .hasMessageContaining("s0 does not take this from spare");
       }
     }

@@ -1,0 +1,89 @@
+package waves.scheduler.raft;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.scheduler.raft.wire.Report;
+
+/** Applies the {@link Succession} to the local replica. */
+final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+
+  private final String self;
+  private final LocalRaft raft;
+  private final Guard guard;
+  private final Soundings soundings;
+  private final Succession succession;
+  private long termAtStart = -1;
+
+  Elections(String self, LocalRaft raft, Guard guard, Soundings soundings) {
+    this.self = self;
+    this.raft = raft;
+    this.guard = guard;
+    this.soundings = soundings;
+    succession = new Succession(self, soundings, raft::isMajorityWith);
+  }
+
+  /** The answer to a poll, unless this replica cannot give a true one just now. */
+  Optional<Report> answer() {
+    return guard
+        .answer()
+        .map(report ->
+            report.toBuilder()
+                .setLeadsOrStands(!raft.follows())
+                .setLeaderless(succession.leaderless() && guard.takesPart())
+                .setEager(mayStand(report) && raft.syncedIndex() >= report.getLogEnd().getIndex())
+                .build());
+  }
+
+  /** Ratis goes on naming a leader that this replica has given up on. */
+  Optional<String> leader() {
+    return raft.leader().filter(_ -> raft.leads() || !succession.leaderless());
+  }
+
+  boolean doubts() {
+    return succession.doubts();
+  }
+
+  long votePatienceMs() {
+    return succession.votePatienceMs(Soundings.nowMs());
+  }
+
+  /** Called at every tick, from one thread. */
+  void review() throws IOException {
+    long term = raft.term();
+    termAtStart = termAtStart < 0 ? term : termAtStart;
+    Optional<Report> own = raft.follows() ? answer() : Optional.empty();
+    if (own.isEmpty()) {
+      succession.busy(raft.leads());
+      return;
+    }
+    Optional<String> leader = raft.leader().filter(this::isAnother);
+    // A vote from before the restart is too old to wait on.
+    Optional<String> awaited =
+        leader.or(
+            () -> term == termAtStart ? Optional.empty() : raft.vote().filter(this::isAnother));
+    long nowMs = Soundings.nowMs();
+    var follower =
+        new Succession.Follower(
+            awaited, leader.isPresent(), raft.silentMs(), mayStand(own.get()), own.get());
+    if (succession.stands(follower, nowMs)) {
+      long highest =
+          soundings.since(nowMs - soundings.patienceMs(nowMs)).values().stream()
+              .mapToLong(Report::getTerm)
+              .reduce(own.get().getTerm(), Math::max);
+      LOG.info("standing for term {}: a majority has no leader", highest + 1);
+      raft.stand(term, highest);
+    }
+  }
+
+  private boolean isAnother(String id) {
+    return !id.equals(self);
+  }
+
+  private boolean mayStand(Report own) {
+    return own.containsMembers(self)
+        && guard.admitsCandidate(own.getTerm() + 1, false, Positions.of(own.getLogEnd()));
+  }
+}
