@@ -219,6 +219,8 @@
           <showWarnings>true</showWarnings>
           <compilerArgs>
             <arg>-Werror</arg>
+            <!-- Linking a concatenation takes milliseconds, the first time, and that may be in a pause. -->
+            <arg>-XDstringConcat=inline</arg>
             <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try,-this-escape,-fallthrough</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
@@ -330,6 +332,7 @@
             <configuration>
               <compilerArgs combine.self="override">
                 <arg>-proc:none</arg>
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
               </compilerArgs>

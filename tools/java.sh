@@ -21,11 +21,38 @@ on_path() {
   java=$(command -v java) && java=$(readlink -f "$java") && echo "${java%/bin/java}"
 }
 
+# Names the folder for the start-up caches of this jar on this JDK, if one can be written.
+# usage: find_caches JAR
+find_caches() {
+  local caches=${WAVES_CACHE:-${CACHE_DIRECTORY:-${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/waves}} sum
+  unset WAVES_BUILD_CACHE
+  if mkdir -p "$caches" 2>/dev/null && [[ -w $caches ]]; then
+    sum=$(cat "$1" "$java_home/release" | cksum)
+    export WAVES_BUILD_CACHE=$caches/build-${sum%% *}
+  fi
+}
+
+# Has a server start from its cache. One that has none starts at once, and it is made meanwhile.
+# usage: use_cache ROLE, from run_waves, whose jar and options it changes
+use_cache() {
+  find_caches "$jar"
+  [[ -n ${WAVES_BUILD_CACHE:-} ]] || return 0
+  local home=$WAVES_BUILD_CACHE/$1
+  if [[ -f $home/classes ]]; then
+    jar=$home/waves.jar
+    options+=(-XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 "-XX:AOTCache=$home/classes")
+  elif [[ $asks_only == false ]]; then
+    (nice -n 19 "$java_home/bin/java" -Xmx64m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$jar" \
+      waves.startup.StartCache "$1" "$WAVES_BUILD_CACHE" </dev/null >>"${WAVES_BUILD_CACHE%/*}/$1.log" 2>&1 &)
+  fi
+}
+
 # Replaces this shell with waves.
 # usage: run_waves JAR AGENT_OPTIONS_FILE [ARGUMENT...]
 run_waves() {
-  local jar=$1 agent_options=$2 options own
+  local jar=$1 agent_options=$2 options own asks_only=false
   shift 2
+  [[ $# -gt 1 && ! " $* " =~ \ (-h|--help|--check)\  ]] || asks_only=true
   # The JVM's own warnings would otherwise mix with results on standard output.
   options=(-Xlog:disable '-Xlog:all=warning,cds*=off,aot*=off:stderr'
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
@@ -33,11 +60,13 @@ run_waves() {
   agent)
     export MALLOC_ARENA_MAX=1
     options+=("@$agent_options")
+    use_cache agent
     ;;
   scheduler)
     # Left alone, the heap follows the machine's size and not the hall's, and so do its pauses.
     export MALLOC_ARENA_MAX=2
     options+=(-Xms128m -XX:MaxNewSize=128m)
+    use_cache scheduler
     ;;
   simulate | audit)
     # One thread waits on memory, so small objects and large pages pay. What outlives one
@@ -47,6 +76,7 @@ run_waves() {
     [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
     ;;
   *)
+    [[ ${1:-} != lab && ${1:-} != demo ]] || find_caches "$jar"
     # The other commands end before the optimising compiler would pay for itself.
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
     [[ ! -f ${jar%.jar}.jsa ]] || options+=("-XX:SharedArchiveFile=${jar%.jar}.jsa")

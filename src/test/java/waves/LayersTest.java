@@ -21,6 +21,7 @@ class LayersTest {
       List.of(
           "cli",
           "lab",
+          "startup",
           "simulation",
           "audit",
           "world",

@@ -49,7 +49,7 @@ final class DemoCommand implements Callable<Integer> {
     return status;
   }
 
-  private static World bundled() throws IOException {
+  static World bundled() throws IOException {
     Path site = Files.createTempDirectory("waves-site");
     try {
       Files.createDirectory(site.resolve("lab"));

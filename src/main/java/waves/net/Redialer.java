@@ -2,6 +2,7 @@ package waves.net;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class Redialer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
   private static final long FIRST_WAIT_MS = 100;
+  private static final long REFUSED_WAIT_MS = 400;
   private static final long LONGEST_WAIT_MS = 1_000;
 
   private final Thread thread;
@@ -56,6 +58,10 @@ public final class Redialer implements Closeable {
           waitMs = FIRST_WAIT_MS;
         }
       } catch (IOException e) {
+        if (e instanceof ConnectException) {
+          // A refusal costs both ends next to nothing, and a stopped guest may wait for this dial.
+          waitMs = Math.min(waitMs, REFUSED_WAIT_MS);
+        }
         if (!e.toString().equals(lastFailure)) {
           lastFailure = e.toString();
           LOG.warn("cannot reach {}: {}", address, lastFailure);

@@ -5,10 +5,12 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import waves.control.Tuning;
 import waves.control.proto.ToScheduler;
@@ -23,10 +25,14 @@ import waves.scheduler.counters.CounterPoller;
 import waves.scheduler.counters.CounterSource;
 import waves.scheduler.http.ApiServer;
 import waves.scheduler.raft.ReplicaConfig;
+import waves.scheduler.raft.ReplicaHealth;
+import waves.scheduler.raft.ReplicatedLog;
 
 /** One running scheduler: its replica of the log, its agents' port, its counters and its API. */
 public final class Scheduler implements AutoCloseable {
   private static final int MAX_AGENTS = 20_000;
+  private static final Duration ELECTION_HEAD_START = Duration.ofMillis(1500);
+  private static final Duration HEAD_START_POLL = Duration.ofMillis(20);
   private static final int HANDSHAKES_A_CORE = 4;
 
   /** What a scheduler needs to start. */
@@ -83,6 +89,7 @@ public final class Scheduler implements AutoCloseable {
         replica.credentials().context(peer -> peer.role() == Role.AGENT),
         Thread.ofVirtual().name("agent").factory(),
         Connection.handler(ToScheduler.parser(), driver.agents()));
+    yieldToElection(driver.log());
     config
         .counters()
         .forEach(source -> parts.push(new CounterPoller(source, driver::leads, driver::counted)));
@@ -91,6 +98,14 @@ public final class Scheduler implements AutoCloseable {
     EventLog.info("started", "id", replica.id(), "api", config.api(), "agents", config.agents());
     if (config.counters().isEmpty()) {
       EventLog.warn("no_counters", "advice", "tenants' traffic is unknown: see --counters");
+    }
+  }
+
+  /** After a restart a stopped guest may be waiting for a leader, so that comes before the API. */
+  private static void yieldToElection(ReplicatedLog log) {
+    long until = System.nanoTime() + ELECTION_HEAD_START.toNanos();
+    while (log.health().state() == ReplicaHealth.State.ELECTING && System.nanoTime() - until < 0) {
+      LockSupport.parkNanos(HEAD_START_POLL.toNanos());
     }
   }
 }

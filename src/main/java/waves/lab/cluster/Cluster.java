@@ -77,6 +77,7 @@ public final class Cluster implements AutoCloseable {
       relay = new Relay(paths.wiring(), Meter.OPEN);
     }
     var nodes = new Nodes(plan, paths, sockets);
+    nodes.useCaches(watcher);
     List<CompletableFuture<Boolean>> listening = new ArrayList<>();
     for (Layout.Hypervisor each : layout.hypervisorsHere()) {
       listening.add(consoles.attach(processes.start(nodes.hypervisor(each)), each.hosts()));
@@ -89,7 +90,6 @@ public final class Cluster implements AutoCloseable {
     for (Scheduler scheduler : layout.schedulersHere()) {
       processes.start(nodes.scheduler(scheduler));
     }
-    nodes.trainAgents();
     await("the hypervisors and links", () -> listening.stream().allMatch(each -> each.isDone()));
     List<Layout.Agent> agents = layout.agentsHere();
     Duration gap = AGENT_START.dividedBy(Runtime.getRuntime().availableProcessors());

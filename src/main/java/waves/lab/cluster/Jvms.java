@@ -13,7 +13,7 @@ public final class Jvms {
   private static final int CORES_TO_SPARE_FROM = 8;
   private static final int SMALL_HALL_VMS = 500;
   private static final List<String> QUICK_START =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+      List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmn32m");
 
   /** As the launcher gives a scheduler. */
   private static final List<String> SMALL_HEAP = List.of("-Xms128m", "-XX:MaxNewSize=128m");

@@ -2,12 +2,15 @@ package waves.lab.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.agent.AgentJvm;
@@ -24,6 +27,7 @@ import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
 import waves.site.Json;
+import waves.startup.StartCache;
 
 /** The command line of each process of a lab, and the files that it is started with. */
 public final class Nodes {
@@ -36,8 +40,8 @@ public final class Nodes {
   private static final int AGENTS_WORTH_A_CACHE = 32;
 
   private final LabPlan plan;
-  private final Path agentCache;
-  private String agentClassPath = classPath();
+  private List<String> serverClasses = List.of("-cp", classPath());
+  private List<String> agentClasses = serverClasses;
   private final List<String> agentCompilers;
   private final RunFolder folder;
   private final ControlPaths paths;
@@ -50,22 +54,26 @@ public final class Nodes {
     this.paths = paths;
     this.sockets = sockets;
     agentCompilers = Jvms.forAgents(folder.setup());
-    agentCache = folder.setup().resolve("agent.aot");
     insideClusterFile = folder.setup().resolve("cluster.json");
     Json.write(insideClusterFile, new ClusterFile(paths.schedulers(), plan.credentials()).toJson());
   }
 
   /** Runs a main class as this JVM was run, with the lab's tag. */
   public static List<String> java(String tag, List<String> options, String main) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    return java(tag, options, List.of("-cp", classPath()), main);
+  }
+
+  private static List<String> java(
+      String tag, List<String> options, List<String> classes, String main) {
+    List<String> command = new ArrayList<>(List.of(AgentJvm.java()));
     command.add(tag);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:-UsePerfData");
     command.addAll(Jvms.forServers());
     command.addAll(options);
-    command.addAll(List.of("-cp", classPath(), main));
+    command.addAll(classes);
+    command.add(main);
     return command;
   }
 
@@ -75,7 +83,7 @@ public final class Nodes {
     options.addAll(Jvms.forScheduler(plan.world().site().vms().size()));
     options.add("-Xmx" + plan.schedulerHeapMib() + "m");
     List<String> command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
-    command.addAll(java(folder.tag(), options, MAIN));
+    command.addAll(java(folder.tag(), options, serverClasses, MAIN));
     command.add("scheduler");
     option(command, "--id", id);
     option(command, "--cluster", insideClusterFile);
@@ -98,26 +106,39 @@ public final class Nodes {
   Node agent(Layout.Agent agent) throws IOException {
     List<String> command = new ArrayList<>(List.of("env"));
     AgentJvm.ENVIRONMENT.forEach((name, value) -> option(command, name, value));
-    command.addAll(AgentJvm.command(Files.exists(agentCache) ? agentCache : null));
+    command.add(AgentJvm.java());
+    command.addAll(AgentJvm.options());
     command.add(folder.tag());
     command.addAll(agentCompilers);
     command.addAll(agentArguments(agent));
     return new Node(Role.AGENT, agent.host().name(), List.of(agent.listen().port()), null, command);
   }
 
-  /** Makes the cache that agents share, where there are enough of them to repay its few seconds. */
-  void trainAgents() throws IOException, InterruptedException {
-    List<Layout.Agent> agents = plan.layout().agentsHere();
-    boolean onlyJars =
-        Stream.of(classPath().split(File.pathSeparator)).allMatch(entry -> entry.endsWith(".jar"));
-    if (agents.size() >= AGENTS_WORTH_A_CACHE && onlyJars) {
-      agentClassPath = AgentJvm.slimCopy(folder.setup().resolve("agent")).toString();
-      AgentJvm.train(agentCache, agentArguments(agents.getFirst()));
+  /**
+   * Has the processes start from the launcher's caches, and makes those that this build lacks. With
+   * no launcher, only a lab with many agents repays caches of its own.
+   */
+  void useCaches(Watcher watcher) {
+    String given = System.getenv(StartCache.FOLDER_VARIABLE);
+    if (!StartCache.possible()
+        || (given == null && plan.layout().agentsHere().size() < AGENTS_WORTH_A_CACHE)) {
+      return;
+    }
+    Path caches = given == null ? folder.setup().resolve("cache") : Path.of(given);
+    watcher.update(0, "preparing this build's start-up caches");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<String>> servers = threads.submit(() -> StartCache.SCHEDULER.make(caches));
+      Future<List<String>> agents = threads.submit(() -> StartCache.AGENT.make(caches));
+      serverClasses = requireNonNull(Futures.getChecked(servers, IOException.class));
+      agentClasses = requireNonNull(Futures.getChecked(agents, IOException.class));
+    } catch (IOException e) {
+      watcher.note("processes will start slowly: " + Throwables.getRootCause(e).getMessage());
     }
   }
 
   private List<String> agentArguments(Layout.Agent agent) {
-    List<String> command = new ArrayList<>(List.of("-cp", agentClassPath, MAIN, "agent"));
+    List<String> command = new ArrayList<>(agentClasses);
+    command.addAll(List.of(MAIN, "agent"));
     option(command, "--host", agent.host().name());
     option(command, "--cluster", insideClusterFile);
     Path hypervisor = sockets.resolve(agent.hypervisor());
@@ -137,7 +158,7 @@ public final class Nodes {
   Node hypervisor(Layout.Hypervisor hypervisor) throws IOException {
     Emulation qemu = plan.qemu();
     Class<?> main = qemu == null ? HypervisorMain.class : QemuMain.class;
-    List<String> command = java(folder.tag(), SMALL_JVM, main.getName());
+    List<String> command = java(folder.tag(), SMALL_JVM, serverClasses, main.getName());
     option(command, "--run", folder.path());
     option(command, "--socket", sockets.resolve(hypervisor.name()));
     if (qemu == null) {
@@ -164,7 +185,8 @@ public final class Nodes {
     Path setup = folder.setup().resolve(link.witness() + ".json");
     Json.write(
         setup, new LinkSetup(link.link(), link.witness(), plan.scale(), link.http(), wiring));
-    List<String> command = java(folder.tag(), SMALL_JVM, LinkProcess.class.getName());
+    List<String> command =
+        java(folder.tag(), SMALL_JVM, serverClasses, LinkProcess.class.getName());
     command.addAll(List.of(folder.path().toString(), setup.toString()));
     return new Node(Role.LINK, link.witness(), ports, null, command);
   }

@@ -1,0 +1,165 @@
+package waves.startup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import waves.agent.AgentJvm;
+
+/**
+ * A server's own copy of the product, and its classes as the JVM had them after a training run. The
+ * copy leaves out the libraries that the server does not use. {@code tools/java.sh} knows the
+ * layout: {@code FOLDER/ROLE/} holds {@code waves.jar}, and last of all {@code classes}.
+ */
+public enum StartCache {
+  /** Netty loads the whole of Bouncy Castle if it finds it, and signed jars cannot be cached. */
+  SCHEDULER("bc(prov|pkix|util).*"),
+
+  /** A JVM keeps the index of every jar on its path, which for these comes to 7 MiB. */
+  AGENT(
+      "(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*");
+
+  /** Names the folder for this build on this JDK. Those of other builds lie beside it. */
+  public static final String FOLDER_VARIABLE = "WAVES_BUILD_CACHE";
+
+  /** A lab that is still up restarts its processes from the build that it began with. */
+  private static final int BUILDS_KEPT = 3;
+
+  private static final Pattern BUILD = Pattern.compile("build-\\d+");
+
+  private final Pattern unusedJars;
+
+  StartCache(String unusedJars) {
+    this.unusedJars = Pattern.compile(unusedJars);
+  }
+
+  /** For the launcher. Takes a role and the folder. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    valueOf(args[0].toUpperCase(Locale.ROOT)).make(Path.of(args[1]));
+  }
+
+  /** Only classes that come from jars can be cached. */
+  public static boolean possible() {
+    return Files.isRegularFile(ownJar());
+  }
+
+  /**
+   * Makes the cache unless it is there, and waits if another process is making it.
+   *
+   * @return the JVM's options for starting from it, the class path among them
+   */
+  public List<String> make(Path folder) throws IOException, InterruptedException {
+    Path home = home(Files.createDirectories(folder));
+    try (FileChannel lock = FileChannel.open(Path.of(home + ".lock"), CREATE, WRITE)) {
+      lock.lock();
+      if (!Files.exists(home.resolve("classes"))) {
+        delete(home);
+        dropOldBuilds(folder);
+        train(home, copyProduct(home));
+      }
+    }
+    return List.of(
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:ArchiveRelocationMode=0",
+        "-XX:AOTCache=" + home.resolve("classes"),
+        "-cp",
+        home.resolve("waves.jar").toString());
+  }
+
+  private Path home(Path folder) {
+    return folder.toAbsolutePath().resolve(name().toLowerCase(Locale.ROOT));
+  }
+
+  private Path copyProduct(Path home) throws IOException {
+    Path lib = Files.createDirectories(home.resolve("lib"));
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(ownJar().resolveSibling("lib"), "*.jar")) {
+      for (Path jar : jars) {
+        if (!unusedJars.matcher(jar.getFileName().toString()).matches()) {
+          Files.copy(jar, lib.resolve(jar.getFileName()));
+        }
+      }
+    }
+    return Files.copy(ownJar(), home.resolve("waves.jar"));
+  }
+
+  private void train(Path home, Path jar) throws IOException, InterruptedException {
+    Path scratch = Files.createDirectory(home.resolve("training"));
+    Path draft = scratch.resolve("classes");
+    Path clusterFile = TrainingCluster.write(scratch);
+    List<String> command = new ArrayList<>(List.of(AgentJvm.java()));
+    command.addAll(List.of("-XX:AOTCacheOutput=" + draft, "-cp", jar.toString()));
+    if (this == AGENT) {
+      command.addAll(AgentJvm.options());
+      command.addAll(TrainingCluster.agentCheck(clusterFile));
+    } else {
+      command.addAll(
+          List.of(
+              "--enable-native-access=ALL-UNNAMED",
+              "--sun-misc-unsafe-memory-access=allow",
+              "-XX:TieredStopAtLevel=1",
+              "-XX:+UseSerialGC",
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:-AOTRecordTraining",
+              "waves.cli.Training",
+              clusterFile.toString()));
+    }
+    Path log = home.resolve("training.log");
+    Process process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      if (process.waitFor() != 0 || !Files.exists(draft)) {
+        throw new IOException("could not make the start-up cache in " + home + ": see " + log);
+      }
+      // The JVM would crash on a cache that a power cut had left with holes.
+      try (FileChannel written = FileChannel.open(draft)) {
+        written.force(true);
+      }
+      Files.move(draft, home.resolve("classes"), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      process.destroyForcibly();
+      delete(scratch);
+    }
+  }
+
+  private void dropOldBuilds(Path folder) throws IOException {
+    try (Stream<Path> builds = Files.list(folder.toAbsolutePath().resolve("..").normalize())) {
+      for (Path old :
+          builds
+              .filter(each -> BUILD.matcher(each.getFileName().toString()).matches())
+              .map(this::home)
+              .filter(Files::exists)
+              .sorted(Comparator.comparing(each -> -each.toFile().lastModified()))
+              .skip(BUILDS_KEPT - 1)
+              .toList()) {
+        delete(old);
+      }
+    }
+  }
+
+  private static Path ownJar() {
+    return Path.of(
+        URI.create(
+            StartCache.class.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}
