@@ -63,7 +63,7 @@ class Client:
         return self.send(request, words, **notes)
 
     def evacuate(self):
-        return self.command(({"evacuate": {}}, ["evacuate", self.cluster.site, "--anyway"]))
+        return self.command(({"evacuate": {"anyway": True}}, ["evacuate", self.cluster.site, "--anyway"]))
 
     def read(self, path, **notes):
         deadline = time.time() + PATIENCE_S

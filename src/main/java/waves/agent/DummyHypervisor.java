@@ -20,7 +20,7 @@ final class DummyHypervisor implements Hypervisor {
 
   @Override
   public List<Guest> guests() {
-    return List.of(new Guest(VM, Guest.State.RECEIVED, 0));
+    return List.of(new Guest(VM, Guest.State.RECEIVED, 0, 0));
   }
 
   @Override

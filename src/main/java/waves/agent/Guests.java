@@ -102,6 +102,7 @@ final class Guests {
     return Guest.newBuilder()
         .setVm(guest.vm())
         .setMemoryBytes(guest.memoryBytes())
+        .setVcpus(guest.vcpus())
         .setState(
             switch (guest.state()) {
               case RUNNING -> GuestState.RUNNING;

@@ -92,6 +92,8 @@ final class DurableCheck {
       against = "it was cancelled or never asked for";
     } else if (paused.least(sinceS, atS) > 0) {
       against = "the evacuation was paused";
+    } else if (night.steering.startS().least(sinceS, atS) > atS + Night.FAILOVER_S) {
+      against = "the start time had not come";
     } else {
       return;
     }

@@ -33,8 +33,17 @@ final class Figures {
     double timeS = night.since(lastSwitchS);
     double floorS = night.world.floorS();
     boolean hasFloor = Double.isFinite(floorS) && floorS > 0;
-    long startMs = Math.round(night.startS * 1000);
-    double deadlineS = (night.site.evacuation().deadlineEpochMs(startMs) - startMs) / 1000.0;
+    double endS = night.endS;
+    long startMs =
+        Math.round(
+            Math.max(night.startS, night.steering.startS().most(night.startS, night.startS))
+                * 1000);
+    double siteS = night.site.evacuation().deadlineEpochMs(startMs) / 1000.0;
+    double deadlineS =
+        round(
+            night.steering.deadlineS(siteS).most(Math.nextUp(endS), endS)
+                - Math.round(night.startS * 1000) / 1000.0,
+            3);
     return new Summary(
         moved,
         left,

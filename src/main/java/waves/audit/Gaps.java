@@ -21,7 +21,11 @@ final class Gaps {
 
   private final List<Gap> gaps = new ArrayList<>();
 
-  Gaps(List<List<Event>> records, List<Event.Run> runs, List<Event.FaultBegan> faults) {
+  Gaps(
+      List<List<Event>> records,
+      List<Event.Run> runs,
+      List<Event.FaultBegan> faults,
+      List<Event.Unwitnessed> commands) {
     List<String> killed = new ArrayList<>();
     faults.forEach(fault -> killed.addAll(fault.killedWitnesses()));
     Set<String> opened = new HashSet<>();
@@ -41,6 +45,16 @@ final class Gaps {
       } else if (!killed.remove(witness)) {
         add("the record of " + witness + " is cut short", record);
       }
+    }
+    for (Event.Unwitnessed command : commands) {
+      Set<Kind> kinds = EnumSet.of(Kind.CLIENTS);
+      if (command.mayBe().contains(Event.Action.BUDGET)) {
+        kinds.add(Kind.LINKS);
+      }
+      if (command.mayBe().contains(Event.Action.MAX_DOWNTIME)) {
+        kinds.add(Kind.GUESTS);
+      }
+      gaps.add(new Gap("no client recorded the command `" + command.command() + "`", kinds));
     }
     if (runs.isEmpty()) {
       add("nothing says which witnesses took part", List.of());

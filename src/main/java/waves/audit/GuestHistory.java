@@ -1,6 +1,7 @@
 package waves.audit;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,14 +16,17 @@ public final class GuestHistory {
   static final class Run {
     final Event.Running start;
 
-    /** How many times the guest had been booted again after dying of a fault. */
+    /** How many times the guest had been booted again after it had died or been deleted. */
     final int life;
 
-    /** {@code Stopped}, {@code Destroyed} or {@code Crashed}; none while it runs. */
+    /** What stopped or dropped it; none while it runs. */
     @Nullable Event end;
 
-    /** Whether a fault killed this copy, while it ran or after it had stopped. */
+    /** Whether a fault or its tenant ended this copy, while it ran or after it had stopped. */
     boolean crashed;
+
+    /** Whether its tenant ended it. */
+    boolean deleted;
 
     Run(Event.Running start, int life) {
       this.start = start;
@@ -43,11 +47,15 @@ public final class GuestHistory {
 
   record Throttle(double fromS, double toS, double throttle) {}
 
+  /** The time that a cluster has to notice a new guest. Agents list theirs every 20 s. */
+  private static final double FOUND_WITHIN_S = 30;
+
   private final Vm vm;
   private final Map<String, Run> copies = new HashMap<>();
   private Event.@Nullable Throttled throttled;
   private @Nullable Double firstSentS;
   private int life;
+  private double bootedS = Double.NEGATIVE_INFINITY;
 
   /** In the order of cause. */
   final List<Run> runs = new ArrayList<>();
@@ -94,7 +102,22 @@ public final class GuestHistory {
     return throttles.stream().mapToDouble(t -> t.throttle() * (t.toS() - t.fromS())).sum();
   }
 
-  /** Whether a fault killed the copy that held its latest state. */
+  /** Whether its tenant shut it down or deleted it, for good. */
+  boolean deleted() {
+    return !runs.isEmpty() && runs.getLast().deleted;
+  }
+
+  /** Whether it ran on one of these hosts at that time, or was booted on one later. */
+  boolean livesOn(Collection<String> hosts, double atS) {
+    String host = vm.host();
+    for (Run run : runs) {
+      boolean booted = run.start.run() == 0 && hosts.contains(run.start.host());
+      host = run.start.atS() <= atS || booted ? run.start.host() : host;
+    }
+    return hosts.contains(host);
+  }
+
+  /** Whether a fault or its tenant ended the copy that held its latest state. */
   public boolean died() {
     return !runs.isEmpty() && runs.getLast().crashed;
   }
@@ -125,13 +148,9 @@ public final class GuestHistory {
         end(destroyed.host(), event);
         copies.remove(destroyed.host());
       }
-      case Event.Crashed crashed -> {
-        end(crashed.host(), event);
-        Run copy = copies.remove(crashed.host());
-        if (copy != null) {
-          copy.crashed = true;
-        }
-      }
+      case Event.Crashed crashed -> lose(crashed.host(), event);
+      case Event.Deleted deleted -> lose(deleted.host(), event);
+      case Event.Created created -> bootedS = created.atS();
       case Event.Throttled next -> {
         endThrottle(event.atS());
         throttled = next.throttle() > 0 ? next : null;
@@ -145,7 +164,12 @@ public final class GuestHistory {
         sentBytes += sent.bytes();
         endThrottle(event.atS());
       }
-      case Event.StatusRead read -> reads.add(read);
+      case Event.StatusRead read -> {
+        if (read.standing() != Event.Standing.UNREQUESTED
+            || read.sentS() > bootedS + FOUND_WITHIN_S) {
+          reads.add(read);
+        }
+      }
       default -> throw new IllegalArgumentException("not about a guest: " + event);
     }
   }
@@ -162,6 +186,15 @@ public final class GuestHistory {
       if (before.life == after.life && before.end instanceof Event.Stopped stop) {
         pauses.add(new Pause(stop.atS(), after.start.atS(), stop.host(), after.start.host()));
       }
+    }
+  }
+
+  private void lose(String host, Event event) {
+    end(host, event);
+    Run copy = copies.remove(host);
+    if (copy != null) {
+      copy.crashed = true;
+      copy.deleted = event instanceof Event.Deleted;
     }
   }
 

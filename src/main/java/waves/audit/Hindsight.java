@@ -1,12 +1,16 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
 import waves.site.Limits;
@@ -31,12 +35,14 @@ final class Hindsight {
   private final Night night;
   private final Limits limits;
   private final double sinceS;
+  private final Set<String> listed = new HashSet<>();
   private final ListMultimap<String, Vm> residents = ArrayListMultimap.create();
   private final Map<String, Boolean> answers = new HashMap<>();
 
   Hindsight(Night night) {
     this.night = night;
     limits = night.site.limits();
+    night.site.vms().forEach(vm -> listed.add(vm.name()));
     sinceS = Math.max(night.startS, night.endS - LAST_S);
     night.guests().forEach(guest -> residents.put(guest.host(), guest.vm()));
   }
@@ -93,7 +99,10 @@ final class Hindsight {
   }
 
   private double peakWrites(Vm vm) {
-    Steps<GuestLoad> loads = night.world.guest(vm.name());
+    Steps<GuestLoad> loads =
+        listed.contains(vm.name())
+            ? night.world.guest(vm.name())
+            : Steps.constant(new GuestLoad(requireNonNull(vm.dirtyBytesPerS()), vm.memoryBytes()));
     double peak = 0;
     for (double atS = night.since(sinceS);
         atS <= night.since(night.endS);

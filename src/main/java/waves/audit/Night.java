@@ -11,11 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.site.Host;
+import waves.site.Limits;
 import waves.site.Site;
+import waves.site.Vm;
 import waves.world.World;
 
 /** A run's evidence, sorted by what it is about. */
@@ -59,19 +63,24 @@ public final class Night {
     List<Event.Run> runs = only(Event.Run.class, events);
     List<Event.FaultBegan> began = only(Event.FaultBegan.class, events);
     List<Event.Request> requests = only(Event.Request.class, events);
-    gaps = new Gaps(records, runs, began);
+    List<Event.Unwitnessed> unwitnessed = only(Event.Unwitnessed.class, events);
+    gaps = new Gaps(records, runs, began, unwitnessed);
     faults = new Faults(began, only(Event.FaultEnded.class, events));
-    steering = new Steering(site, requests);
+    steering = new Steering(site, guests, requests, unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     endS = events.isEmpty() ? 0 : events.getLast().atS();
-    var first =
-        requests.stream()
-            .filter(request -> request.outcome() == Event.Outcome.ACKNOWLEDGED)
-            .filter(
-                request -> request.action() == Action.EVACUATE || request.action() == Action.MOVE)
-            .findFirst();
-    acknowledged = first.isPresent();
-    startS = first.map(Event::atS).orElse(events.isEmpty() ? 0 : events.getFirst().atS());
+    OptionalDouble evacuated = firstS(requests, Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS));
+    OptionalDouble asked =
+        evacuated.isPresent() ? evacuated : firstS(requests, Set.of(Action.MOVE));
+    acknowledged = asked.isPresent();
+    DoubleStream unseen =
+        unwitnessed.stream()
+            .filter(one -> one.mayBe().contains(Action.EVACUATE))
+            .mapToDouble(Event::atS);
+    startS =
+        DoubleStream.concat(asked.stream(), unseen)
+            .min()
+            .orElse(events.isEmpty() ? 0 : events.getFirst().atS());
     double share = site.limits().migrationShare();
     links =
         site.crossings().stream()
@@ -94,9 +103,12 @@ public final class Night {
     return atS - startS;
   }
 
-  /** The guests that started in the hall to be emptied. */
+  /** The guests that started in the hall to be emptied, but for those that were deleted in it. */
   List<GuestHistory> due() {
-    return guests.values().stream().filter(guest -> behind(guest.vm().host())).toList();
+    return guests.values().stream()
+        .filter(guest -> behind(guest.vm().host()))
+        .filter(guest -> !guest.deleted() || !behind(guest.host()))
+        .toList();
   }
 
   /** Whether the host is in the hall to be emptied. */
@@ -135,6 +147,11 @@ public final class Night {
       case Event.Stopped e -> about(e.vm(), e);
       case Event.Destroyed e -> about(e.vm(), e);
       case Event.Crashed e -> about(e.vm(), e);
+      case Event.Deleted e -> about(e.vm(), e);
+      case Event.Created e -> {
+        guests.computeIfAbsent(e.vm(), _ -> new GuestHistory(newcomer(e)));
+        about(e.vm(), e);
+      }
       case Event.Throttled e -> about(e.vm(), e);
       case Event.Receiving e -> about(e.vm(), e);
       case Event.StatusRead e -> about(e.vm(), e);
@@ -166,6 +183,31 @@ public final class Night {
         guests.forEach((vm, guest) -> guest.add(new Event.Crashed(fault.atS(), vm, host)));
       }
     }
+  }
+
+  private Vm newcomer(Event.Created e) {
+    Limits limits = site.limits();
+    return new Vm(
+        e.vm(),
+        e.host(),
+        e.memoryBytes(),
+        e.vcpus(),
+        "",
+        "",
+        "",
+        limits.maxDowntimeS(),
+        limits.maxThrottle(),
+        e.dirtyBytesPerS(),
+        null,
+        List.of());
+  }
+
+  private static OptionalDouble firstS(List<Event.Request> requests, Set<Action> actions) {
+    return requests.stream()
+        .filter(request -> request.outcome() == Event.Outcome.ACKNOWLEDGED)
+        .filter(request -> actions.contains(request.action()))
+        .mapToDouble(Event::atS)
+        .findFirst();
   }
 
   private void about(String vm, Event event) {

@@ -17,7 +17,8 @@ final class ProgressCheck {
     if (!night.acknowledged) {
       findings.doubt("no client recorded an acknowledged request");
     }
-    if (night.steering.paused().most(night.endS, night.endS) > 0) {
+    if (night.steering.paused().most(night.endS, night.endS) > 0
+        || night.steering.startS().least(night.endS, night.endS) > night.endS) {
       return findings;
     }
     var hindsight = new Hindsight(night);
@@ -62,6 +63,7 @@ final class ProgressCheck {
         && night.gaps.in(Gaps.Kind.LINKS).isEmpty()
         && !night.faults.any(sinceS, night.endS)
         && night.steering.paused().most(sinceS, night.endS) == 0
+        && night.steering.startS().most(sinceS, night.endS) < sinceS
         && night.links.stream().allMatch(link -> link.forth().bytes(sinceS, night.endS) < 1);
   }
 }

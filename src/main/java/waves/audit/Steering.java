@@ -5,11 +5,13 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Request;
@@ -24,10 +26,27 @@ final class Steering {
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
   private final ListMultimap<String, Request> byGroup = ArrayListMultimap.create();
 
-  Steering(Site site, List<Request> requests) {
+  Steering(
+      Site site,
+      Map<String, GuestHistory> guests,
+      List<Request> requests,
+      List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
     Map<String, String> groups = new HashMap<>();
     site.vms().forEach(vm -> groups.put(vm.name(), vm.affinityGroup()));
+    for (Event.Unwitnessed command : unwitnessed) {
+      for (Action action : command.mayBe()) {
+        // It may have raised any limit by any amount.
+        toAll.add(
+            new Request(
+                command.atS(),
+                command.atS(),
+                action,
+                List.of(),
+                Double.POSITIVE_INFINITY,
+                Outcome.UNANSWERED));
+      }
+    }
     for (Request request : requests) {
       if (request.outcome() == Outcome.REFUSED) {
         continue;
@@ -36,13 +55,25 @@ final class Steering {
         toAll.add(request);
       }
       Set<String> touched = new LinkedHashSet<>();
-      for (String name : request.names()) {
+      for (String name : subjects(request, guests)) {
         byName.put(name, request);
         touched.add(groups.getOrDefault(name, ""));
       }
       touched.remove("");
       touched.forEach(group -> byGroup.put(group, request));
     }
+  }
+
+  /** What a request names, with hosts standing for their guests where it is about those. */
+  private static List<String> subjects(Request request, Map<String, GuestHistory> guests) {
+    if (request.action() != Action.EVACUATE_HOSTS && request.action() != Action.HOST_OFF) {
+      return request.names();
+    }
+    Set<String> hosts = new HashSet<>(request.names());
+    return guests.values().stream()
+        .filter(guest -> guest.livesOn(hosts, request.sentS()))
+        .map(guest -> guest.vm().name())
+        .toList();
   }
 
   /**
@@ -59,8 +90,10 @@ final class Steering {
     for (Request request : requests) {
       boolean certain = request.outcome() == Outcome.ACKNOWLEDGED;
       switch (request.action()) {
-        case EVACUATE -> changes.add(change(request, certain && !cancelled, 1));
+        case EVACUATE, EVACUATE_HOSTS -> changes.add(change(request, certain && !cancelled, 1));
         case MOVE -> changes.add(change(request, certain, 1));
+        case INCLUDE -> changes.add(change(request, false, 1));
+        case HOST_OFF -> changes.add(change(request, false, 0));
         case CANCEL, MOVE_BACK -> {
           cancelled = true;
           changes.add(change(request, certain, 0));
@@ -73,6 +106,15 @@ final class Steering {
 
   Setting paused() {
     return setting("", 0, Set.of(Action.PAUSE, Action.RESUME), is(Action.PAUSE));
+  }
+
+  /** The time before which no move may begin. */
+  Setting startS() {
+    return setting("", Double.NEGATIVE_INFINITY, Set.of(Action.START), Request::value);
+  }
+
+  Setting deadlineS(double initial) {
+    return setting("", initial, Set.of(Action.DEADLINE), Request::value);
   }
 
   Setting cordoned(String host) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import waves.lab.cluster.RunFolder;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -54,6 +55,13 @@ final class ClusterOptions {
       throw new BadInput("Name the cluster's file with --cluster FILE, or in WAVES_CLUSTER.");
     }
     return read(file);
+  }
+
+  /** The lab whose cluster this is, if its audit can be told what is asked of it. */
+  @Nullable RunFolder lab() {
+    Path folder = file == null ? null : file.toAbsolutePath().getParent();
+    RunFolder lab = folder == null ? null : new RunFolder(folder);
+    return lab != null && lab.isLab() && Files.isWritable(lab.path()) ? lab : null;
   }
 
   static ClusterFile read(Path file) {

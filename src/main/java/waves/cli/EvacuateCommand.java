@@ -13,6 +13,7 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Preview;
 import waves.site.Site;
 import waves.site.SiteReader;
 
@@ -61,7 +62,7 @@ final class EvacuateCommand extends SteeringCommand {
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
-    Assessment plan = anyway ? null : new Preview(site, client).ofNewWork(request.build());
+    Assessment plan = anyway ? null : Preview.of(site, client).ofNewWork(request.build());
     if (plan != null && !plan.fits()) {
       print(
           new Outcome(null, plan),
@@ -71,7 +72,7 @@ final class EvacuateCommand extends SteeringCommand {
           });
       return Exit.DOES_NOT_FIT;
     }
-    request.setInventory(Inventories.encode(site));
+    request.setInventory(Inventories.encode(site)).setAnyway(true);
     Ack ack = send(client);
     print(
         new Outcome(ack, plan),

@@ -28,7 +28,8 @@ import waves.site.BadInput;
 @Command(
     name = "lab",
     description = "Run a site on real processes, with stand-in hypervisors and links.",
-    synopsisSubcommandLabel = "COMMAND")
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = LabHallCommand.class)
 final class LabCommand {
   private static final double DEFAULT_FAULT_GAP_S = 8;
 
@@ -89,12 +90,13 @@ final class LabCommand {
       clusterFile = Keeper.up(options.settings(), keepDisks, arguments, watcher(progress));
     }
     PrintWriter out = spec.commandLine().getOut();
-    out.println("The lab is up. To empty its hall, watch, and stop it:");
+    out.println("The lab is up. To empty its hall, watch, stop it and judge the night:");
     out.printf(
         "  waves evacuate %s --cluster %s%n", clusterFile.resolveSibling("site"), clusterFile);
     out.printf("  waves status --watch --cluster %s%n", clusterFile);
     out.printf("  waves token --cluster %s    # for the web page%n", clusterFile);
     out.printf("  waves lab down %s%n", options.out);
+    out.printf("  waves audit %s%n", options.out);
     return Exit.OK;
   }
 

@@ -17,6 +17,7 @@ import waves.planner.Backlog;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Preview;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -73,7 +74,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     System.err.println("Planning from what the cluster of " + cluster.file + " knows.");
     try (ApiClient client = cluster.connect()) {
-      return new Preview(site, client).ofHall();
+      return Preview.of(site, client).ofHall();
     }
   }
 }

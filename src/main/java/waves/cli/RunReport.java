@@ -3,6 +3,7 @@ package waves.cli;
 import static java.util.stream.Collectors.toMap;
 import static waves.site.Units.GBPS;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -201,6 +202,7 @@ final class RunReport {
           case BUDGET -> " to %.1f Gbps".formatted(request.value() / GBPS);
           case MAX_DOWNTIME -> " to %.0f ms".formatted(request.value() * 1000);
           case MAX_THROTTLE -> " to %.0f%%".formatted(request.value() * 100);
+          case START, DEADLINE -> " " + Instant.ofEpochSecond((long) request.value());
           default -> "";
         };
     boolean acknowledged = request.outcome() == Event.Outcome.ACKNOWLEDGED;

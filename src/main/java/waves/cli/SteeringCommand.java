@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.util.UUID;
 import picocli.CommandLine.Option;
 import waves.control.proto.Command;
+import waves.lab.client.ByHand;
+import waves.lab.cluster.RunFolder;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 
@@ -30,7 +32,8 @@ abstract class SteeringCommand extends ClientCommand {
     Command.Builder command = Command.newBuilder().setId(id);
     ask(command, client);
     try {
-      return client.command(command);
+      RunFolder lab = cluster.lab();
+      return lab == null ? client.command(command) : new ByHand(lab).send(client, command);
     } catch (ApiClient.Refused e) {
       throw e;
     } catch (IOException e) {

@@ -22,6 +22,7 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
+import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
@@ -91,7 +92,7 @@ final class SurveyCommand extends SteeringCommand {
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
         .forEach(problems::add);
-    Assessment plan = new Preview(site, client).ofHall();
+    Assessment plan = Preview.of(site, client).ofHall();
     var survey = new Survey(problems, paths, measured, plan, writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
     return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;

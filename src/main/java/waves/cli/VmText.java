@@ -32,7 +32,7 @@ final class VmText {
     if (copy != null) {
       out.printf("  copy      %s%n", copy(copy));
     }
-    out.printf("  memory    %.1f GiB%n", vm.memoryBytes() / GIB);
+    out.printf("  size      %.1f GiB, %.0f vCPUs%n", vm.memoryBytes() / GIB, vm.vcpus());
     if (!vm.group().isEmpty()) {
       out.printf("  group     %s%n", vm.group());
     }

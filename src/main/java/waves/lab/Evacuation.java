@@ -4,11 +4,9 @@ import static waves.audit.evidence.EvidenceWriter.nowS;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -16,7 +14,6 @@ import waves.lab.LabSettings.Chaos;
 import waves.lab.client.Churn;
 import waves.lab.client.Client;
 import waves.lab.cluster.Cluster;
-import waves.lab.cluster.Layout;
 import waves.lab.cluster.Watcher;
 import waves.lab.fault.Injector;
 import waves.scheduler.api.ApiClient;
@@ -41,9 +38,6 @@ final class Evacuation {
   /** The least time without a switchover after which a run is given up. */
   private static final double LEAST_STALL_S = 120;
 
-  /** The time that sources get to drop their stopped copies. */
-  private static final double SETTLE_S = 10;
-
   private final Cluster cluster;
   private final Observer observer;
   private final Watcher watcher;
@@ -67,9 +61,7 @@ final class Evacuation {
   }
 
   void run() throws IOException, InterruptedException {
-    observer.evidence.accept(
-        new Event.Run(
-            nowS(), witnesses(), shrink, site.limits().allowStaging(), cluster.plan().scale()));
+    observer.declareRun(shrink);
     try (Client client = observer.client(REQUEST_PATIENCE);
         ApiClient api = cluster.client(READ_PATIENCE)) {
       evacuate(client);
@@ -79,18 +71,13 @@ final class Evacuation {
       try (var faults = new Injector(cluster, observer.guests, observer.evidence, watcher, zeroS)) {
         watch(api, faults);
       }
-      double settledByS = nowS() + SETTLE_S;
-      while (!observer.guests.settled() && nowS() < settledByS) {
-        Thread.sleep(READ_GAP);
-      }
-      client.readAll();
+      observer.readLast(client);
     }
   }
 
   private void evacuate(Client client) throws IOException {
-    var request = Evacuate.newBuilder().setInventory(Inventories.encode(site));
-    Client.Answer answer =
-        client.request(Event.Action.EVACUATE, List.of(), Command.newBuilder().setEvacuate(request));
+    var request = Evacuate.newBuilder().setInventory(Inventories.encode(site)).setAnyway(true);
+    Client.Answer answer = client.request(Command.newBuilder().setEvacuate(request));
     if (!answer.ack().accepted()) {
       throw new BadInput("the evacuation was refused: " + answer.ack().message());
     }
@@ -189,16 +176,6 @@ final class Evacuation {
         bytes > 0 ? status.bytesMoved() / bytes : 0,
         "%.0f s: %d of %d moved, %d moving, %d blocked"
             .formatted(nowS() - zeroS, vms.moved(), vms.due(), vms.moving(), vms.blocked()));
-  }
-
-  private List<String> witnesses() {
-    Layout layout = cluster.plan().layout();
-    List<String> names = new ArrayList<>();
-    names.add(layout.launcherOn(layout.here()));
-    layout.hostMachines().forEach(machine -> names.add(layout.launcherOn(machine)));
-    layout.hypervisors().forEach(hypervisor -> names.add(hypervisor.name()));
-    layout.links().forEach(link -> names.add(link.witness()));
-    return names.stream().distinct().toList();
   }
 
   private static @Nullable Status statusOrNull(ApiClient api) {

@@ -59,6 +59,10 @@ public final class Lab {
           cluster.publish();
           if (settings.machines() == null) {
             cluster.awaitReady();
+            try (var observer = new Observer(cluster)) {
+              observer.attend(settings.shrink(), faults, watcher, onReady);
+            }
+            return;
           }
           onReady.run();
           if (!cluster.plan().layout().agentsHere().isEmpty()) {

@@ -54,6 +54,56 @@ class AuditTest {
   }
 
   @Nested
+  class ByHand {
+    @Test
+    void aGuestThatItsTenantDeletesIsNoBreachAndIsNotLeftBehind() {
+      History night =
+          History.withGroupMoved()
+              .add(new Event.Deleted(5, "solo", "a1"))
+              .read(30, "solo", "a1", Standing.UNREQUESTED);
+      holds(night);
+      assertThat(night.judge().blocked()).isEmpty();
+    }
+
+    @Test
+    void aGuestCreatedInTheNightIsDueLikeAnyOther() {
+      History night =
+          History.clean()
+              .add(new Event.Created(5, "new", "a1", 1000, 1, 0))
+              .add(new Event.Running(5, "new", "a1", 0, 0));
+      assertThat(night.read(10, "new", "a1", Standing.UNREQUESTED).failures().values())
+          .containsOnly(UNKNOWN);
+      assertThat(night.read(60, "new", "a1", Standing.UNREQUESTED).failures())
+          .containsEntry("progress", BROKEN);
+    }
+
+    @Test
+    void emptyingOneHostAsksOnlyForItsGuestsAndTheirGroups() {
+      History night =
+          History.withGroupMoved()
+              .without(event -> event instanceof Event.Request)
+              .ask(1, Action.EVACUATE_HOSTS, 0, "a2")
+              .read(30, "solo", "a1", Standing.UNREQUESTED);
+      holds(night);
+      assertThat(night.ask(2, Action.EVACUATE_HOSTS, 0, "a1").failures())
+          .containsEntry("durable", BROKEN);
+    }
+
+    @Test
+    void aMoveBeforeTheStartTimeIsCaught() {
+      breaks("durable", History.clean().ask(2, Action.START, 1000));
+    }
+
+    @Test
+    void aBudgetThatNoClientRecordedLeavesTheLinksUnknownAndNeverBroken() {
+      History night = History.clean().flow(5, 5.9, 900);
+      assertThat(night.failures()).containsEntry("budget", BROKEN);
+      night.add(new Event.Unwitnessed(2, "budget link 8", List.of(Action.BUDGET)));
+      assertThat(night.failures()).containsEntry("budget", UNKNOWN).doesNotContainKey("one-host");
+    }
+  }
+
+  @Nested
   class OneHost {
     @Test
     void aSourceThatRunsAgainIsCaughtWhateverItsClockSays() {

@@ -125,10 +125,45 @@ class LabIT {
     assertThat(survivors()).isEmpty();
   }
 
-  private void succeed(Object... arguments) throws IOException, InterruptedException {
+  @Test
+  void aHallThatChangesWhileItIsSteeredAndBrokenByHandIsEmptiedAndAudited() throws Exception {
+    succeed("lab", "up", site(), "--out", out());
+    succeed("lab", "hall", "power-off", out(), "b");
+    steer("evacuate", site());
+    steer("budget", "only", 4);
+    succeed("lab", "hall", "create", out(), "late", "a", "--memory-gib", 0.5, "--vcpus", 3);
+    succeed("lab", "hall", "shutdown", out(), "vm-2");
+    succeed("lab", "hall", "delete", out(), "vm-11");
+    succeed("lab", "hall", "power-on", out(), "b");
+    for (JsonNode process :
+        Json.MAPPER.readTree(out().resolve("cluster.json").toFile()).get("processes")) {
+      if (process.get("name").asText().equals("scheduler-0")) {
+        ProcessHandle.of(process.get("pid").asLong()).orElseThrow().destroyForcibly();
+      }
+    }
+    await().atMost(Duration.ofMinutes(2)).until(() -> steer("racks").contains("safe to power off"));
+    assertThat(steer("status", "late")).contains("on b in new: moved", "3 vCPUs");
+    assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved, 2 GONE.");
+    succeed("lab", "down", out());
+
+    assertThat(succeed("audit", out())).startsWith("Moved 11 of 11 VMs");
+    assertThat(events(Event.Request.class)).extracting(Event.Request::value).contains(4e9 / 8);
+    assertThat(events(Event.FaultBegan.class))
+        .extracting(Event.FaultBegan::action)
+        .containsExactlyInAnyOrder("power off", "kill");
+  }
+
+  private String steer(Object... arguments) throws IOException, InterruptedException {
+    return succeed(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster", out().resolve("cluster.json")))
+            .toArray());
+  }
+
+  private String succeed(Object... arguments) throws IOException, InterruptedException {
     Process process = start(arguments);
     String said = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(said).isZero();
+    return said;
   }
 
   private Process start(Object... arguments) throws IOException {

@@ -1,7 +1,11 @@
 package waves.agent.hypervisor;
 
-/** One host's copy of a VM. */
-public record Guest(String vm, State state, long memoryBytes) {
+/**
+ * One host's copy of a VM.
+ *
+ * @param vcpus may be 0 for a copy that does not run
+ */
+public record Guest(String vm, State state, long memoryBytes, double vcpus) {
   /** What the copy holds, and whether it runs. */
   public enum State {
     RUNNING,

@@ -62,9 +62,10 @@ final class QemuGuest {
   private Guest describe(Qmp qmp) throws IOException {
     Incoming under = incoming;
     if (under != null && under.waitsAt(qmp) && runState(qmp).equals("paused")) {
-      return new Guest(vm, State.RECEIVED, under.memoryBytes);
+      return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    return new Guest(vm, state(qmp), memoryBytes(qmp));
+    State state = state(qmp);
+    return new Guest(vm, state, memoryBytes(qmp), state == State.RUNNING ? vcpus(qmp) : 0);
   }
 
   long sample(double windowS) throws IOException {
@@ -262,6 +263,10 @@ final class QemuGuest {
       }
       default -> State.STOPPED;
     };
+  }
+
+  private static int vcpus(Qmp qmp) throws IOException {
+    return qmp.call("query-cpus-fast").size();
   }
 
   private static long memoryBytes(Qmp qmp) throws IOException {

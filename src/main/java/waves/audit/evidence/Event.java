@@ -21,6 +21,8 @@ import java.util.List;
   @Type(Event.Stopped.class),
   @Type(Event.Destroyed.class),
   @Type(Event.Crashed.class),
+  @Type(Event.Created.class),
+  @Type(Event.Deleted.class),
   @Type(Event.Throttled.class),
   @Type(Event.Receiving.class),
   @Type(Event.Sending.class),
@@ -29,6 +31,7 @@ import java.util.List;
   @Type(Event.Flowing.class),
   @Type(Event.LinkLoad.class),
   @Type(Event.Request.class),
+  @Type(Event.Unwitnessed.class),
   @Type(Event.StatusRead.class),
   @Type(Event.FaultBegan.class),
   @Type(Event.FaultEnded.class)
@@ -79,6 +82,14 @@ public sealed interface Event {
   /** A fault killed one copy of a guest. */
   record Crashed(double atS, String vm, String host) implements Event {}
 
+  /** A tenant is about to boot a guest that is not the site's, or no longer runs. */
+  record Created(
+      double atS, String vm, String host, long memoryBytes, double vcpus, double dirtyBytesPerS)
+      implements Event {}
+
+  /** A tenant shut down or deleted one copy of a guest. */
+  record Deleted(double atS, String vm, String host) implements Event {}
+
   /** A guest's throttle on this host from now on, from 0 to 1. */
   record Throttled(double atS, String vm, String host, double throttle) implements Event {}
 
@@ -126,6 +137,14 @@ public sealed interface Event {
   record Request(
       double sentS, double atS, Action action, List<String> names, double value, Outcome outcome)
       implements Event {}
+
+  /**
+   * The cluster's history has a command that no client recorded. That is the schedulers' word, so
+   * it serves only to cast doubt.
+   *
+   * @param mayBe those of the actions on which a checker or a figure rests that it may have been
+   */
+  record Unwitnessed(double atS, String command, List<Action> mayBe) implements Event {}
 
   /**
    * What status said of one VM, asked at {@code sentS}. A run ends with a read of every VM due to
@@ -178,7 +197,17 @@ public sealed interface Event {
     ALLOW_STAGING,
     /** Take the named hosts out of service as destinations. */
     CORDON,
-    UNCORDON
+    UNCORDON,
+    /** Move out of the hall whatever runs on the named hosts, now or later. */
+    EVACUATE_HOSTS,
+    /** End the exclusion of the named VMs, which are then due if they would have been. */
+    INCLUDE,
+    /** Give up the guests of the named hosts, which are said to be off. */
+    HOST_OFF,
+    /** Begin no move before the value, a time. */
+    START,
+    /** Set the deadline to the value, a time. */
+    DEADLINE
   }
 
   /** An unanswered request may or may not have taken effect. */

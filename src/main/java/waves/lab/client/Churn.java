@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import waves.audit.evidence.Event.Action;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -50,12 +49,12 @@ public final class Churn {
       } else if (roll < 90) {
         move(cancelled.isEmpty() ? anyVm() : cancelled.poll());
       } else if (roll < 97) {
-        var again = Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance());
-        client.request(Action.EVACUATE, List.of(), again);
+        var again = Command.newBuilder().setEvacuate(Evacuate.newBuilder().setAnyway(true));
+        client.request(again);
       } else {
-        client.request(Action.PAUSE, List.of(), Command.newBuilder().setSetPaused(true));
+        client.request(Command.newBuilder().setSetPaused(true));
         sleep(random.nextDouble(LONGEST_PAUSE_S));
-        client.request(Action.RESUME, List.of(), Command.newBuilder().setSetPaused(false));
+        client.request(Command.newBuilder().setSetPaused(false));
       }
     }
     while (!cancelled.isEmpty()) {
@@ -66,12 +65,12 @@ public final class Churn {
   private void cancel(String vm) throws IOException {
     cancelled.add(vm);
     var command = Command.newBuilder().setCancel(Cancel.newBuilder().addVms(vm));
-    client.request(Action.CANCEL, List.of(vm), command);
+    client.request(command);
   }
 
   private void move(String vm) throws IOException {
     var move = MoveVms.newBuilder().addVms(vm).setFirst(random.nextInt(4) == 0);
-    client.request(Action.MOVE, List.of(vm), Command.newBuilder().setMove(move));
+    client.request(Command.newBuilder().setMove(move));
   }
 
   private String anyVm() {

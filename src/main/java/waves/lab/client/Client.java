@@ -5,8 +5,8 @@ import static waves.audit.evidence.EvidenceWriter.nowS;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import waves.audit.evidence.Event;
-import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Standing;
 import waves.control.proto.Command;
@@ -14,15 +14,16 @@ import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
+import waves.site.Site;
 
 /** Calls the API, and records what it sent and what it was told. */
 public final class Client implements AutoCloseable {
   private final ApiClient api;
   private final Consumer<Event> evidence;
-  private final String fromHall;
+  private final Supplier<Site> site;
 
-  public Client(ApiClient api, Consumer<Event> evidence, String fromHall) {
-    this.fromHall = fromHall;
+  public Client(ApiClient api, Consumer<Event> evidence, Supplier<Site> site) {
+    this.site = site;
     this.api = api;
     this.evidence = evidence;
   }
@@ -30,18 +31,35 @@ public final class Client implements AutoCloseable {
   /** The answer to a request, and when it came. */
   public record Answer(Ack ack, double atS) {}
 
-  /** Sends a command, which the audit knows as this action on these names. */
-  public Answer request(Action action, List<String> names, Command.Builder command)
-      throws IOException {
+  public Answer request(Command.Builder command) throws IOException {
+    return request(command, false);
+  }
+
+  /** A {@code repeat} of an id is answered as the first was, so the answer says nothing of now. */
+  Answer request(Command.Builder command, boolean repeat) throws IOException {
+    List<Asks.Ask> asks = Asks.of(command, site);
     double sentS = nowS();
+    Outcome outcome = Outcome.UNANSWERED;
     try {
-      var answer = new Answer(api.command(command), nowS());
-      Outcome outcome = answer.ack().accepted() ? Outcome.ACKNOWLEDGED : Outcome.REFUSED;
-      evidence.accept(new Event.Request(sentS, answer.atS(), action, names, 0, outcome));
-      return answer;
-    } catch (IOException unanswered) {
-      evidence.accept(new Event.Request(sentS, nowS(), action, names, 0, Outcome.UNANSWERED));
-      throw unanswered;
+      Ack ack = api.command(command);
+      outcome = ack.accepted() ? Outcome.ACKNOWLEDGED : Outcome.REFUSED;
+      return new Answer(ack, nowS());
+    } catch (BadInput | ApiClient.Refused refused) {
+      outcome = Outcome.REFUSED;
+      throw refused;
+    } finally {
+      double atS = nowS();
+      for (Asks.Ask ask : asks) {
+        boolean doubtful = outcome == Outcome.ACKNOWLEDGED && (repeat || !ask.sure());
+        evidence.accept(
+            new Event.Request(
+                sentS,
+                atS,
+                ask.action(),
+                ask.names(),
+                ask.value(),
+                doubtful ? Outcome.UNANSWERED : outcome));
+      }
     }
   }
 
@@ -71,7 +89,7 @@ public final class Client implements AutoCloseable {
   }
 
   private void record(double sentS, VmStatus vm) {
-    Standing standing = standing(vm.state(), fromHall.equals(vm.dueIn()));
+    Standing standing = standing(vm.state(), site.get().evacuation().from().equals(vm.dueIn()));
     evidence.accept(new Event.StatusRead(sentS, nowS(), vm.vm(), vm.host(), standing, vm.reason()));
   }
 

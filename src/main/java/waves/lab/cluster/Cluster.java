@@ -33,6 +33,9 @@ import waves.world.WorldWriter;
 
 /** This machine's share of a lab's processes, from their start to their end. */
 public final class Cluster implements AutoCloseable {
+  /** The key of {@link #control} in the cluster file. */
+  public static final String CONTROL = "control";
+
   private static final Identity OPERATOR = Identity.operator("lab");
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(100);
@@ -41,7 +44,7 @@ public final class Cluster implements AutoCloseable {
   private static final Duration AGENT_START = Duration.ofMillis(1500);
 
   /** A process that a signal ended has this much more than the signal's number for its status. */
-  private static final int SIGNALLED = 128;
+  static final int SIGNALLED = 128;
 
   private static final int LOG_LINES_SHOWN = 12;
 
@@ -116,8 +119,14 @@ public final class Cluster implements AutoCloseable {
     Map<String, Object> json = outside().toJson();
     json.put("scale", plan.scale());
     json.put("launcher_pid", ProcessHandle.current().pid());
+    json.put(CONTROL, control().toString());
     json.put("processes", processes.list());
     Json.write(plan.folder().clusterFile(), json);
+  }
+
+  /** The socket on which a lab that is left running takes changes to its hall. */
+  public Path control() {
+    return sockets.resolve(CONTROL);
   }
 
   public ApiClient client(Duration patience) throws IOException {

@@ -65,6 +65,11 @@ public final class Consoles {
         .forEach(console -> console.say("crash", vm, host));
   }
 
+  /** Gives every hypervisor a line. Those that it does not concern refuse it, or do nothing. */
+  public void tellAll(Object... words) {
+    consoles.forEach(console -> console.say(words));
+  }
+
   private void listen(Console console, BufferedReader output, CompletableFuture<Boolean> ready) {
     try (output) {
       for (String line = output.readLine(); line != null; line = output.readLine()) {

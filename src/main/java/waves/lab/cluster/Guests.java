@@ -36,6 +36,7 @@ public final class Guests implements AutoCloseable {
   private final Map<String, String> leftBehind = new HashMap<>();
   private final Map<String, Copy> sending = new LinkedHashMap<>();
   private final Set<String> crashedUnrun = new HashSet<>();
+  private final Set<String> ended = new HashSet<>();
 
   Guests(Site site, Path runDir) throws IOException {
     site.vms().forEach(vm -> hostByVm.put(vm.name(), vm.host()));
@@ -78,6 +79,16 @@ public final class Guests implements AutoCloseable {
     return crashedUnrun.contains(vm);
   }
 
+  /** The host on which it ran last, if it ever has. */
+  public synchronized Optional<String> lastHost(String vm) {
+    return Optional.ofNullable(hostByVm.get(vm));
+  }
+
+  /** Whether it has run, and has neither died nor been deleted since. */
+  public synchronized boolean exists(String vm) {
+    return hostByVm.containsKey(vm) && !ended.contains(vm);
+  }
+
   /** Whether no guest has a second copy. */
   public synchronized boolean settled() {
     return copies.isEmpty() && leftBehind.isEmpty();
@@ -97,6 +108,7 @@ public final class Guests implements AutoCloseable {
       case Event.Sending(_, String vm, _) -> copyOf(vm).ifPresent(copy -> sending.put(vm, copy));
       case Event.Running(_, String vm, String host, _, _) -> {
         crashedUnrun.remove(vm);
+        ended.remove(vm);
         String before = hostByVm.put(vm, host);
         if (before != null && !before.equals(host)) {
           dropped(vm, host);
@@ -105,9 +117,18 @@ public final class Guests implements AutoCloseable {
         }
       }
       case Event.Destroyed(_, String vm, String host) -> dropped(vm, host);
+      case Event.Created(_, String vm, String host, _, _, _) -> hostByVm.put(vm, host);
+      case Event.Deleted(_, String vm, String host) -> {
+        if (host.equals(hostByVm.get(vm))) {
+          ended.add(vm);
+        }
+        dropped(vm, host);
+      }
       case Event.Crashed(_, String vm, String host) -> {
         if (!host.equals(hostByVm.get(vm))) {
           crashedUnrun.add(vm);
+        } else {
+          ended.add(vm);
         }
         dropped(vm, host);
       }

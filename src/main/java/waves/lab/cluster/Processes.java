@@ -9,10 +9,13 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
@@ -44,6 +47,7 @@ public final class Processes {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Process> latest = new LinkedHashMap<>();
   private final Map<String, Process> wanted = new LinkedHashMap<>();
+  private final Set<String> disturbed = new HashSet<>();
   private boolean stopping;
 
   Processes(RunFolder folder, BiConsumer<Node, Integer> onUnaskedExit) {
@@ -66,6 +70,7 @@ public final class Processes {
     Process process =
         requireNonNull(Futures.getChecked(parent.submit(builder::start), IOException.class));
     nodes.put(node.id(), node);
+    disturbed.remove(node.id());
     latest.put(node.id(), process);
     wanted.put(node.id(), process);
     process.onExit().thenRunAsync(() -> exited(node, process));
@@ -90,6 +95,7 @@ public final class Processes {
     List<Process> killed;
     synchronized (this) {
       wanted.keySet().removeAll(ids);
+      disturbed.addAll(ids);
       killed = ids.stream().map(this::process).toList();
     }
     killed.forEach(process -> process.toHandle().destroyForcibly());
@@ -100,9 +106,15 @@ public final class Processes {
   public void signal(String signal, Collection<String> ids) throws IOException {
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
     List<String> pids = pids(ids);
+    if (signal.equals("STOP")) {
+      disturb(ids, true);
+    }
     if (!pids.isEmpty()) {
       command.addAll(pids);
       run(command);
+    }
+    if (signal.equals("CONT")) {
+      disturb(ids, false);
     }
   }
 
@@ -111,6 +123,36 @@ public final class Processes {
     for (String pid : pids(ids)) {
       run(List.of("prlimit", "--pid", pid, fail ? "--fsize=0:" : "--fsize=unlimited:"));
     }
+  }
+
+  /** The schedulers and agents. */
+  public synchronized List<Node> servers() {
+    return nodes.values().stream().filter(node -> !node.role().witness()).toList();
+  }
+
+  /** Whether the launcher has killed or frozen it, or it ended by itself: no outsider did. */
+  public synchronized boolean isAccountedFor(String id) {
+    Process process = process(id);
+    return disturbed.contains(id)
+        || (!process.isAlive() && process.exitValue() <= Cluster.SIGNALLED);
+  }
+
+  /** The process that runs the node's command now, whoever started it. */
+  public Optional<ProcessHandle> find(Node node) throws IOException {
+    synchronized (this) {
+      if (isRunning(node.id())) {
+        return Optional.of(process(node.id()).toHandle());
+      }
+    }
+    List<String> own =
+        node.command().subList(node.command().indexOf(Nodes.MAIN), node.command().size());
+    return Survivors.of(folder).stream()
+        .filter(process -> Survivors.arguments(process).containsAll(own))
+        .findAny();
+  }
+
+  private synchronized void disturb(Collection<String> ids, boolean now) {
+    ids.forEach(now ? disturbed::add : disturbed::remove);
   }
 
   synchronized List<Listed> list() {

@@ -28,12 +28,17 @@ public record OutsideFault(
     }
   }
 
+  /** A number that no other fault of the run has. */
+  public static int newId() {
+    return ThreadLocalRandom.current().nextInt(FIRST_ID, Integer.MAX_VALUE);
+  }
+
   /** Adds it to the evidence of a lab. */
   public void record(Path runDir) throws IOException {
     if (!new RunFolder(runDir).isLab()) {
       throw new BadInput(runDir + " is not the folder of a lab");
     }
-    int id = ThreadLocalRandom.current().nextInt(FIRST_ID, Integer.MAX_VALUE);
+    int id = newId();
     try (var evidence = new EvidenceWriter(runDir, "outside-" + id)) {
       evidence.accept(new Event.FaultBegan(fromS, id, what, scope, names, List.of()));
       evidence.accept(new Event.FaultEnded(fromS + forS, id));

@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.agent.hypervisor.Guest;
+import waves.audit.evidence.Event;
+import waves.audit.evidence.EvidenceWriter;
 import waves.world.GuestLoad;
 import waves.world.Steps;
 
@@ -33,11 +35,10 @@ record Console(StandIn standIn, Consumer<List<String>> tellLab) {
       }
       case "die/2" ->
           standIn.machine(first).die(amount(words.get(2))).forEach(standIn.traps::release);
-      case "create/5" -> {
-        var load = new GuestLoad(amount(words.get(4)), (long) amount(words.get(5)));
-        standIn.create(first, words.get(2), (long) amount(words.get(3)), Steps.constant(load));
-      }
-      case "delete/1" -> standIn.machines().forEach(machine -> machine.destroy(first));
+      case "create/6" ->
+          create(
+              first, words.get(2), words.stream().skip(3).mapToDouble(Console::amount).toArray());
+      case "delete/1" -> standIn.machines().forEach(machine -> machine.delete(first));
       case "shutdown/1" -> standIn.machines().forEach(machine -> machine.shutDown(first));
       case "busy/0" -> {
         tellHosts("busy-sources", Copy::isSending);
@@ -47,6 +48,18 @@ record Console(StandIn standIn, Consumer<List<String>> tellLab) {
       }
       default -> throw new IllegalArgumentException("no such command, or a wrong number of words");
     }
+  }
+
+  private void create(String vm, String host, double[] amounts) throws IOException {
+    long memoryBytes = (long) amounts[0];
+    var load = new GuestLoad(amounts[1], (long) amounts[2]);
+    double vcpus = amounts[3];
+    if (standIn.machines().stream().anyMatch(machine -> machine.name.equals(host))) {
+      standIn.evidence.accept(
+          new Event.Created(
+              EvidenceWriter.nowS(), vm, host, memoryBytes, vcpus, load.dirtyBytesPerS()));
+    }
+    standIn.create(vm, host, memoryBytes, vcpus, Steps.constant(load));
   }
 
   private void tellHosts(String label, Predicate<Copy> busy) {

@@ -51,7 +51,7 @@ final class Copy {
   }
 
   Guest describe() {
-    return new Guest(vm, state, memoryBytes);
+    return new Guest(vm, state, memoryBytes, workloads.vcpus(vm));
   }
 
   boolean is(Guest.State wanted) {

@@ -55,7 +55,7 @@ public final class HypervisorMain implements Callable<Integer> {
     var standIn = new StandIn(socket, served, scale, evidence, new Traps(HypervisorMain::tellLab));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(standIn, evidence)));
     for (Vm vm : world.site().vms()) {
-      standIn.create(vm.name(), vm.host(), vm.memoryBytes(), world.guest(vm.name()));
+      standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
     }
     var console = new Console(standIn, HypervisorMain::tellLab);
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));

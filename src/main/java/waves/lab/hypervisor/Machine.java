@@ -109,8 +109,14 @@ final class Machine {
   synchronized void shutDown(String vm) {
     Copy copy = copies.get(vm);
     if (copy != null && copy.is(Guest.State.RUNNING)) {
-      copy.stop();
-      destroy(vm);
+      delete(vm);
+    }
+  }
+
+  /** At its tenant's wish. */
+  synchronized void delete(String vm) {
+    if (drop(vm)) {
+      evidence.accept(new Event.Deleted(EvidenceWriter.nowS(), vm, name));
     }
   }
 

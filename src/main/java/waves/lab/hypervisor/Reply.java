@@ -59,7 +59,9 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) 
     }
     List<Guest> guests = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
-      guests.add(new Guest(in.readUTF(), Guest.State.valueOf(in.readUTF()), in.readLong()));
+      guests.add(
+          new Guest(
+              in.readUTF(), Guest.State.valueOf(in.readUTF()), in.readLong(), in.readDouble()));
     }
     return new Reply(id, refusal, numbers, guests);
   }
@@ -76,6 +78,7 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) 
       out.writeUTF(guest.vm());
       out.writeUTF(guest.state().name());
       out.writeLong(guest.memoryBytes());
+      out.writeDouble(guest.vcpus());
     }
   }
 }

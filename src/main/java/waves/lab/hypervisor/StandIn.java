@@ -24,6 +24,7 @@ final class StandIn implements Closeable {
 
   final Workloads workloads = new Workloads();
   final Traps traps;
+  final Consumer<Event> evidence;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final Path socket;
   private final ServerSocketChannel listener;
@@ -33,6 +34,7 @@ final class StandIn implements Closeable {
       throws IOException {
     this.socket = socket;
     this.traps = traps;
+    this.evidence = evidence;
     hosts.forEach(host -> machines.put(host, new Machine(host, scale, workloads, evidence)));
     listener =
         ServerSocketChannel.open(StandardProtocolFamily.UNIX)
@@ -52,11 +54,12 @@ final class StandIn implements Closeable {
   }
 
   /** Learns how a VM writes, wherever it is, and boots it if its host is one of these. */
-  void create(String vm, String host, long memoryBytes, Steps<GuestLoad> load) throws IOException {
+  void create(String vm, String host, long memoryBytes, double vcpus, Steps<GuestLoad> load)
+      throws IOException {
+    workloads.set(vm, vcpus, load);
     if (machines.containsKey(host)) {
       machine(host).boot(vm, memoryBytes);
     }
-    workloads.set(vm, load);
   }
 
   /** Answers agents until it is closed. */

@@ -17,6 +17,7 @@ final class Workloads {
   private static final double FAR_FUTURE_S = 1e8;
 
   private final Map<String, Steps<GuestLoad>> loads = new ConcurrentHashMap<>();
+  private final Map<String, Double> vcpus = new ConcurrentHashMap<>();
   private final long originNanos = System.nanoTime();
   private final AtomicLong seeds = new AtomicLong();
   private volatile double zeroS = FAR_FUTURE_S;
@@ -35,8 +36,13 @@ final class Workloads {
     return seeds.incrementAndGet();
   }
 
-  void set(String vm, Steps<GuestLoad> load) {
+  void set(String vm, double cores, Steps<GuestLoad> load) {
+    vcpus.put(vm, cores);
     loads.put(vm, load);
+  }
+
+  double vcpus(String vm) {
+    return vcpus.getOrDefault(vm, 0.0);
   }
 
   /** Goes through a span of {@link #nowS}. A guest that was given no load is idle. */

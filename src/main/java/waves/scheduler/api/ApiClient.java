@@ -63,10 +63,12 @@ public final class ApiClient implements AutoCloseable {
     return command(Command.newBuilder().setSurvey(Inventories.encode(site)));
   }
 
+  /** Whether or not the hall fits. */
   public Ack evacuate(Site site) throws IOException {
     return command(
         Command.newBuilder()
-            .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(site))));
+            .setEvacuate(
+                Evacuate.newBuilder().setInventory(Inventories.encode(site)).setAnyway(true)));
   }
 
   public Ack move(List<String> vms) throws IOException {

@@ -22,6 +22,7 @@ public record VmStatus(
     String app,
     String group,
     long memoryBytes,
+    double vcpus,
     @Nullable String dueIn,
     int attempts,
     @Nullable Long startedEpochMs,

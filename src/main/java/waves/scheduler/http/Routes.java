@@ -20,9 +20,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
 import waves.net.Address;
+import waves.planner.Assessment;
 import waves.report.Report;
 import waves.scheduler.EventLog;
 import waves.scheduler.api.Ack;
@@ -32,6 +35,7 @@ import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Paths;
+import waves.scheduler.api.Preview;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -41,6 +45,7 @@ import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.view.Picture;
 import waves.site.BadInput;
 import waves.site.Json;
+import waves.site.Site;
 
 /** The API's operations. */
 final class Routes {
@@ -56,6 +61,7 @@ final class Routes {
   private final Quota reads = new Quota(512, "reads");
   private final Quota listings = new Quota(4, "reads of every VM");
   private final Quota pages = new Quota(8, "reports");
+  private final Quota plans = new Quota(1, "check that a hall fits");
   private final Quota probes = new Quota(64, "health checks");
   private final Backend backend;
   private final Supplier<String> processMetrics;
@@ -198,6 +204,16 @@ final class Routes {
       byte[] body = context.bodyInputStream().readAllBytes();
       requireLeader();
       Command command = CommandReader.read(body, json, Gate.caller(context).name());
+      if (command.hasEvacuate()) {
+        String misfit = command.getEvacuate().getAnyway() ? null : misfit(command);
+        if (misfit != null) {
+          context.status(HttpStatus.CONFLICT);
+          return new Ack(command.getId(), false, misfit, 0, System.currentTimeMillis(), List.of());
+        }
+        Command.Builder logged = command.toBuilder();
+        logged.getEvacuateBuilder().clearAnyway();
+        command = logged.build();
+      }
       Reply reply = await(backend.command(command), COMMIT_WAIT);
       if (reply.getResult() == Reply.Result.NOT_LEADER) {
         throw new Refusal.NotLeader();
@@ -205,6 +221,26 @@ final class Routes {
       Ack ack = Ack.of(command.getId(), reply);
       context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
       return ack;
+    }
+  }
+
+  /** Why the evacuation would not fit, or null if it would or the log has the answer. */
+  private @Nullable String misfit(Command command) {
+    try (Quota.Share _ = plans.take(1)) {
+      Picture picture = picture();
+      Evacuate asked = command.getEvacuate();
+      Site site = asked.hasInventory() ? Inventories.decode(asked.getInventory()) : picture.site();
+      if (site == null
+          || picture.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
+        return null;
+      }
+      Assessment plan =
+          new Preview(site, picture.status(), picture.vms(), led(backend.measurements()))
+              .ofNewWork(asked);
+      return plan == null || plan.fits()
+          ? null
+          : "the hall does not fit. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\""
+              .formatted(String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
     }
   }
 

@@ -57,6 +57,11 @@ public final class Picture {
     return status.get();
   }
 
+  /** The latest inventory as it was given, or null before the first. */
+  public @Nullable Site site() {
+    return facts.site();
+  }
+
   public List<HostStatus> hosts() {
     return hosts.get().hosts();
   }

@@ -100,6 +100,7 @@ record VmRows(
         vm.vm().app(),
         vm.group(),
         vm.vm().memoryBytes(),
+        vm.vm().vcpus(),
         vm.requested() ? logged.getGoalHall() : null,
         logged.getAttempts(),
         orNull(logged.getStartedEpochMs()),

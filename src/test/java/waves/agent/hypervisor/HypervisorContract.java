@@ -59,7 +59,8 @@ public abstract class HypervisorContract {
 
   @Test
   final void listsItsOwnGuests() throws Exception {
-    assertThat(source.guests()).containsExactly(new Guest(VM, Guest.State.RUNNING, memoryBytes()));
+    assertThat(source.guests())
+        .containsExactly(new Guest(VM, Guest.State.RUNNING, memoryBytes(), 1));
     assertThat(destination.guests()).isEmpty();
     assertThat(source.guest(VM)).contains(source.guests().getFirst());
     assertThat(destination.guest(VM)).isEmpty();

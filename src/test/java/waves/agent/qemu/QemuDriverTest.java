@@ -33,8 +33,12 @@ import waves.site.Json;
 class QemuDriverTest {
   private static final Map<String, String> ANSWERS =
       Map.of(
-          "query-status", "{\"status\":\"running\"}",
-          "query-memory-size-summary", "{\"base-memory\":4096}");
+          "query-cpus-fast",
+          "[{},{}]",
+          "query-status",
+          "{\"status\":\"running\"}",
+          "query-memory-size-summary",
+          "{\"base-memory\":4096}");
 
   @TempDir Path folder;
 
@@ -46,7 +50,7 @@ class QemuDriverTest {
     try (var _ = pretend(vm, QemuFolder.MONITOR, major, minor);
         var _ = pretend(vm, QemuFolder.FENCE, major, minor);
         Hypervisor host = attach("true")) {
-      assertThat(host.guests()).containsExactly(new Guest(vm, Guest.State.RUNNING, 4096));
+      assertThat(host.guests()).containsExactly(new Guest(vm, Guest.State.RUNNING, 4096, 2));
       assertThatIOException()
           .isThrownBy(() -> host.startSending(vm, 1))
           .withMessageStartingWith(vm + " is under " + why);

@@ -54,7 +54,7 @@ class HypervisorMainIT {
       var lost = new CountDownLatch(1);
       Hypervisor host =
           new StandInDriver().attach(StandInDriver.uri(socket), "a1", lost::countDown);
-      assertThat(host.guests()).containsExactly(new Guest("web", Guest.State.RUNNING, 1L << 30));
+      assertThat(host.guests()).containsExactly(new Guest("web", Guest.State.RUNNING, 1L << 30, 1));
       process.outputWriter().append("crash web a1\nbusy\n").flush();
       assertThat(process.inputReader().readLine()).isEqualTo("busy-sources");
       process.destroy();

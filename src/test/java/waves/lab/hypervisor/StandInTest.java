@@ -49,7 +49,7 @@ class StandInTest extends HypervisorContract {
             evidence::add,
             new Traps(tell));
     console = new Console(standIn, tell);
-    console.obey("create vm-1 host-a " + MEMORY_BYTES + " 1e8 3e7");
+    console.obey("create vm-1 host-a " + MEMORY_BYTES + " 1e8 3e7 1");
     beside(standIn::serve);
   }
 
@@ -161,7 +161,7 @@ class StandInTest extends HypervisorContract {
     var workloads = new Workloads();
     var idle = new GuestLoad(0, 0);
     var busy = new GuestLoad(1e8, 100_000_000);
-    workloads.set(VM, new Steps<>(idle, List.of(new Steps.Change<>(1000, busy))));
+    workloads.set(VM, 1, new Steps<>(idle, List.of(new Steps.Change<>(1000, busy))));
     Map<GuestLoad, Double> seconds = new HashMap<>();
     workloads.over(VM, 0, 3000, seconds::put);
     assertThat(seconds).containsOnlyKeys(idle);

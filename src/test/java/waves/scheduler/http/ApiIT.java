@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.SetBudget;
 import waves.net.Identity;
 import waves.scheduler.LocalCluster;
@@ -39,7 +42,9 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.ReadToken;
 import waves.scheduler.api.VmStatus;
 import waves.site.Json;
+import waves.site.Site;
 import waves.site.SiteReader;
+import waves.site.Vm;
 
 /** The API of three real schedulers, as an HTTP client sees it. */
 class ApiIT {
@@ -204,6 +209,21 @@ class ApiIT {
       assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
           .isEqualTo("HTTP/1.1 413");
     }
+  }
+
+  @Test
+  void anEvacuationThatWillNotFitNeedsAnyway() throws Exception {
+    Site demo = SiteReader.read(Path.of("examples/demo"));
+    var huge = new Vm("huge", "a-1", 1L << 40, 1, "", "", "", 1, 0, null, null, List.of());
+    Site site = demo.withVms(Stream.concat(demo.vms().stream(), Stream.of(huge)).toList());
+    var evacuate = Evacuate.newBuilder().setInventory(Inventories.encode(site));
+
+    Ack refused = client.command(Command.newBuilder().setEvacuate(evacuate));
+    assertThat(refused.accepted()).isFalse();
+    assertThat(refused.message()).contains("no host for 1 VM", "anyway");
+    assertThat(client.vms()).hasSize(14);
+    String repeat = "{\"id\": \"again\", \"evacuate\": {}}";
+    assertThat(send(OPERATOR, post(leader("/v1/commands"), repeat)).statusCode()).isEqualTo(200);
   }
 
   @Test

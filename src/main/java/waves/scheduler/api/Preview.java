@@ -1,6 +1,7 @@
-package waves.cli;
+package waves.scheduler.api;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,9 +19,6 @@ import waves.planner.Controls;
 import waves.planner.Goal;
 import waves.planner.LinkState;
 import waves.planner.Writes;
-import waves.scheduler.api.ApiClient;
-import waves.scheduler.api.Status;
-import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
 import waves.site.Host;
 import waves.site.Site;
@@ -28,24 +26,26 @@ import waves.site.Vm;
 
 /**
  * A site's files, corrected by what a cluster knows: where VMs are now, what has been measured and
- * what the operator has set. The plan is made here, so that it costs the leader nothing.
+ * what the operator has set.
  */
-final class Preview {
+public final class Preview {
   private final Site site;
   private final Status status;
-  private final Map<String, VmStatus> known = new HashMap<>();
+  private final Map<String, VmStatus> known = new LinkedHashMap<>();
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
 
-  Preview(Site files, ApiClient client) throws IOException {
-    status = client.status();
-    if (status.state() != Status.State.NO_INVENTORY) {
-      client.vms().forEach(vm -> known.put(vm.vm(), vm));
-      client
-          .measurements()
-          .guests()
-          .forEach(g -> measured.put(g.vm(), new Writes(g.dirtyBytesPerS(), g.hotBytes())));
-    }
+  /** Asks the cluster, and plans on this machine, which costs the leader nothing. */
+  public static Preview of(Site files, ApiClient client) throws IOException {
+    return new Preview(files, client.status(), client.vms(), client.measurements());
+  }
+
+  public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
+    this.status = status;
+    vms.forEach(vm -> known.put(vm.vm(), vm));
+    measurements
+        .guests()
+        .forEach(g -> measured.put(g.vm(), new Writes(g.dirtyBytesPerS(), g.hotBytes())));
     for (Status.LinkStatus link : status.links()) {
       if (link.countersAgeS() != null) {
         links.put(link.link(), new LinkState(link.capacityBytesPerS(), link.tenantBytesPerS()));
@@ -55,13 +55,13 @@ final class Preview {
   }
 
   /** The plan for emptying the whole hall from here. */
-  Assessment ofHall() {
+  public Assessment ofHall() {
     Evacuate everything = Evacuate.getDefaultInstance();
     return assess(goals(everything), everything);
   }
 
   /** The plan for all that would be due after this request, or null if it adds no VM. */
-  @Nullable Assessment ofNewWork(Evacuate request) {
+  public @Nullable Assessment ofNewWork(Evacuate request) {
     Map<String, Goal> goals = goals(request);
     return goals.keySet().stream().allMatch(this::isDue) ? null : assess(goals, request);
   }
@@ -79,6 +79,27 @@ final class Preview {
         gone.add(vm.name());
       } else {
         vms.add(vm.on(now.host()).withLimits(now.maxDowntimeS(), now.maxThrottle()));
+      }
+    }
+    Set<String> listed = files.vms().stream().map(Vm::name).collect(toSet());
+    for (VmStatus vm : known.values()) {
+      if (!listed.contains(vm.vm())
+          && vm.state() != VmStatus.State.GONE
+          && hosts.contains(vm.host())) {
+        vms.add(
+            new Vm(
+                vm.vm(),
+                vm.host(),
+                vm.memoryBytes(),
+                vm.vcpus(),
+                vm.app(),
+                vm.group(),
+                "",
+                vm.maxDowntimeS(),
+                vm.maxThrottle(),
+                null,
+                null,
+                List.of()));
       }
     }
     var traffic =

@@ -1,0 +1,132 @@
+package waves.lab.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import waves.audit.evidence.Event.Action;
+import waves.control.proto.CommandOrBuilder;
+import waves.control.proto.Evacuate;
+import waves.control.proto.SetBudget;
+import waves.control.proto.SetSchedule;
+import waves.control.proto.SetVmLimits;
+import waves.site.Site;
+import waves.site.Vm;
+
+/** What a command asks for, in the audit's terms. */
+final class Asks {
+  /**
+   * One change.
+   *
+   * @param sure false where an acknowledgement does not show that it took effect
+   */
+  record Ask(Action action, List<String> names, double value, boolean sure) {
+    Ask(Action action, List<String> names, double value) {
+      this(action, names, value, true);
+    }
+  }
+
+  private Asks() {}
+
+  /** Reads the site only for a command that cannot be understood without it. */
+  static List<Ask> of(CommandOrBuilder command, Supplier<Site> site) {
+    return switch (command.getBodyCase()) {
+      case EVACUATE -> evacuate(command.getEvacuate(), site);
+      case MOVE ->
+          one(
+              command.getMove().getBack() ? Action.MOVE_BACK : Action.MOVE,
+              command.getMove().getVmsList());
+      case CANCEL ->
+          one(
+              Action.CANCEL,
+              command.getCancel().getEverything() ? List.of() : command.getCancel().getVmsList());
+      case EXCLUDE ->
+          one(
+              command.getExclude().getExcluded() ? Action.CANCEL : Action.INCLUDE,
+              command.getExclude().getVmsList());
+      case SET_PAUSED -> one(command.getSetPaused() ? Action.PAUSE : Action.RESUME, List.of());
+      case CORDON ->
+          one(
+              command.getCordon().getCordoned() ? Action.CORDON : Action.UNCORDON,
+              List.of(command.getCordon().getHost()));
+      case ALLOW_STAGING ->
+          command.getAllowStaging().getAllowed()
+              ? one(Action.ALLOW_STAGING, List.of(command.getAllowStaging().getGroup()))
+              : List.of();
+      case RESOLVE_HOST_OFF -> one(Action.HOST_OFF, List.of(command.getResolveHostOff()));
+      case SET_SCHEDULE -> schedule(command.getSetSchedule());
+      case SET_BUDGET -> budget(command.getSetBudget(), site);
+      case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
+      case SURVEY, RESOLVE_VM, BODY_NOT_SET -> List.of();
+    };
+  }
+
+  private static List<Ask> one(Action action, List<String> names) {
+    return List.of(new Ask(action, names, 0));
+  }
+
+  private static List<Ask> evacuate(Evacuate asked, Supplier<Site> site) {
+    List<Ask> asks = new ArrayList<>();
+    if (asked.hasStartEpochMs()) {
+      // Only the first evacuation sets the start.
+      asks.add(new Ask(Action.START, List.of(), asked.getStartEpochMs() / 1e3, false));
+    }
+    if (asked.getHostsCount() + asked.getRacksCount() == 0) {
+      asks.add(new Ask(Action.EVACUATE, List.of(), 0));
+      return asks;
+    }
+    List<String> hosts = new ArrayList<>(asked.getHostsList());
+    site.get().hosts().stream()
+        .filter(host -> host.hall().equals(site.get().evacuation().from()))
+        .filter(host -> asked.getRacksList().contains(host.rack()))
+        .forEach(host -> hosts.add(host.name()));
+    asks.add(new Ask(Action.EVACUATE_HOSTS, hosts, 0));
+    return asks;
+  }
+
+  private static List<Ask> schedule(SetSchedule asked) {
+    List<Ask> asks = new ArrayList<>();
+    if (asked.hasStartEpochMs()) {
+      asks.add(new Ask(Action.START, List.of(), asked.getStartEpochMs() / 1e3));
+    }
+    if (asked.hasDeadlineEpochMs()) {
+      asks.add(new Ask(Action.DEADLINE, List.of(), asked.getDeadlineEpochMs() / 1e3));
+    }
+    return asks;
+  }
+
+  private static List<Ask> budget(SetBudget asked, Supplier<Site> site) {
+    List<String> names = List.of(asked.getLink());
+    if (asked.hasBytesPerS()) {
+      return List.of(new Ask(Action.BUDGET, names, asked.getBytesPerS()));
+    }
+    return site.get().links().stream()
+        .filter(link -> link.name().equals(asked.getLink()))
+        .map(link -> new Ask(Action.BUDGET, names, site.get().budgetBytesPerS(link)))
+        .toList();
+  }
+
+  private static List<Ask> limits(SetVmLimits asked, Supplier<Site> site) {
+    List<String> names =
+        asked.getWithGroup() ? withMates(asked.getVm(), site.get()) : List.of(asked.getVm());
+    List<Ask> asks = new ArrayList<>();
+    if (asked.hasMaxDowntimeS()) {
+      asks.add(new Ask(Action.MAX_DOWNTIME, names, asked.getMaxDowntimeS()));
+    }
+    if (asked.hasMaxThrottle()) {
+      asks.add(new Ask(Action.MAX_THROTTLE, names, asked.getMaxThrottle()));
+    }
+    return asks;
+  }
+
+  private static List<String> withMates(String name, Site site) {
+    return site.vms().stream()
+        .filter(vm -> vm.name().equals(name) && !vm.affinityGroup().isEmpty())
+        .findAny()
+        .map(named ->
+            site.vms().stream()
+                .filter(vm -> vm.affinityGroup().equals(named.affinityGroup()))
+                .map(Vm::name)
+                .toList())
+        .orElse(List.of(name));
+  }
+}
