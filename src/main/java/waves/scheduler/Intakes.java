@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Arrays;
 import java.util.List;
@@ -23,11 +24,13 @@ final class Intakes {
   private static final class Awaited {
     final Command command;
     final Intake intake;
+    final byte[] commandField;
     volatile @Nullable Logged logged;
 
     Awaited(Command command, Intake intake) {
       this.command = command;
       this.intake = intake;
+      commandField = Entry.newBuilder().setCommand(command).build().toByteArray();
     }
   }
 
@@ -45,13 +48,16 @@ final class Intakes {
 
   @SuppressWarnings("ReferenceEquality")
   byte[] encode(Entry entry) {
-    byte[] bytes = entry.toByteArray();
     for (Awaited one : awaited) {
       if (one.command == entry.getCommand()) {
-        one.logged = new Logged(bytes, entry);
+        // Protobuf reads two messages in a row as one with the fields of both.
+        byte[] rest = entry.toBuilder().clearCommand().build().toByteArray();
+        var logged = new Logged(Bytes.concat(rest, one.commandField), entry);
+        one.logged = logged;
+        return logged.bytes;
       }
     }
-    return bytes;
+    return entry.toByteArray();
   }
 
   Ready decode(byte[] bytes) throws InvalidProtocolBufferException {

@@ -76,6 +76,12 @@ public final class Fleet {
     return place == null ? null : vms.get(place);
   }
 
+  /** As {@link #find}, and quicker if the VM is at this place in {@link #all}. */
+  @Nullable Tracked find(String vm, int likelyPlace) {
+    Tracked there = likelyPlace < vms.size() ? vms.get(likelyPlace) : null;
+    return there != null && there.name().equals(vm) ? there : find(vm);
+  }
+
   public Tracked get(String vm) {
     return requireNonNull(find(vm), vm);
   }

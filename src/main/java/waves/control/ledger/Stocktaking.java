@@ -83,10 +83,11 @@ final class Stocktaking {
     int carried = 0;
     for (int place = 0; place < vms.size(); place++) {
       Vm vm = vms.get(place);
-      Tracked known = old.find(vm.name());
+      Tracked known = old.find(vm.name(), carried);
       if (known != null) {
         carried++;
-        next.put(place, carry(known, vm).clearFound().build());
+        next.put(
+            place, isUnchanged(known, vm) ? known.state() : carry(known, vm).clearFound().build());
       }
       if (known == null || !known.group().equals(vm.affinityGroup())) {
         changed.add(vm.name());
@@ -118,6 +119,14 @@ final class Stocktaking {
       Vm listed = known.listed();
       next.add(listed, carry(known, listed).setFound(Inventories.encode(listed)).build());
     }
+  }
+
+  /** Most VMs, for which {@link #carry} would only copy the state. */
+  private boolean isUnchanged(Tracked known, Vm vm) {
+    return sameHalls
+        && !known.state().hasFound()
+        && vm.host().equals(known.listed().host())
+        && vm.host().equals(known.state().getHost());
   }
 
   private VmState.Builder carry(Tracked known, Vm vm) {
