@@ -17,7 +17,7 @@ public interface Estate {
    */
   long revision();
 
-  /** As {@link #revision}, but only for changes that could alter a plan. */
+  /** As {@link #revision}, but not for a change of the {@link #controls} alone. */
   long workRevision();
 
   /** The work that is left now. Gathering it is costly, and belongs in the background. */

@@ -24,7 +24,7 @@ import waves.site.Units;
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
 final class Commands {
   private static final double MOST_THROTTLE = 0.99;
-  private static final Set<Command.BodyCase> REVISE_BY_THEMSELVES =
+  private static final Set<Command.BodyCase> SETTINGS_ALONE =
       EnumSet.of(
           Command.BodyCase.SET_PAUSED,
           Command.BodyCase.SET_SCHEDULE,
@@ -56,7 +56,7 @@ final class Commands {
     Reply.Builder reply;
     try {
       reply = carryOut(command, intake).setResult(Reply.Result.ACCEPTED);
-      if (!REVISE_BY_THEMSELVES.contains(command.getBodyCase())) {
+      if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();
       }
       moves.abortUnwanted("%s by %s".formatted(kind, command.getUser()));

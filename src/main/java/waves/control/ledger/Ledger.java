@@ -130,7 +130,7 @@ public final class Ledger {
     return revision;
   }
 
-  /** As {@link #revision}, but not for settings that a plan ignores or that stay as they were. */
+  /** As {@link #revision}, but not for a change of the settings alone. */
   public long workRevision() {
     return workRevision;
   }
@@ -193,7 +193,6 @@ public final class Ledger {
     Settings.Builder next = settings.toBuilder();
     change.accept(next);
     settings = next.build();
-    Controls before = controls;
     controls =
         new Controls(
             settings.getPaused(),
@@ -204,7 +203,6 @@ public final class Ledger {
             new TreeSet<>(settings.getStagingGroupsList()),
             controls.off());
     revision++;
-    workRevision += controls.plansLike(before) ? 0 : 1;
   }
 
   void revise() {

@@ -30,7 +30,9 @@ final class Horizon {
   private static final double NEAR_END = 5;
 
   /** A longer queue is counted over several reviews, so that none holds up the leader. */
-  private static final int MOST_TICKETS_A_REVIEW = 10_000;
+  private static final int LONGEST_AT_ONCE = 10_000;
+
+  private static final int TICKETS_A_REVIEW = 2_500;
 
   /** One count of the queue, as far as it has come. */
   private static final class Count {
@@ -118,7 +120,7 @@ final class Horizon {
   /** Returns whether the count is complete. */
   private boolean goOn(Count count, double usableBytesPerS) {
     Ticket last = count.last;
-    int spare = MOST_TICKETS_A_REVIEW;
+    int spare = lineup.ready().size() > LONGEST_AT_ONCE ? TICKETS_A_REVIEW : LONGEST_AT_ONCE;
     for (Ticket ticket : last == null ? lineup.ready() : lineup.ready().tailSet(last, false)) {
       if (spare-- == 0) {
         return false;

@@ -23,6 +23,9 @@ final class Planning {
 
   private static final double MEASURING_S = 90;
 
+  /** In a very large hall, settings bring a plan at most once in this long for each VM. */
+  private static final double REST_S_PER_VM = 0.001;
+
   /**
    * A plan, with its books as they stand now.
    *
@@ -107,17 +110,32 @@ final class Planning {
       sorting = false;
       measured = sampler.knownShare() >= MEASURED_SHARE;
     }
-    // Any command gives what is blocked another try.
-    if (revision != estate.revision()
-        && workRevision == estate.workRevision()
-        && !running
-        && lineup.blocked().isEmpty()) {
-      revision = estate.revision();
-    }
-    if (!running && (revision != estate.revision() || asked || hasLearned(nowS))) {
+    if (!running && (asked || hasLearned(nowS) || isOutdated(nowS))) {
       start(nowS);
     }
     return fresh;
+  }
+
+  /**
+   * Settings take effect with no plan: a VM that cannot go to its host is given another at its
+   * turn. But any command gives what is blocked another try at once.
+   */
+  private boolean isOutdated(double nowS) {
+    if (revision == estate.revision()) {
+      return false;
+    } else if (current == null
+        || workRevision != estate.workRevision()
+        || !lineup.blocked().isEmpty()) {
+      return true;
+    } else if (current.plan.backlog().controls().plansLike(estate.controls())) {
+      revision = estate.revision();
+      return false;
+    }
+    return !isVeryLarge() || ageS(nowS) >= REST_S_PER_VM * estate.inventory().vms().size();
+  }
+
+  private boolean isVeryLarge() {
+    return estate.inventory().vms().size() >= Stopgap.LEAST_HALL_VMS;
   }
 
   private boolean hasLearned(double nowS) {
@@ -142,7 +160,7 @@ final class Planning {
     boolean revised = changed;
     long begun = wholePlans;
     boolean idle = current == null || (revised && current.draft.tickets.isEmpty());
-    if (idle && estate.inventory().vms().size() >= Stopgap.LEAST_HALL_VMS) {
+    if (idle && isVeryLarge()) {
       estate.background(
           () -> prepare(Planner.plan(Stopgap.of(backlog.get()), writes.get(), links), true),
           result -> stopgap = wholePlans == begun ? result : stopgap);

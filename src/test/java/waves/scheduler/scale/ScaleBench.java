@@ -18,6 +18,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Inventory;
+import waves.control.proto.MoveVms;
 import waves.net.ClusterFile;
 import waves.net.Identity;
 import waves.scheduler.api.ApiClient;
@@ -107,7 +108,20 @@ public final class ScaleBench {
     reads("status while it warms up");
     reads("status");
     steady();
-    steered();
+    var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name());
+    steered(
+        "cordons",
+        () ->
+            client.command(
+                Command.newBuilder().setCordon(cordon.setCordoned(!cordon.getCordoned()))));
+    var vms = site.vms().reversed().iterator();
+    steered(
+        "moves put first",
+        () ->
+            client.command(
+                Command.newBuilder()
+                    .setMove(MoveVms.newBuilder().setFirst(true).addVms(vms.next().name()))));
+    show("longest turn of the loop, in 2 minutes", metric("waves_loop_turns_seconds_max"), "s");
     String dead = failover(timetable);
     surveyed();
     catchUp(dead, timetable);
@@ -161,24 +175,16 @@ public final class ScaleBench {
     show("moves in flight", after.vms().moving(), "");
   }
 
-  /**
-   * Reads go on while an operator cordons or frees a host every two seconds. Each calls for a plan.
-   */
-  private void steered() throws Exception {
-    var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name());
+  /** Reads go on while an operator gives a command every two seconds. */
+  private void steered(String what, Callable<?> command) throws Exception {
     String leader = client.status().leader();
     double cpuS = cpuS(leader);
     try (var operator = Executors.newSingleThreadExecutor()) {
-      Callable<Object> command =
-          () ->
-              client.command(
-                  Command.newBuilder().setCordon(cordon.setCordoned(!cordon.getCordoned())));
       Future<List<Double>> commands = operator.submit(() -> repeat(command, 2, 0));
-      reads("status among commands");
-      show("a command", commands.get());
+      reads("status among " + what);
+      show("  a command", commands.get());
     }
-    show("leader's CPU meanwhile", (cpuS(leader) - cpuS) / PHASE_S, "cores");
-    show("longest turn of the loop, in 2 minutes", metric("waves_loop_turns_seconds_max"), "s");
+    show("  leader's CPU meanwhile", (cpuS(leader) - cpuS) / PHASE_S, "cores");
   }
 
   private String failover(Timetable timetable) throws Exception {

@@ -11,7 +11,7 @@ record Timetable(long acknowledgedEpochMs) {
   static final double PHASE_S = Integer.getInteger("phase", 30);
 
   Instant kill() {
-    return plus(Instant.ofEpochMilli(acknowledgedEpochMs), 45 + 4 * PHASE_S);
+    return plus(Instant.ofEpochMilli(acknowledgedEpochMs), 50 + 5 * PHASE_S);
   }
 
   Instant comeback() {
