@@ -67,8 +67,11 @@ final class Frames {
     return !field.hasRemaining();
   }
 
-  /** Says which stream a connection carries, and for which link. It is one TLS record. */
-  record Opening(StreamId stream, String link) {
+  /**
+   * Says which stream a connection carries, and which of a link's strands it is. It is one TLS
+   * record.
+   */
+  record Opening(StreamId stream, String link, int strand) {
     ByteBuffer toBytes() throws IOException {
       var bytes = new ByteArrayOutputStream();
       var out = new DataOutputStream(bytes);
@@ -76,6 +79,7 @@ final class Frames {
       out.writeUTF(stream.vm());
       out.writeLong(stream.attempt());
       out.writeUTF(link);
+      out.writeByte(strand);
       return ByteBuffer.wrap(bytes.toByteArray());
     }
 
@@ -85,7 +89,8 @@ final class Frames {
       if (version != VERSION) {
         throw new ProtocolException("stream format " + version + " is not " + VERSION);
       }
-      return new Opening(new StreamId(in.readUTF(), in.readLong()), in.readUTF());
+      return new Opening(
+          new StreamId(in.readUTF(), in.readLong()), in.readUTF(), in.readUnsignedByte());
     }
   }
 }

@@ -26,7 +26,7 @@ public final class IncomingStream implements Closeable {
   private final WritableByteChannel hypervisor;
   private final Consumer<IOException> onFailure;
   private final Runnable onClose;
-  private final Map<String, IncomingLane> lanes = new ConcurrentHashMap<>();
+  private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile boolean confirmed;
   private volatile boolean closed;
 
@@ -63,16 +63,17 @@ public final class IncomingStream implements Closeable {
     SecureSocket.closeQuietly(hypervisor);
   }
 
-  /** Serves a connection from now on, in place of any earlier one for its link. */
-  synchronized void adopt(String link, TlsChannel channel, Runnable onEnd) throws IOException {
+  /** Serves a connection from now on, in place of any earlier one that opened alike. */
+  synchronized void adopt(Frames.Opening opening, TlsChannel channel, Runnable onEnd)
+      throws IOException {
     if (closed) {
       throw new ProtocolException("the stream is closed");
     }
     if (lanes.size() >= MAX_LANES) {
-      throw new ProtocolException("a stream is limited to " + MAX_LANES + " lanes");
+      throw new ProtocolException("a stream is limited to " + MAX_LANES + " connections");
     }
     var lane = new IncomingLane(this, channel, onEnd);
-    IncomingLane replaced = lanes.put(link, lane);
+    IncomingLane replaced = lanes.put(opening, lane);
     if (replaced != null) {
       replaced.close();
     }

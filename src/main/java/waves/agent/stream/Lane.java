@@ -1,57 +1,48 @@
 package waves.agent.stream;
 
-import java.io.IOException;
-import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.Condition;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
 
 /**
- * A stream's use of one link: its lease, its bucket, and one connection after another. Guarded by
- * the stream's lock.
+ * A stream's use of one link: its lease, its bucket, and the connections that share them. Guarded
+ * by the stream's lock.
  */
 final class Lane {
-  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+  /** Each end of a connection is one thread. This many real bytes keep it about half busy. */
+  private static final double BYTES_PER_S_A_CONNECTION = 0.5e9;
 
-  /** Also the time that a reset connection's last packets get to leave the network. */
-  private static final double REDIAL_S = 0.2;
+  private static final int MOST_CONNECTIONS = 4;
 
   final OutgoingStream stream;
+  final Route route;
   final Pacer pacer = new Pacer();
+  final WireCost cost;
 
   private final Condition changed;
-  private final Route route;
-  private final WireCost cost;
+  private final List<Strand> strands = new ArrayList<>();
   private int fullPayloadBytes;
-  private @Nullable LaneConnection connection;
-  private double diallingSinceS;
-  private String lastFailure = "";
+  private boolean starved;
   private boolean closed;
 
-  private Lane(OutgoingStream stream, Route route) {
+  Lane(OutgoingStream stream, Route route) {
     this.stream = stream;
     this.route = route;
     this.cost = new WireCost(stream.settings.scale(), route.mtu());
-    this.diallingSinceS = stream.settings.nowS();
     this.changed = stream.lock.newCondition();
   }
 
-  static Lane start(OutgoingStream stream, Route route) {
-    Lane lane = new Lane(stream, route);
-    lane.dialAt(Double.NEGATIVE_INFINITY);
-    return lane;
-  }
-
+  /** Opens as many connections as the rate needs. They stay when it falls. */
   void renew(Lease lease) {
     if (pacer.renew(lease, stream.settings.nowS())) {
       fullPayloadBytes = cost.fullPayloadBytes(lease.bytesPerS(), lease.allowanceBytes());
+      double needed = Math.ceil(lease.bytesPerS() / cost.scale() / BYTES_PER_S_A_CONNECTION);
+      while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
+        strands.add(Strand.start(this, strands.size()));
+      }
       wake();
     }
-  }
-
-  WireCost cost() {
-    return cost;
   }
 
   /** The payload that is worth waiting for: longer frames waste less on headers. */
@@ -65,19 +56,50 @@ final class Lane {
   }
 
   boolean isSending(double nowS) {
-    return connection != null && connection.isOpen() && pacer.live(nowS);
+    for (Strand strand : strands) {
+      if (strand.isOpen()) {
+        return pacer.live(nowS);
+      }
+    }
+    return false;
   }
 
-  /** How long its oldest unanswered frame, or its dialling, has waited. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** How long its oldest unanswered frame, or its first connection's dialling, has waited. */
   double stalledS(double nowS) {
-    return nowS
-        - Math.min(
-            nowS, connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS));
+    double sinceS = nowS;
+    for (Strand strand : strands) {
+      sinceS = Math.min(sinceS, strand.waitingSinceS());
+    }
+    return nowS - sinceS;
   }
 
-  void giveBackIfStalled(double nowS) {
-    if (connection != null) {
-      connection.giveBackIfStalled(nowS);
+  /** Takes back what the other connections have left unanswered for too long. */
+  void giveBackIfStalled(LaneConnection rescuer, double nowS) {
+    for (Strand strand : strands) {
+      LaneConnection other = strand.connection();
+      if (other != null && !other.equals(rescuer)) {
+        other.giveBackIfStalled(nowS);
+      }
+    }
+  }
+
+  /** As {@link Pacer#waitS}. Another connection's ack then ends a wait that has no end. */
+  double waitS(double wireBytes, double nowS) {
+    double waitS = pacer.waitS(wireBytes, nowS);
+    starved |= Double.isInfinite(waitS) && strands.size() > 1;
+    return waitS;
+  }
+
+  /** So many wire bytes have arrived, or never will. */
+  void settle(double wireBytes) {
+    pacer.settle(wireBytes, stream.settings.nowS());
+    if (starved) {
+      starved = false;
+      wake();
     }
   }
 
@@ -93,83 +115,30 @@ final class Lane {
 
   void wake() {
     changed.signalAll();
-    if (connection != null) {
-      connection.poke();
-    }
+    each(LaneConnection::poke);
   }
 
   void wakeIfFed() {
-    if (connection != null) {
-      connection.pokeIfFed();
-    }
+    each(LaneConnection::pokeIfFed);
   }
 
   void close() {
     closed = true;
-    if (connection != null) {
-      connection.close();
-    }
+    each(LaneConnection::close);
     wake();
   }
 
   /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */
   void awaitSilence() {
-    if (connection != null) {
-      connection.awaitSilence();
-    }
+    each(LaneConnection::awaitSilence);
   }
 
-  /** Its connection has ended, or could not be made. */
-  void failed(IOException cause) {
-    if (!cause.toString().equals(lastFailure)) {
-      lastFailure = cause.toString();
-      LOG.warn(
-          "lane failed {} link={} address={} cause=\"{}\"",
-          stream.id,
-          route.link(),
-          route.address(),
-          lastFailure);
-    }
-    dialAt(stream.settings.nowS() + REDIAL_S);
-  }
-
-  private void dialAt(double atS) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("lane-dialler")
-        .start(() -> {
-          LaneConnection next = connect(atS);
-          if (next != null) {
-            next.dial();
-          }
-        });
-  }
-
-  /** Waits until a time, and returns a connection yet to be dialled, if there is to be one. */
-  private @Nullable LaneConnection connect(double atS) {
-    if (connection != null) {
-      connection.awaitSilence();
-    }
-    stream.lock.lock();
-    try {
-      while (!closed && stream.settings.nowS() < atS) {
-        await(atS - stream.settings.nowS());
-      }
-      if (closed) {
-        return null;
-      }
-      pacer.settle(pacer.spentBytes(), stream.settings.nowS());
+  private void each(Consumer<LaneConnection> action) {
+    for (Strand strand : strands) {
+      LaneConnection connection = strand.connection();
       if (connection != null) {
-        diallingSinceS = connection.waitingSinceS(diallingSinceS);
+        action.accept(connection);
       }
-      var channel = new TlsChannel(SocketChannel.open(), stream.context, true);
-      connection = new LaneConnection(this, route, channel);
-      return connection;
-    } catch (IOException e) {
-      failed(e);
-      return null;
-    } finally {
-      stream.lock.unlock();
     }
   }
 }

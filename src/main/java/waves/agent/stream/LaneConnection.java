@@ -46,7 +46,7 @@ final class LaneConnection implements Pump.Client {
   private final Lane lane;
   private final OutgoingStream stream;
   private final Pacer pacer;
-  private final Route route;
+  private final Strand strand;
   private final TlsChannel channel;
   private final TlsChannel.Reader reader = this::takeReplies;
   private final ByteBuffer ack = ByteBuffer.allocate(Frames.ACK_BYTES);
@@ -59,6 +59,8 @@ final class LaneConnection implements Pump.Client {
   /** It has nothing to do until so many bytes are ready. */
   private int hungryForBytes;
 
+  private double spentBytes;
+  private double settledBytes;
   private double sentAtS;
   private boolean open;
   private boolean closed;
@@ -66,22 +68,22 @@ final class LaneConnection implements Pump.Client {
   /** What is unanswered has been offered to other lanes, and no more goes until it is answered. */
   private boolean stalled;
 
-  LaneConnection(Lane lane, Route route, TlsChannel channel) {
-    this.lane = lane;
+  LaneConnection(Strand strand, TlsChannel channel) {
+    this.strand = strand;
+    this.lane = strand.lane;
     this.stream = lane.stream;
     this.pacer = lane.pacer;
-    this.route = route;
     this.channel = channel;
   }
 
   /** Opens the connection and gives it to a pump. Called without the lock. */
   void dial() {
     try {
-      TlsChannel.Gate gate = bytes -> locked(() -> pay(lane.cost().ofWrite(bytes)));
-      locked(() -> pay(lane.cost().ofPackets(BARE_PACKETS)));
-      channel.connect(stream.settings.localAddress(), route.address());
+      TlsChannel.Gate gate = bytes -> locked(() -> pay(lane.cost.ofWrite(bytes)));
+      locked(() -> pay(lane.cost.ofPackets(BARE_PACKETS)));
+      channel.connect(stream.settings.localAddress(), lane.route.address());
       channel.handshake(gate);
-      channel.send(gate, new Frames.Opening(stream.id, route.link()).toBytes());
+      channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index).toBytes());
       locked(() -> {
         sent(NOTHING, stream.settings.nowS());
         seat = stream.settings.pumps.seat(channel, this);
@@ -143,6 +145,11 @@ final class LaneConnection implements Pump.Client {
     }
   }
 
+  /** Frees its part of the allowance, once nothing of it can still arrive. */
+  void writeOff() {
+    settle(spentBytes);
+  }
+
   @Override
   public void serve(Pump.Seat seat, boolean readable) throws IOException {
     // After a freeze the timer comes first, and the answers that are waiting must count.
@@ -157,7 +164,7 @@ final class LaneConnection implements Pump.Client {
         }
         int payloadBytes = Frames.length(frame[0].getLong(0));
         int extraBytes = channel.seal(frame) - WireCost.realFrameBytes(payloadBytes);
-        owedBytes = extraBytes > 0 ? lane.cost().ofWrite(extraBytes) : 0;
+        owedBytes = extraBytes > 0 ? lane.cost.ofWrite(extraBytes) : 0;
       }
       if (!mayWrite(seat)) {
         channel.hold();
@@ -176,7 +183,7 @@ final class LaneConnection implements Pump.Client {
     try {
       if (!closed) {
         close();
-        lane.failed(cause);
+        strand.failed(cause);
       }
     } finally {
       stream.lock.unlock();
@@ -194,13 +201,13 @@ final class LaneConnection implements Pump.Client {
         seat.comeBack(deadAtS, deadAtS);
         return NO_FRAME;
       }
-      stream.rescueStalled(lane, nowS);
+      stream.rescueStalled(this, nowS);
       seat.framesEvery(lane.frameGapS());
       int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
       double earliestS = waitS(ready, EARLY_SHARE, nowS);
       double dueS = waitS(ready, 1, nowS);
       if ((early ? earliestS : dueS) <= 0) {
-        return frame(lane.cost().payloadFor(pacer.tokens(nowS), ready), nowS);
+        return frame(lane.cost.payloadFor(pacer.tokens(nowS), ready), nowS);
       }
       hungryForBytes = ready < lane.fullPayloadBytes() ? ready + 1 : 0;
       seat.comeBack(Math.min(deadAtS, nowS + earliestS), Math.min(deadAtS, nowS + dueS));
@@ -222,8 +229,8 @@ final class LaneConnection implements Pump.Client {
       notBeforeS = stream.takenAtS() + share * REFILL_S;
     }
     double wireBytes =
-        lane.cost().ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
-    return Math.max(notBeforeS - nowS, pacer.waitS(wireBytes, nowS));
+        lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
+    return Math.max(notBeforeS - nowS, lane.waitS(wireBytes, nowS));
   }
 
   private ByteBuffer[] frame(int length, double nowS) {
@@ -233,15 +240,25 @@ final class LaneConnection implements Pump.Client {
     // A ping's offset has the destination write all that it has.
     long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
     parts.getFirst().putLong(0, Frames.header(offset, length, length > 0 && stream.bulk()));
-    pacer.spend(lane.cost().ofFrame(length));
+    spend(lane.cost.ofFrame(length));
     sent(piece, nowS);
     stream.wantMore();
     return parts.toArray(NO_FRAME);
   }
 
+  private void spend(double wireBytes) {
+    pacer.spend(wireBytes);
+    spentBytes += wireBytes;
+  }
+
+  private void settle(double upToBytes) {
+    lane.settle(upToBytes - settledBytes);
+    settledBytes = upToBytes;
+  }
+
   private void sent(Piece piece, double nowS) {
     sentAtS = nowS;
-    unanswered.add(new Unanswered(piece, pacer.spentBytes(), nowS));
+    unanswered.add(new Unanswered(piece, spentBytes, nowS));
   }
 
   /** The last step before the kernel gets any byte: it is paid for, and the lease is live now. */
@@ -250,11 +267,11 @@ final class LaneConnection implements Pump.Client {
     try {
       double nowS = stream.settings.nowS();
       double deadAtS = requireAlive(nowS);
-      double waitS = pacer.waitS(owedBytes, nowS);
+      double waitS = lane.waitS(owedBytes, nowS);
       double backAtS = waitS == 0 ? deadAtS : Math.min(deadAtS, nowS + waitS);
       seat.comeBack(backAtS, backAtS);
       if (waitS == 0) {
-        pacer.spend(owedBytes);
+        spend(owedBytes);
         owedBytes = 0;
       }
       return waitS == 0;
@@ -268,12 +285,12 @@ final class LaneConnection implements Pump.Client {
     while (true) {
       requireNotClosed();
       double nowS = stream.settings.nowS();
-      double waitS = pacer.waitS(wireBytes, nowS);
+      double waitS = lane.waitS(wireBytes, nowS);
       if (waitS == 0) {
-        pacer.spend(wireBytes);
+        spend(wireBytes);
         return;
       }
-      if (pacer.live(nowS) && wireBytes > pacer.headroom()) {
+      if (pacer.live(nowS) && spentBytes + wireBytes > pacer.allowanceBytes()) {
         throw new IOException("the allowance is too small for the TLS handshake");
       }
       lane.await(waitS);
@@ -306,7 +323,7 @@ final class LaneConnection implements Pump.Client {
       for (int more = 1; more < frames; more++) {
         frame = unanswered.remove();
       }
-      pacer.settle(frame.spentBytes(), stream.settings.nowS());
+      settle(frame.spentBytes());
       open = true;
       stalled &= !unanswered.isEmpty();
       stream.answered(frame.sentAtS());

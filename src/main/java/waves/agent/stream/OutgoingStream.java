@@ -100,7 +100,7 @@ public final class OutgoingStream implements Closeable {
       lanes.keySet().retainAll(leases.keySet());
       if (!closed) {
         leases.forEach((route, lease) ->
-            lanes.computeIfAbsent(route, _ -> Lane.start(this, route)).renew(lease));
+            lanes.computeIfAbsent(route, _ -> new Lane(this, route)).renew(lease));
       }
       wantMore();
     } finally {
@@ -193,12 +193,9 @@ public final class OutgoingStream implements Closeable {
     lanes.values().forEach(Lane::wake);
   }
 
-  /** Takes back what the other lanes have left unanswered for too long. */
-  void rescueStalled(Lane rescuer, double nowS) {
+  void rescueStalled(LaneConnection rescuer, double nowS) {
     for (Lane lane : lanes.values()) {
-      if (!lane.equals(rescuer)) {
-        lane.giveBackIfStalled(nowS);
-      }
+      lane.giveBackIfStalled(rescuer, nowS);
     }
   }
 
@@ -260,6 +257,8 @@ public final class OutgoingStream implements Closeable {
         (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
     bulk = batchBytes > 2L * frameBytes;
     long aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
-    return outbox.room(aheadBytes) > batchBytes * 3 / 4 ? aheadBytes : 0;
+    long sipBytes = Math.min(aheadBytes - frameBytes, settings.windowBytes() / 4) / 4;
+    long worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);
+    return outbox.room(aheadBytes) > worthBytes ? aheadBytes : 0;
   }
 }

@@ -29,6 +29,10 @@ final class Pacer {
     return lease.bytesPerS();
   }
 
+  double allowanceBytes() {
+    return lease.allowanceBytes();
+  }
+
   boolean live(double nowS) {
     return nowS < lease.untilS();
   }
@@ -67,10 +71,10 @@ final class Pacer {
     return spentBytes;
   }
 
-  /** Everything up to this value of {@link #spentBytes} has arrived, or never will. */
-  void settle(double upToBytes, double nowS) {
+  /** This much more of what was spent has arrived, or never will. */
+  void settle(double bytes, double nowS) {
     fill(nowS);
-    settledBytes = Math.max(settledBytes, upToBytes);
+    settledBytes += bytes;
   }
 
   /** The allowance, or what is unacknowledged where a lease has cut the allowance below that. */
@@ -79,7 +83,7 @@ final class Pacer {
   }
 
   /** The most tokens that the bucket can hold until more is acknowledged. */
-  double headroom() {
+  private double headroom() {
     return Math.max(0, lease.allowanceBytes() - (spentBytes - settledBytes));
   }
 

@@ -27,7 +27,7 @@ final class Reassembly {
 
   Reassembly(int windowBytes) {
     this.windowBytes = windowBytes;
-    batchBytes = Math.min(windowBytes / BATCHES_A_WINDOW, 256 << 10);
+    batchBytes = windowBytes / BATCHES_A_WINDOW;
     spool = new Spool(windowBytes + 2 * batchBytes);
   }
 

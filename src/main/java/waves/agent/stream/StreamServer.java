@@ -119,7 +119,7 @@ public final class StreamServer implements Closeable {
       if (!stream.source.equals(peer)) {
         throw new ProtocolException(peer + " is not the source of " + opening.stream());
       }
-      stream.adopt(opening.link(), channel, () -> open.remove(tcp));
+      stream.adopt(opening, channel, () -> open.remove(tcp));
     } catch (IOException e) {
       LOG.info("dropped {}: {}", from, e.toString());
       SecureSocket.closeQuietly(tcp);

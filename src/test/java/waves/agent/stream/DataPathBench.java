@@ -49,16 +49,19 @@ public final class DataPathBench implements OutgoingStream.Listener {
   }
 
   private void run() throws IOException, InterruptedException {
-    plainCopy();
+    plainCopy(1);
     stream(1, 1, 1000);
     List<Double> plain = new ArrayList<>();
+    List<Double> plainFour = new ArrayList<>();
     List<Double> unpaced = new ArrayList<>();
     for (int round = 0; round < ROUNDS; round++) {
-      plain.add(plainCopy().payload() / GBPS);
+      plain.add(plainCopy(1).payload() / GBPS);
+      plainFour.add(plainCopy(4).payload() / GBPS);
       unpaced.add(stream(1, 1, 1000).payload() / GBPS);
     }
     System.out.printf("Median (least to most) of %d runs of %d ms%n", ROUNDS, MEASURE_MS);
     System.out.println("plain TLS copy, Gbps: " + summary(plain));
+    System.out.println("four of them at once, Gbps: " + summary(plainFour));
     System.out.println("stream, no limit, Gbps: " + summary(unpaced));
     System.out.println("| scale | lanes | lease, Gbps | wire, % of lease | payload, % of lease |");
     paced(1, 1, 1);
@@ -80,17 +83,17 @@ public final class DataPathBench implements OutgoingStream.Listener {
         "| %d | %d | %d | %s | %s |%n", scale, lanes, gbps, summary(wire), summary(payload));
   }
 
-  private Rates plainCopy() throws IOException, InterruptedException {
+  private Rates plainCopy(int connections) throws IOException, InterruptedException {
     var received = new AtomicLong();
     var context = credentials.context(HOST::equals);
-    try (var acceptor = new Acceptor(LOOPBACK, 1)) {
+    try (var acceptor = new Acceptor(LOOPBACK, connections)) {
       acceptor.start(context, Thread.ofPlatform().factory(), peer -> drain(peer.in(), received));
       var address = new Address(LOOPBACK.host(), acceptor.port());
-      try (SecureSocket socket = SecureSocket.dial(context, new Socket(), null, address)) {
-        OutputStream out = socket.out();
+      for (int i = 0; i < connections; i++) {
+        OutputStream out = SecureSocket.dial(context, new Socket(), null, address).out();
         Thread.ofPlatform().start(() -> flood(out));
-        return measure(received::get, () -> 0);
       }
+      return measure(received::get, () -> 0);
     }
   }
 
@@ -129,6 +132,7 @@ public final class DataPathBench implements OutgoingStream.Listener {
             new Lease(rate, allowance, Double.POSITIVE_INFINITY));
       }
       stream.lease(leases);
+      stream.expect(Long.MAX_VALUE / 2);
       stream.start(new Memory());
       return measure(
           () -> (double) destination.bytes.get() * scale,

@@ -47,8 +47,9 @@ class PacerTest {
       leastSurplus = Math.min(leastSurplus, landed - rate * nowS);
       pacer.spend(pacer.tokens(nowS) * random.nextDouble());
       if (random.nextInt(4) == 0) {
-        landed += (pacer.spentBytes() - landed) * random.nextDouble();
-        pacer.settle(landed, nowS);
+        double more = (pacer.spentBytes() - landed) * random.nextDouble();
+        landed += more;
+        pacer.settle(more, nowS);
       }
       assertThat(landed - rate * nowS - leastSurplus).isLessThan(allowance + 1e-6);
     }

@@ -4,6 +4,7 @@ import static java.lang.Double.POSITIVE_INFINITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.Pipe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -131,6 +132,57 @@ class StreamTest implements OutgoingStream.Listener {
     one.heal();
     await(() -> outgoing.status().lanes().stream().allMatch(lane -> lane.stalledS() < 0.1));
     assertThat(destination.keptBytes()).isEqualTo(MEMORY.length);
+  }
+
+  @Test
+  void aVeryFastLaneHasSeveralConnectionsAndOneAllowance() {
+    Route route = one.route("one", 0);
+    outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
+    one.stall();
+    long before = one.sentBytes.get();
+    outgoing.start(source);
+    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
+    assertThat(outgoing.status().lanes().getFirst().carriedBytes())
+        .isLessThanOrEqualTo(before * SCALE + ALLOWANCE);
+
+    one.heal();
+    await(() -> destination.keptBytes() > 0);
+    one.reset();
+    awaitWholeStream();
+  }
+
+  @Test
+  void readsFarAheadOnlyFarFromTheEndAndStillDeliversTheLastByte() {
+    outgoing.expect((long) MEMORY.length * SCALE);
+    outgoing.lease(Map.of(one.route("one", 0), SLOW));
+    outgoing.start(source);
+    await(() -> source.givenBytes() - destination.keptBytes() > 50_000);
+
+    outgoing.expect(0);
+    await(() -> source.givenBytes() - destination.keptBytes() < 2 * 4096);
+    outgoing.expect(Long.MAX_VALUE / 2);
+    outgoing.lease(Map.of(one.route("one", 0), FAST));
+    awaitWholeStream();
+  }
+
+  @Test
+  void aHypervisorThatTakesNothingHoldsUpNoOtherStream() throws IOException {
+    var other = new StreamId("vm-2", 8);
+    Pipe full = Pipe.open();
+    try (var _ = full.source();
+        var _ = server.expect(other, "a", full.sink(), this::failed);
+        var stuck = new OutgoingStream(settings("a"), other, "b", this)) {
+      var stuckSource = new MemoryChannel(MEMORY);
+      stuck.lease(Map.of(two.route("two", 0), FAST));
+      stuck.start(stuckSource);
+      await(() -> stuck.status().bufferedBytes() > 300_000L * SCALE);
+
+      outgoing.lease(Map.of(one.route("one", 0), FAST));
+      outgoing.start(source);
+      awaitWholeStream();
+      assertThat(stuckSource.givenBytes()).isLessThan(MEMORY.length / 2);
+    }
   }
 
   @Test

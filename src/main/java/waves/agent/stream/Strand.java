@@ -1,0 +1,105 @@
+package waves.agent.stream;
+
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A lane's connection, and each one that is dialled in its place. Guarded by the stream's lock. */
+final class Strand {
+  private static final Logger LOG = LoggerFactory.getLogger(Strand.class);
+
+  /** Also the time that a reset connection's last packets get to leave the network. */
+  private static final double REDIAL_S = 0.2;
+
+  final Lane lane;
+  final int index;
+
+  private final OutgoingStream stream;
+  private @Nullable LaneConnection connection;
+  private double diallingSinceS;
+  private String lastFailure = "";
+
+  private Strand(Lane lane, int index) {
+    this.lane = lane;
+    this.index = index;
+    stream = lane.stream;
+    // The lane does not wait for its later strands to open.
+    diallingSinceS = index == 0 ? stream.settings.nowS() : Double.POSITIVE_INFINITY;
+  }
+
+  static Strand start(Lane lane, int index) {
+    var strand = new Strand(lane, index);
+    strand.dialAt(Double.NEGATIVE_INFINITY);
+    return strand;
+  }
+
+  @Nullable LaneConnection connection() {
+    return connection;
+  }
+
+  boolean isOpen() {
+    return connection != null && connection.isOpen();
+  }
+
+  /** Since when it has waited for the destination: infinite if it waits for nothing. */
+  double waitingSinceS() {
+    return connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS);
+  }
+
+  /** Its connection has ended, or could not be made. */
+  void failed(IOException cause) {
+    if (!cause.toString().equals(lastFailure)) {
+      lastFailure = cause.toString();
+      LOG.warn(
+          "lane failed {} link={} address={} cause=\"{}\"",
+          stream.id,
+          lane.route.link(),
+          lane.route.address(),
+          lastFailure);
+    }
+    dialAt(stream.settings.nowS() + REDIAL_S);
+  }
+
+  /** A handshake takes milliseconds of processor time, which a pump's other lanes cannot spare. */
+  private void dialAt(double atS) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("lane-dialler")
+        .start(() -> {
+          if (connection != null) {
+            connection.awaitSilence();
+          }
+          LaneConnection next = replaceAt(atS);
+          if (next != null) {
+            next.dial();
+          }
+        });
+  }
+
+  /** Waits until a time, and returns a connection yet to be dialled, if there is to be one. */
+  private @Nullable LaneConnection replaceAt(double atS) {
+    stream.lock.lock();
+    try {
+      while (!lane.isClosed() && stream.settings.nowS() < atS) {
+        lane.await(atS - stream.settings.nowS());
+      }
+      if (lane.isClosed()) {
+        return null;
+      }
+      diallingSinceS = waitingSinceS();
+      if (connection != null) {
+        connection.writeOff();
+      }
+      connection =
+          new LaneConnection(this, new TlsChannel(SocketChannel.open(), stream.context, true));
+      return connection;
+    } catch (IOException e) {
+      failed(e);
+      return null;
+    } finally {
+      stream.lock.unlock();
+    }
+  }
+}
