@@ -3,6 +3,7 @@ package waves.cli;
 import static waves.site.Times.words;
 
 import java.io.PrintWriter;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -71,11 +72,29 @@ final class PlanText {
         100 * plan.guessedShare(),
         100 * Math.max(0, 1 - plan.measuredShare() - plan.guessedShare()),
         plan.linksMeasured() ? "links measured" : "tenants taken to leave the links' budgets free");
+    printPrecedent(plan, out);
     plan.binds().forEach(bind -> out.println("  bound by  " + bind));
     printBlocked(plan.blocked(), out);
     if (!plan.remedies().isEmpty()) {
       out.printf("%nTo make it fit:%n");
       plan.remedies().forEach(remedy -> out.println("  " + remedy));
+    }
+  }
+
+  private static void printPrecedent(Assessment plan, PrintWriter out) {
+    if (plan.emptyShare() > 0) {
+      out.printf("  empty     %.0f%% of memory, as in the moves so far%n", 100 * plan.emptyShare());
+    }
+    DoubleSummaryStatistics pausesS =
+        plan.waves().stream()
+            .flatMap(wave -> wave.moves().stream())
+            .map(Assessment.MoveView::pauseS)
+            .filter(Objects::nonNull)
+            .collect(Collectors.summarizingDouble(Double::doubleValue));
+    if (pausesS.getCount() > 0) {
+      out.printf(
+          "  pauses    %.0f ms on average and %.0f at most, going by the moves so far%n",
+          1000 * pausesS.getAverage(), 1000 * pausesS.getMax());
     }
   }
 

@@ -22,6 +22,7 @@ import waves.site.Vm;
  * @param deadlineS from now; null where there is none
  * @param measuredShare of the moving VMs, those whose writes were measured
  * @param guessedShare those that have only the operator's guess
+ * @param emptyShare of memory, as the first rounds of earlier moves found it
  * @param binds what sets the end, or keeps VMs from moving
  * @param remedies what would make it fit
  * @param throttled the declared groups and lone VMs that converge only under a throttle
@@ -43,6 +44,7 @@ public record Assessment(
     double measuredShare,
     double guessedShare,
     boolean linksMeasured,
+    double emptyShare,
     List<String> binds,
     List<String> remedies,
     List<Blocked> blocked,
@@ -74,13 +76,26 @@ public record Assessment(
       Map<String, Integer> concurrency,
       List<MoveView> moves) {}
 
-  /** One VM's move. The members of a declared group share their times. */
-  public record MoveView(String vm, String from, String to, double startS, double endS) {}
+  /**
+   * One VM's move. The members of a declared group share their times.
+   *
+   * @param pauseS null until the cluster has moved a VM
+   */
+  public record MoveView(
+      String vm, String from, String to, double startS, double endS, @Nullable Double pauseS) {}
 
   /** Plans a backlog and judges the result. The arguments are those of {@link Planner#plan}. */
   public static Assessment of(
       Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
-    Planner.Ranged ranged = Planner.planRanged(backlog, measured, links);
+    return of(backlog, measured, links, Precedent.NONE);
+  }
+
+  public static Assessment of(
+      Backlog backlog,
+      Map<String, Writes> measured,
+      Map<String, LinkState> links,
+      Precedent precedent) {
+    Planner.Ranged ranged = Planner.planRanged(backlog, measured, links, precedent);
     Plan plan = ranged.plan();
     Forecast forecast = plan.forecast();
     List<Vm> moving =
@@ -114,6 +129,7 @@ public record Assessment(
         1 - (double) unmeasured.size() / Math.max(1, moving.size()),
         (double) guessed / Math.max(1, moving.size()),
         backlog.site().crossings().stream().allMatch(link -> links.containsKey(link.name())),
+        precedent.emptyShare(),
         advice.binds(),
         fits ? List.of() : advice.remedies(),
         plan.blocked(),
@@ -124,7 +140,7 @@ public record Assessment(
             .toList(),
         plan.units().stream().filter(Unit::throttled).map(Unit::name).toList(),
         groups(plan),
-        plan.waves().stream().map(wave -> view(wave, plan)).toList(),
+        plan.waves().stream().map(wave -> view(wave, ranged)).toList(),
         new Basis(backlog.site(), new LinkForecast(trunk, forecast.spells())));
   }
 
@@ -163,14 +179,20 @@ public record Assessment(
             .toList());
   }
 
-  private static WaveView view(Wave wave, Plan plan) {
+  private static WaveView view(Wave wave, Planner.Ranged ranged) {
     List<MoveView> moves = new ArrayList<>();
     double memoryBytes = 0;
     for (Unit unit : wave.units()) {
       for (Vm vm : unit.vms()) {
-        String to = Objects.requireNonNull(plan.destinations().get(vm.name()));
+        String to = Objects.requireNonNull(ranged.plan().destinations().get(vm.name()));
         moves.add(
-            new MoveView(vm.name(), vm.host(), to, tenths(unit.startS()), tenths(unit.endS())));
+            new MoveView(
+                vm.name(),
+                vm.host(),
+                to,
+                tenths(unit.startS()),
+                tenths(unit.endS()),
+                ranged.pausesS().get(vm.name())));
         memoryBytes += vm.memoryBytes();
       }
     }

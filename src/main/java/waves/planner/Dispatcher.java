@@ -49,6 +49,11 @@ public interface Dispatcher {
   /** What has been measured of a guest's writes, for another thread to gather. */
   Supplier<Map<String, Measured>> measured();
 
+  /** The share of guests' memory that first rounds have found empty. */
+  default double emptyShare() {
+    return 0;
+  }
+
   /** A guest's write rate and hot set. */
   record Measured(double dirtyBytesPerS, double hotBytes) {}
 }

@@ -25,6 +25,9 @@ final class Job {
     double topBytesPerS;
     double bytes;
 
+    /** How much longer its final copy is than a calm guest's that moves alone. */
+    double extraPauseS;
+
     Leg(Vm vm, Host from, Goal goal) {
       this.vm = vm;
       this.from = from;

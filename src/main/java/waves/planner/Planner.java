@@ -3,6 +3,7 @@ package waves.planner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,17 @@ public final class Planner {
   /** The range of a forecast takes rates that nobody measured to be this many times off. */
   static final double DOUBT = 4;
 
-  /** A plan, and when it would end if every unmeasured guest wrote far less, or far more. */
-  public record Ranged(Plan plan, double earliestS, double latestS) {}
+  /**
+   * A plan, and when it would end if every unmeasured guest wrote far less, or far more.
+   *
+   * @param pausesS by VM; empty without a precedent
+   */
+  public record Ranged(Plan plan, double earliestS, double latestS, Map<String, Double> pausesS) {}
 
   private final Backlog backlog;
   private final Limits limits;
   private final Map<String, Writes> measured;
+  private final Precedent precedent;
   private final Traffic traffic;
   private final Trunk trunk;
   private final List<Job> jobs;
@@ -34,8 +40,13 @@ public final class Planner {
   private final Map<Job, Vm> homeless;
   private final List<Job> byStart;
 
-  private Planner(Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
+  private Planner(
+      Backlog backlog,
+      Map<String, Writes> measured,
+      Map<String, LinkState> links,
+      Precedent precedent) {
     this.backlog = backlog;
+    this.precedent = precedent;
     this.measured = measured;
     limits = backlog.site().limits();
     traffic = new Traffic(backlog.site());
@@ -60,24 +71,47 @@ public final class Planner {
    */
   public static Plan plan(
       Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
-    return new Planner(backlog, measured, links).toPlan();
+    return new Planner(backlog, measured, links, Precedent.NONE).toPlan();
   }
 
   /** As {@link #plan}, and rehearses the same plan for both ends of the range. */
   public static Ranged planRanged(
-      Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
-    Planner planner = new Planner(backlog, measured, links);
+      Backlog backlog,
+      Map<String, Writes> measured,
+      Map<String, LinkState> links,
+      Precedent precedent) {
+    Planner planner = new Planner(backlog, measured, links, precedent);
     Plan plan = planner.toPlan();
     double timeS = plan.forecast().timeS();
+    Map<String, Double> pausesS = planner.pausesS();
     if (measured.keySet().containsAll(backlog.goals().keySet())) {
-      return new Ranged(plan, timeS, timeS);
+      return new Ranged(plan, timeS, timeS, pausesS);
     }
     return new Ranged(
-        plan, Math.min(timeS, planner.timeS(1 / DOUBT)), Math.max(timeS, planner.timeS(DOUBT)));
+        plan,
+        Math.min(timeS, planner.timeS(1 / DOUBT)),
+        Math.max(timeS, planner.timeS(DOUBT)),
+        pausesS);
+  }
+
+  private Map<String, Double> pausesS() {
+    Map<String, Double> pausesS = new HashMap<>();
+    Double usualS = precedent.usualPauseS();
+    if (usualS != null) {
+      for (Job job : byStart) {
+        double pauseS =
+            usualS + job.legs.stream().mapToDouble(leg -> leg.extraPauseS).max().orElse(0);
+        job.legs.forEach(
+            leg -> pausesS.put(leg.vm.name(), job.staged ? usualS + leg.extraPauseS : pauseS));
+      }
+    }
+    return pausesS;
   }
 
   private void predict(List<Job> some, double doubt) {
-    var predictor = new Predictor(backlog, new Rates(measured, doubt), trunk.workingBytesPerS());
+    var predictor =
+        new Predictor(
+            backlog, new Rates(measured, doubt, precedent.emptyShare()), trunk.workingBytesPerS());
     some.forEach(predictor::predict);
   }
 
@@ -90,7 +124,7 @@ public final class Planner {
     double memory = 0;
     for (Job job : jobs) {
       for (Leg leg : job.legs) {
-        memory += leg.vm.memoryBytes();
+        memory += (1 - precedent.emptyShare()) * (double) leg.vm.memoryBytes();
       }
     }
     double floorS = memory == 0 ? 0 : memory / trunk.roomBytesPerS(0);

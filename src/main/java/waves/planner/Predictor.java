@@ -70,7 +70,12 @@ final class Predictor {
     for (int i : Arrangement.sortedBy(calm)) {
       Leg leg = job.legs.get(i);
       double waitS = laneEnds.size() < lanes ? 0 : laneEnds.remove();
-      leg.bytes = bytes(leg, slowed.get(i), job.staged ? 0 : waitS);
+      estimate(
+          leg,
+          members.get(i).writes(),
+          slowed.get(i),
+          job.staged ? 1 : count,
+          job.staged ? 0 : waitS);
       laneEnds.add(waitS + leg.timeS());
       job.bytes += leg.bytes;
       job.timeS = Math.max(job.timeS, leg.timeS());
@@ -91,11 +96,26 @@ final class Predictor {
     return slowed;
   }
 
-  private static double bytes(Leg leg, Writes writes, double waitS) {
+  /**
+   * Sets a leg's bytes and pause. A guest that commits alone is throttled only after round one.
+   *
+   * @param together how many VMs commit with it, itself included
+   */
+  private void estimate(Leg leg, Writes own, Writes slowed, int together, double waitS) {
     double rate = leg.topBytesPerS;
-    double finalBytes = rate * PauseBudget.copyS(leg.vm.maxDowntimeS());
-    double bytes = PreCopy.predict(leg.vm.memoryBytes(), writes, rate, finalBytes).bytes();
-    double parked = PreCopy.predict(writes.dirtyAfter(waitS), writes, rate, finalBytes).bytes();
-    return bytes + Math.min(parked, writes.bytesPerS() * waitS);
+    double windowS = PauseBudget.copyS(leg.vm.maxDowntimeS());
+    double load = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S) / rate;
+    double finalS =
+        load > PreCopy.MOST_LOAD
+            ? PauseBudget.longestAimS(windowS)
+            : PauseBudget.aimS(load, rate, together, windowS);
+    double filled = rates.filledBytes(leg.vm);
+    double second = (together == 1 ? own : slowed).dirtyAfter(filled / rate);
+    double parked = PreCopy.predict(slowed.dirtyAfter(waitS), slowed, rate, rate * finalS).bytes();
+    leg.bytes =
+        filled
+            + PreCopy.predict(second, slowed, rate, rate * finalS).bytes()
+            + Math.min(parked, slowed.bytesPerS() * waitS);
+    leg.extraPauseS = finalS - PauseBudget.aimS(0, rate, 1, windowS);
   }
 }

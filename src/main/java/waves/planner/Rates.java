@@ -8,8 +8,9 @@ import waves.site.Vm;
  * Each guest's writes: measured, else the operator's guess, else assumed.
  *
  * @param doubt what guesses and assumptions are multiplied by, to find the ends of a range
+ * @param emptyShare of each guest's memory
  */
-record Rates(Map<String, Writes> measured, double doubt) {
+record Rates(Map<String, Writes> measured, double doubt, double emptyShare) {
   static final double ASSUMED_BYTES_PER_S = 40 * Units.MB;
   private static final double ASSUMED_HOT_SHARE = 1.0 / 3;
 
@@ -20,6 +21,11 @@ record Rates(Map<String, Writes> measured, double doubt) {
   Writes known(Vm vm) {
     Writes writes = measured.get(vm.name());
     return writes != null ? writes : Writes.guess(vm).orElse(Writes.IDLE);
+  }
+
+  /** What round one sends. */
+  double filledBytes(Vm vm) {
+    return (1 - emptyShare) * (double) vm.memoryBytes();
   }
 
   boolean isGuess(Vm vm) {

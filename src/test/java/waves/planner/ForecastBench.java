@@ -31,7 +31,7 @@ final class ForecastBench {
       World world = read.withSite(read.site().withStaging()).withFaults(List.of());
       Backlog backlog = Backlog.of(world.site(), 0);
       double forecastS = Planner.plan(backlog, writes(world), links(world)).forecast().timeS();
-      Planner.Ranged blind = Planner.planRanged(backlog, Map.of(), Map.of());
+      Planner.Ranged blind = Planner.planRanged(backlog, Map.of(), Map.of(), Precedent.NONE);
       double simulatedS = simulate(world).timeS();
       System.out.printf(
           "| %s | %,.0f | %,.0f | %+.1f%% | %,.0f to %,.0f |%n",

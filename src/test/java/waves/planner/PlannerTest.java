@@ -46,6 +46,33 @@ class PlannerTest {
   }
 
   @Test
+  void earlierMovesCorrectTheBytesAndGiveThePauses() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("calm", "a0", "", 0, 0);
+    hall.addWriter("left", "a0", "pair", 0, 0);
+    hall.addWriter("right", "a0", "pair", 0, 0);
+    Assessment blind = hall.assess();
+    Assessment taught =
+        Assessment.of(
+            Backlog.of(hall.site(), 0), hall.measured, Map.of(), new Precedent(0.75, 0.05));
+    assertThat(taught.sentBytes()).isEqualTo(blind.sentBytes() / 4);
+    assertThat(blind.waves().stream().flatMap(wave -> wave.moves().stream()))
+        .allMatch(move -> move.pauseS() == null);
+    assertThat(taught.waves().stream().flatMap(wave -> wave.moves().stream()))
+        .hasSize(3)
+        .allSatisfy(move ->
+            assertThat(move.pauseS())
+                .isCloseTo(move.vm().equals("calm") ? 0.05 : 0.06, within(1e-9)));
+  }
+
+  @Test
+  void aLoneGuestFillsItsHotSetBeforeItsThrottleBegins() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("hot", "a0", "", 20_000, 0.99);
+    assertThat(hall.assess().sentBytes() / hall.assess().memoryBytes()).isBetween(2.0, 2.3);
+  }
+
+  @Test
   void theCutFollowsTheWorldsChatter() {
     Site site = Generator.hall(400, 1).site();
     Plan plan = plan(site);

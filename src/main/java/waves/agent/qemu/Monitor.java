@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The agent's line to whichever QEMU holds a VM on this host, made again when it is needed. */
 final class Monitor {
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
-  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration POLL = Duration.ofMillis(2);
   private static final Duration EXIT_POLL = Duration.ofMillis(50);
   private static final int EXIT_POLLS = 20;
 

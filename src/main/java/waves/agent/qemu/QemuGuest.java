@@ -33,6 +33,9 @@ final class QemuGuest {
   private volatile boolean throttleExpected;
   private volatile double sampledBytesPerS;
 
+  /** False once a cancel has seen QEMU idle, which spares the resume that follows from asking. */
+  private volatile boolean maySend = true;
+
   QemuGuest(String vm, QemuFolder folder, Claim claim) {
     this.vm = vm;
     this.folder = folder;
@@ -98,6 +101,7 @@ final class QemuGuest {
   ReadableByteChannel send() throws IOException {
     Qmp qmp = requireRunning();
     var rounds = new Rounds(memoryBytes(qmp), throttleExpected, sampledBytesPerS, Outgoing.nowS());
+    maySend = true;
     var started =
         Outgoing.start(
             monitor,
@@ -133,11 +137,11 @@ final class QemuGuest {
   void cancel() throws IOException {
     closeOutgoing();
     Qmp qmp = monitor.find();
-    if (qmp == null || state(qmp) == State.RECEIVING || isSettled(qmp)) {
-      return;
+    if (qmp != null && maySend && !isSettled(qmp) && !runState(qmp).equals("inmigrate")) {
+      qmp.call("migrate_cancel");
+      monitor.await(SETTLE_LIMIT, "end its migration", () -> isSettled(qmp));
     }
-    qmp.call("migrate_cancel");
-    monitor.await(SETTLE_LIMIT, "end its migration", () -> isSettled(qmp));
+    maySend = false;
   }
 
   WritableByteChannel receive(Path start, long memoryBytes) throws IOException {

@@ -254,6 +254,11 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public double emptyShare() {
+    return 1 - sampler.emptiness.filledShare();
+  }
+
+  @Override
   public Supplier<Map<String, Measured>> measured() {
     Supplier<Map<String, Writes>> known = sampler.measured();
     return () ->

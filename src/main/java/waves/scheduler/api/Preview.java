@@ -3,6 +3,7 @@ package waves.scheduler.api;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import waves.planner.Backlog;
 import waves.planner.Controls;
 import waves.planner.Goal;
 import waves.planner.LinkState;
+import waves.planner.Precedent;
 import waves.planner.Writes;
 import waves.site.BadInput;
 import waves.site.Host;
@@ -34,6 +36,7 @@ public final class Preview {
   private final Map<String, VmStatus> known = new LinkedHashMap<>();
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
+  private final Precedent precedent;
 
   /** Asks the cluster, and plans on this machine, which costs the leader nothing. */
   public static Preview of(Site files, ApiClient client) throws IOException {
@@ -43,6 +46,7 @@ public final class Preview {
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
     this.status = status;
     vms.forEach(vm -> known.put(vm.vm(), vm));
+    precedent = new Precedent(measurements.emptyShare(), usualPauseS(vms));
     measurements
         .guests()
         .forEach(g -> measured.put(g.vm(), new Writes(g.dirtyBytesPerS(), g.hotBytes())));
@@ -64,6 +68,11 @@ public final class Preview {
   public @Nullable Assessment ofNewWork(Evacuate request) {
     Map<String, Goal> goals = goals(request);
     return goals.keySet().stream().allMatch(this::isDue) ? null : assess(goals, request);
+  }
+
+  private static @Nullable Double usualPauseS(List<VmStatus> vms) {
+    double[] pausesS = vms.stream().mapToDouble(VmStatus::pauseS).filter(s -> s > 0).toArray();
+    return pausesS.length == 0 ? null : Quantiles.median().compute(pausesS);
   }
 
   private Site corrected(Site files) {
@@ -181,6 +190,7 @@ public final class Preview {
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()));
-    return Assessment.of(new Backlog(site, goals, Map.of(), controls, start), measured, links);
+    return Assessment.of(
+        new Backlog(site, goals, Map.of(), controls, start), measured, links, precedent);
   }
 }

@@ -92,10 +92,11 @@ public final class Capture {
   public Supplier<Measurements> measurements() {
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
-      return () -> new Measurements(0, List.of(), List.of());
+      return () -> new Measurements(0, List.of(), List.of(), 0);
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Dispatcher.Measured>> known = dispatcher.measured();
+    double emptyShare = dispatcher.emptyShare();
     String hall = ledger.fleet().site().evacuation().from();
     List<Status.LinkStatus> links = links();
     return () -> {
@@ -112,7 +113,7 @@ public final class Capture {
           }
         }
       }
-      return new Measurements(wanted, guests, links);
+      return new Measurements(wanted, guests, links, emptyShare);
     };
   }
 

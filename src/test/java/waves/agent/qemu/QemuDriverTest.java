@@ -17,7 +17,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,16 +30,8 @@ import waves.site.Json;
 /** What the driver refuses. These need no QEMU. */
 @Timeout(60)
 class QemuDriverTest {
-  private static final Map<String, String> ANSWERS =
-      Map.of(
-          "query-cpus-fast",
-          "[{},{}]",
-          "query-status",
-          "{\"status\":\"running\"}",
-          "query-memory-size-summary",
-          "{\"base-memory\":4096}");
-
   @TempDir Path folder;
+  private volatile String runState = "running";
 
   @ParameterizedTest
   @CsvSource({"7,2,'QEMU 7.2.3, which is too old'", "11,1,'QEMU 11.1.3, which is too new'"})
@@ -54,6 +45,31 @@ class QemuDriverTest {
       assertThatIOException()
           .isThrownBy(() -> host.startSending(vm, 1))
           .withMessageStartingWith(vm + " is under " + why);
+    }
+  }
+
+  @Test
+  void doesNotMoveASuspendedGuest() throws IOException {
+    runState = "suspended";
+    try (var _ = pretend("web", QemuFolder.MONITOR, 10, 0);
+        var _ = pretend("web", QemuFolder.FENCE, 10, 0);
+        Hypervisor host = attach("true")) {
+      assertThatIOException()
+          .isThrownBy(() -> host.startSending("web", 1))
+          .withMessage("web is not running: QEMU says suspended");
+    }
+  }
+
+  @Test
+  void waitsForADestinationWhoseSecondMonitorDoesNotListenYet() throws IOException {
+    bind("deaf", QemuFolder.FENCE).close();
+    String script =
+        "cd '%s'; mv early.qmp web.qmp; mv deaf.fence web.fence; sleep 0.2; echo late; exit 3";
+    try (Hypervisor host = attach(script.formatted(folder));
+        var _ = pretend("early", QemuFolder.MONITOR, 10, 0)) {
+      assertThatIOException()
+          .isThrownBy(() -> host.startReceiving("web", 1, 4096))
+          .withMessageEndingWith("status 3: late");
     }
   }
 
@@ -100,7 +116,7 @@ class QemuDriverTest {
         .bind(UnixDomainSocketAddress.of(new QemuFolder(folder).file(vm, kind)));
   }
 
-  private static void serve(ServerSocketChannel server, int major, int minor) {
+  private void serve(ServerSocketChannel server, int major, int minor) {
     try (SocketChannel client = server.accept()) {
       var out = new PrintWriter(Channels.newWriter(client, UTF_8), true);
       var in = new BufferedReader(Channels.newReader(client, UTF_8));
@@ -109,9 +125,14 @@ class QemuDriverTest {
           major, minor);
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         JsonNode command = Json.MAPPER.readTree(line);
-        out.printf(
-            "{\"return\":%s,\"id\":%s}%n",
-            ANSWERS.getOrDefault(command.path("execute").asText(), "{}"), command.path("id"));
+        String answer =
+            switch (command.path("execute").asText()) {
+              case "query-status" -> "{\"status\":\"" + runState + "\"}";
+              case "query-memory-size-summary" -> "{\"base-memory\":4096}";
+              case "query-cpus-fast" -> "[{},{}]";
+              default -> "{}";
+            };
+        out.printf("{\"return\":%s,\"id\":%s}%n", answer, command.path("id"));
       }
     } catch (IOException e) {
       throw new AssertionError(e);
