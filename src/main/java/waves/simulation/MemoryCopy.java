@@ -38,8 +38,10 @@ final class MemoryCopy {
   /** The distinct bytes that a guest writes in a span. */
   static double dirtied(Steps<GuestLoad> loads, double throttle, double fromS, double toS) {
     double bytes = 0;
-    for (double atS = fromS; atS < toS; atS = loads.nextChange(atS)) {
-      bytes = grown(bytes, loads.at(atS), throttle, Math.min(toS, loads.nextChange(atS)) - atS);
+    for (double atS = fromS; atS < toS; ) {
+      double nextS = loads.nextChange(atS);
+      bytes = grown(bytes, loads.at(atS), throttle, Math.min(toS, nextS) - atS);
+      atS = nextS;
     }
     return bytes;
   }

@@ -1,7 +1,9 @@
 package waves.control.leader;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.control.Notices;
@@ -33,7 +35,7 @@ final class Flights {
   private final SchedulerEffects effects;
   private final Landings landings;
   private final Map<Long, Flight> all = new LinkedHashMap<>();
-  private final Map<Long, Flight> undecided = new LinkedHashMap<>();
+  private final List<Flight> undecided = new ArrayList<>();
   private double remindAtS = Session.LONG_AGO;
 
   Flights(
@@ -59,7 +61,7 @@ final class Flights {
 
   /** Oldest first. */
   Collection<Flight> undecided() {
-    return undecided.values();
+    return undecided;
   }
 
   @Nullable Flight find(long attempt) {
@@ -74,7 +76,7 @@ final class Flights {
     }
     Outcome before = flight.attempt.getOutcome();
     flight.attempt = attempt;
-    if (!flight.undecided() && undecided.remove(attempt.getId()) != null) {
+    if (!flight.undecided() && undecided.remove(flight)) {
       leases.changed();
     }
     if (attempt.getSourceSettled() && attempt.getDestinationSettled()) {
@@ -99,7 +101,7 @@ final class Flights {
             roll.session(attempt.getDestination()),
             nowS);
     all.put(attempt.getId(), flight);
-    undecided.put(attempt.getId(), flight);
+    undecided.add(flight);
     leases.open(flight, fleet, ledger.attempts().allowances(attempt.getId()));
     return flight;
   }

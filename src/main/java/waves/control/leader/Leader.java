@@ -16,6 +16,7 @@ import waves.control.Tuning;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -197,7 +198,8 @@ public final class Leader {
   }
 
   private void sampled(String host, Sampled sampled, double nowS) {
-    if (dispatcher != null && ledger.fleet().residents(host).contains(sampled.getVm())) {
+    Tracked vm = dispatcher == null ? null : ledger.fleet().find(sampled.getVm());
+    if (dispatcher != null && vm != null && vm.present() && vm.host().name().equals(host)) {
       dispatcher.sampled(sampled.getVm(), sampled.getWindowS(), sampled.getDirtyBytes(), nowS);
     }
   }

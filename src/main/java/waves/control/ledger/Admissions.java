@@ -24,17 +24,16 @@ public final class Admissions {
         || !isClear(ledger, tracked, host.name())) {
       return false;
     }
-    List<String> others = new ArrayList<>(fleet.residents(host.name()));
+    List<Vm> others = new ArrayList<>(fleet.listedOn(host.name()));
     for (Attempt attempt : ledger.attempts().awaiting(host.name())) {
       if (!fleet.residents(host.name()).contains(attempt.getVm())) {
-        others.add(attempt.getVm());
+        others.add(fleet.get(attempt.getVm()).vm());
       }
     }
     Vm vm = tracked.vm();
     long memoryBytes = vm.memoryBytes();
     double vcpus = vm.vcpus();
-    for (String name : others) {
-      Vm other = fleet.get(name).vm();
+    for (Vm other : others) {
       if (!vm.spreadGroup().isEmpty() && vm.spreadGroup().equals(other.spreadGroup())) {
         return false;
       }

@@ -21,18 +21,21 @@ public final class Census {
       return null;
     }
     Reconcile.Builder record = Reconcile.newBuilder();
-    Set<String> held = new HashSet<>();
-    for (Guest guest : listing.getGuestsList()) {
-      if (guest.getState() != GuestState.ABSENT) {
-        held.add(guest.getVm());
-      }
-      if (isStray(ledger, guest, host)) {
-        record.addFound(guest);
+    Set<String> unexplained = new HashSet<>();
+    for (int i = 0; i < listing.getGuestsCount(); i++) {
+      if (listing.getGuests(i).getState() != GuestState.ABSENT) {
+        unexplained.add(listing.getGuests(i).getVm());
       }
     }
     for (String vm : ledger.fleet().residents(host)) {
-      if (!held.contains(vm) && isAtRest(ledger, vm, host)) {
+      if (!unexplained.remove(vm) && isAtRest(ledger, vm, host)) {
         record.addGone(vm);
+      }
+    }
+    for (int i = 0; i < listing.getGuestsCount(); i++) {
+      Guest guest = listing.getGuests(i);
+      if (unexplained.contains(guest.getVm()) && isStray(ledger, guest, host)) {
+        record.addFound(guest);
       }
     }
     if (record.getFoundCount() + record.getGoneCount() == 0) {

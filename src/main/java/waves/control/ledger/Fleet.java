@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,10 @@ public final class Fleet {
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<Tracked> vms = new ArrayList<>();
   private final Map<String, Integer> places = new HashMap<>();
-  private final Map<String, Set<String>> residents = new HashMap<>();
+
+  /** By host and name, as the inventory lists them. */
+  private final Map<String, Map<String, Vm>> residents = new HashMap<>();
+
   private final Map<String, List<String>> groups = new LinkedHashMap<>();
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
   private int vmsLeft;
@@ -97,7 +99,12 @@ public final class Fleet {
 
   /** The VMs that a host owns, by name, without those that are gone. */
   public Set<String> residents(String host) {
-    return Collections.unmodifiableSet(residents.getOrDefault(host, Set.of()));
+    return Collections.unmodifiableSet(residents.getOrDefault(host, Map.of()).keySet());
+  }
+
+  /** The same VMs, for their sizes and groups. Their hosts and limits are the inventory's. */
+  Collection<Vm> listedOn(String host) {
+    return residents.getOrDefault(host, Map.of()).values();
   }
 
   public List<String> members(String group) {
@@ -184,13 +191,13 @@ public final class Fleet {
     }
   }
 
-  private Set<String> neighbours(Tracked tracked) {
-    return residents.computeIfAbsent(tracked.host().name(), _ -> new TreeSet<>());
+  private Map<String, Vm> neighbours(Tracked tracked) {
+    return residents.computeIfAbsent(tracked.host().name(), _ -> new TreeMap<>());
   }
 
   private void house(Tracked tracked) {
     if (tracked.present()) {
-      neighbours(tracked).add(tracked.name());
+      neighbours(tracked).put(tracked.name(), tracked.listed());
     }
   }
 

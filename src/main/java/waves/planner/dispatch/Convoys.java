@@ -3,10 +3,8 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Destinations;
 import waves.planner.Estate;
@@ -22,8 +20,12 @@ final class Convoys {
   private final Estate estate;
   private final Sampler sampler;
   private final Supply supply;
-  private final Set<Convoy> all = new LinkedHashSet<>();
+  private final List<Convoy> all = new ArrayList<>();
   private final Map<String, Mover> movers = new HashMap<>();
+
+  /** In the order of the moves as last seen, which spares looking each up in every round. */
+  private final List<Mover> followed = new ArrayList<>();
+
   private long serial;
 
   Convoys(Estate estate, Sampler sampler, Supply supply) {
@@ -44,17 +46,27 @@ final class Convoys {
   /** Follows the attempts, and returns whether rates must be handed out again. */
   boolean follow(Collection<? extends Move> moves, double nowS) {
     boolean changed = false;
+    int place = 0;
     for (Move move : moves) {
-      Mover mover = movers.get(move.vm().name());
-      if (mover == null) {
-        mover = adopt(move, nowS);
+      if (place == followed.size() || !move.equals(followed.get(place).move)) {
+        followed.subList(place, followed.size()).clear();
+        followed.add(moverOf(move, nowS));
       }
-      if (mover.move == null) {
-        route(mover, move.destination());
-      }
-      changed |= mover.follow(move, nowS);
+      changed |= followed.get(place++).follow(move, nowS);
     }
+    followed.subList(place, followed.size()).clear();
     return changed;
+  }
+
+  private Mover moverOf(Move move, double nowS) {
+    Mover mover = movers.get(move.vm().name());
+    if (mover == null) {
+      mover = adopt(move, nowS);
+    }
+    if (mover.move == null) {
+      route(mover, move.destination());
+    }
+    return mover;
   }
 
   private Mover adopt(Move move, double nowS) {
@@ -129,6 +141,7 @@ final class Convoys {
 
   void remove(Mover mover) {
     movers.remove(mover.vm.name());
+    followed.remove(mover);
     mover.convoy.movers.remove(mover);
     if (mover.convoy.movers.isEmpty()) {
       all.remove(mover.convoy);

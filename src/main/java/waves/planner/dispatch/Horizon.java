@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
-import waves.site.Vm;
 
 /**
  * How much of the night is left, for the links and for each host and rack, and so whose delay would
@@ -109,6 +108,7 @@ final class Horizon {
       for (Mover mover : convoy.movers) {
         if (mover.path != null) {
           underWay.add(mover.vm.name());
+          stirred(mover.vm.name());
           mover.predict(Math.min(mover.path.topBytesPerS, usableBytesPerS));
           add(count, mover.path, mover.toGoBytes);
         }
@@ -139,17 +139,19 @@ final class Horizon {
       return;
     }
     double longestS = 0;
+    boolean allWait = ticket.waitingAt == estate.revision();
+    ticket.waitingAt = estate.revision();
     for (int i = 0; i < ticket.paths.size(); i++) {
       Supply.Path path = ticket.paths.get(i);
-      Vm vm = ticket.unit.vms().get(i);
-      if (underWay.contains(vm.name()) || estate.goal(vm.name()) == null) {
+      if (!allWait && !waits(ticket.unit.vms().get(i).name())) {
+        ticket.waitingAt = -1;
         continue; // A new plan's tickets for these stay in the lineup for a while.
       }
       double top = Math.min(path.topBytesPerS, usableBytesPerS);
-      double filled = sampler.emptiness.filledShare() * (double) vm.memoryBytes();
+      double filled = sampler.emptiness.filledShare() * ticket.memories[i];
       double more = ticket.resendFactor * filled;
       if (NEAR_END * more / top >= countedLeftS) {
-        more = Mover.rest(filled, 0, sampler.of(vm).writes, top).bytes();
+        more = Mover.rest(filled, 0, sampler.of(ticket.unit.vms().get(i)).writes, top).bytes();
       }
       add(count, path, more);
       longestS = Math.max(longestS, more / top);
@@ -157,6 +159,18 @@ final class Horizon {
     ticket.longestS = longestS;
     if (NEAR_END * longestS >= countedLeftS) {
       count.lengthy.add(ticket);
+    }
+  }
+
+  private boolean waits(String vm) {
+    return !underWay.contains(vm) && estate.goal(vm) != null;
+  }
+
+  /** The VM has an attempt, or has had one, so the next count must look at it again. */
+  void stirred(String vm) {
+    Ticket ticket = lineup.of(vm);
+    if (ticket != null) {
+      ticket.waitingAt = -1;
     }
   }
 

@@ -1,6 +1,7 @@
 package waves.planner.dispatch;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
@@ -10,6 +11,12 @@ import waves.planner.Unit;
 final class Ticket {
   final Unit unit;
   final double memoryBytes;
+
+  /** Each VM's memory, at hand for counting the queue. */
+  final double[] memories;
+
+  /** The estate's revision at which all its VMs were found to be waiting, or -1. */
+  long waitingAt = -1;
 
   /** Its predicted bytes over its memory. */
   final double resendFactor;
@@ -61,7 +68,8 @@ final class Ticket {
 
   Ticket(Unit unit) {
     this.unit = unit;
-    memoryBytes = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).sum();
+    memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
+    memoryBytes = Arrays.stream(memories).sum();
     resendFactor = Math.max(1, unit.bytes() / memoryBytes);
   }
 }

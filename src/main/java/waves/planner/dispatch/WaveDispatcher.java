@@ -214,6 +214,7 @@ public final class WaveDispatcher implements Dispatcher {
   @Override
   public void ended(String name, Ending ending, String reason, double nowS) {
     changed = true;
+    horizon.stirred(name);
     Mover mover = convoys.of(name);
     Vm vm = estate.vm(name);
     if (ending != Ending.ABORTED && vm != null) {
