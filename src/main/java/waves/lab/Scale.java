@@ -18,7 +18,7 @@ final class Scale {
   static final double MOST_ALLOWANCE_SHARE = 0.02;
 
   /** Real traffic so light that the machine does not notice it. */
-  private static final double EASY_BYTES_PER_CORE_S = 500e3;
+  private static final double EASY_BYTES_PER_CORE_S = 4e6;
 
   /** Scales are multiples of this, once they are as large. */
   private static final int STEP = 8;
