@@ -16,7 +16,13 @@ public final class Jvms {
       List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmn32m");
 
   /** As the launcher gives a scheduler. */
-  private static final List<String> SMALL_HEAP = List.of("-Xms128m", "-XX:MaxNewSize=128m");
+  private static final List<String> SMALL_HEAP =
+      List.of(
+          "-Xms128m",
+          "-XX:MaxNewSize=64m",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:GCTimeRatio=4",
+          "-Djdk.pollerMode=1");
 
   /** Only the optimising compiler uses the processor's AES instructions. */
   private static final String ONLY_CIPHERS =
