@@ -14,10 +14,12 @@ final class Elections {
   private final LocalRaft raft;
   private final Guard guard;
   private final Soundings soundings;
+  private final Tenure tenure;
   private final Succession succession;
   private long termAtStart = -1;
 
-  Elections(String self, LocalRaft raft, Guard guard, Soundings soundings) {
+  Elections(String self, LocalRaft raft, Guard guard, Soundings soundings, Tenure tenure) {
+    this.tenure = tenure;
     this.self = self;
     this.raft = raft;
     this.guard = guard;
@@ -33,7 +35,10 @@ final class Elections {
             report.toBuilder()
                 .setLeadsOrStands(!raft.follows())
                 .setLeaderless(succession.leaderless() && guard.takesPart())
-                .setEager(mayStand(report) && raft.syncedIndex() >= report.getLogEnd().getIndex())
+                .setEager(
+                    mayStand(report)
+                        && !tenure.distrustsDisk()
+                        && raft.syncedIndex() >= report.getLogEnd().getIndex())
                 .build());
   }
 

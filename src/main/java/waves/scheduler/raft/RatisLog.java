@@ -66,7 +66,7 @@ public final class RatisLog implements ReplicatedLog {
     mendTermFile(folder);
     mark = new MarkFile(config.runtimeFolder(), id);
     guard = new Guard(id, raft, mark, this::fail);
-    elections = new Elections(id, raft, guard, soundings);
+    elections = new Elections(id, raft, guard, soundings, tenure);
     peers = new Peers(config, guard, elections, soundings);
     delivery = new Delivery(listener, raft);
     machine =

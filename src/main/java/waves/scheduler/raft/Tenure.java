@@ -10,6 +10,7 @@ final class Tenure {
   static final long SILENCE_MS = 1_000;
   private static final int TICKS_OF_DOUBT = 3;
   private static final long HUNG_DISK_MS = 3_000;
+  private static final long DISTRUST_MS = 60_000;
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
   private final LocalRaft raft;
@@ -20,6 +21,7 @@ final class Tenure {
   private int ticksWithoutSync;
   private long syncedIndex;
   private DiskLag lag = new DiskLag();
+  private volatile long distrustedUntilMs = Long.MIN_VALUE;
 
   Tenure(LocalRaft raft, Soundings soundings) {
     this.soundings = soundings;
@@ -46,10 +48,10 @@ final class Tenure {
         raft.stepDown();
       } else if (isDiskHung()) {
         LOG.warn("stepping down in term {}: the disk does not answer", term);
-        raft.stepDown();
+        stepDownForDisk();
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
         LOG.warn("stepping down in term {}: its disk is slower than the others'", term);
-        raft.stepDown();
+        stepDownForDisk();
       } else if (term <= spentTerm && raft.logEnd().getTerm() == term) {
         LOG.info("standing again, since term {} cannot go on", term);
         raft.stepDown();
@@ -58,6 +60,16 @@ final class Tenure {
     } catch (IOException e) {
       LOG.debug("the leadership ended by itself", e);
     }
+  }
+
+  /** A slow disk soon catches up when there is no leader, and would look as good as the others. */
+  boolean distrustsDisk() {
+    return Soundings.nowMs() < distrustedUntilMs;
+  }
+
+  private void stepDownForDisk() throws IOException {
+    distrustedUntilMs = Soundings.nowMs() + DISTRUST_MS;
+    raft.stepDown();
   }
 
   /** Such a leader commits nothing, yet its heartbeats keep the others from taking over. */
