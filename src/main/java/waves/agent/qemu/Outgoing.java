@@ -41,6 +41,12 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   /** Its largest value. A throttle changes only at such a look, so it must look all the time. */
   private static final int ALWAYS_NEAR_MS = 2_000_000;
 
+  /** It then looks only when it has nothing left to send. */
+  private static final int NEVER_NEAR_MS = 1;
+
+  /** How long a throttled copy may go without a look, give or take a poll. */
+  private static final double LOOK_EVERY_S = 0.5;
+
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
@@ -48,6 +54,8 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   private final Rounds rounds;
   private final AtomicLong readBytes = new AtomicLong();
   private volatile boolean stopping;
+  private volatile int throttlePct;
+  private volatile boolean sparing;
   private volatile @Nullable Process watchdog;
 
   private Outgoing(Qmp qmp, SocketChannel socket, Rounds rounds) {
@@ -73,7 +81,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
     qmp.call(
         "migrate-set-parameters",
         Map.of("max-bandwidth", 0, "downtime-limit", canThrottle ? ALWAYS_NEAR_MS : NEAR_MS));
-    setThrottle(qmp, 1, 100);
+    setThrottle(qmp, 1, 1);
     var outgoing = new Outgoing(qmp, migrate(monitor, qmp, path), rounds);
     try {
       outgoing.socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
@@ -97,17 +105,48 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
     if (migration.path("status").asText().startsWith("cancel")) {
       throw ended("QEMU's migration was cancelled");
     }
-    return rounds.read(migration, readBytes.get(), nowS());
+    Progress progress = rounds.read(migration, readBytes.get(), nowS());
+    prime(migration);
+    spareLooks(
+        throttlePct > 1
+            && migration.path("cpu-throttle-percentage").asInt() == throttlePct
+            && nowS() - rounds.lookedAtS() < LOOK_EVERY_S);
+    return progress;
+  }
+
+  /**
+   * QEMU throttles on its second finding that the guest writes too much, a second apart at best. It
+   * is allowed the first at the start, and no more until a throttle is asked for.
+   */
+  private void prime(JsonNode migration) throws IOException {
+    if (canThrottle() && throttlePct == 0 && migration.at("/ram/dirty-pages-rate").asLong() > 0) {
+      throttlePct = 1;
+      setThrottle(qmp, 1, 100);
+    }
+  }
+
+  /** Under emulation a look waits for the throttled vCPU to wake, and the stream waits with it. */
+  private void spareLooks(boolean spare) throws IOException {
+    if (spare != sparing) {
+      sparing = spare;
+      qmp.call(
+          "migrate-set-parameters",
+          Map.of("downtime-limit", spare ? NEVER_NEAR_MS : ALWAYS_NEAR_MS));
+    }
   }
 
   boolean canThrottle() {
     return watchdog != null;
   }
 
-  /** Takes effect within about 2 s. Until the sending ends, QEMU can go no lower than 1%. */
+  /**
+   * The first takes effect within about 1 s, and a change within 2 s. Until the sending ends, QEMU
+   * can go no lower than 1%.
+   */
   void throttle(double percent) throws IOException {
     requireOpen();
-    setThrottle(qmp, Math.clamp((long) (percent + 1e-9), 1, 99), 1);
+    throttlePct = Math.clamp((long) (percent + 1e-9), 1, 99);
+    setThrottle(qmp, throttlePct, 1);
   }
 
   void stopAndFinish() throws IOException {

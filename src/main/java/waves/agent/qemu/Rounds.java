@@ -84,6 +84,11 @@ final class Rounds {
     return latest;
   }
 
+  /** When QEMU was last seen to have looked for dirty pages. */
+  double lookedAtS() {
+    return lookedAtS;
+  }
+
   /** The last reading, less what has been read since. */
   Progress afterStop(long readBytes) {
     return new Progress(
