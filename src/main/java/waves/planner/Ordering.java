@@ -56,16 +56,31 @@ final class Ordering {
     for (int i = 0; i < order.size(); i++) {
       order.get(i).cluster = clusters.count() + i;
     }
-    for (int node : Arrangement.of(graph)) {
-      free.get(node).cluster = clusters.of(node);
-      order.add(free.get(node));
+    // The night's last moves are timed to end together, which would keep talkers apart for longer.
+    boolean[] tied = new boolean[clusters.count()];
+    for (int node = 0; node < free.size(); node++) {
+      tied[clusters.of(node)] |= isTied(free.get(node), traffic);
     }
+    List<Job> loners = new ArrayList<>();
+    for (int node : Arrangement.of(graph)) {
+      Job job = free.get(node);
+      job.cluster = clusters.of(node);
+      (tied[job.cluster] ? order : loners).add(job);
+    }
+    order.addAll(loners);
     double sent = 0;
     for (Job job : order) {
       sent += job.bytes;
       job.endS = sent / roomBytesPerS;
     }
     return order;
+  }
+
+  /** Whether it is a group, or a VM that is known to talk to another. */
+  private static boolean isTied(Job job, Traffic traffic) {
+    int node = traffic.node(job.legs.getFirst().vm.name());
+    return job.legs.size() > 1
+        || traffic.graph().firstEdge(node) < traffic.graph().firstEdge(node + 1);
   }
 
   static List<Job> sortedByStart(List<Job> jobs) {

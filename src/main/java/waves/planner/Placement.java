@@ -73,7 +73,6 @@ final class Placement {
     Map<Job, Vm> homeless = new LinkedHashMap<>();
     byHall.forEach(
         (hall, jobs) -> homeless.putAll(new Placement(backlog, book, hall, jobs).fill(jobs)));
-    byEnd.forEach(job -> job.legs.forEach(leg -> leg.to = book.hostOf(leg.vm.name())));
     return homeless;
   }
 

@@ -1,12 +1,16 @@
 package waves.planner;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import waves.planner.Job.Leg;
 import waves.site.Host;
 import waves.site.Limits;
@@ -18,6 +22,7 @@ import waves.site.Vm;
  */
 public final class Planner {
   private static final int MOST_WAVES = 30;
+  private static final int MOST_PLACEMENTS = 3;
 
   /** The range of a forecast takes rates that nobody measured to be this many times off. */
   static final double DOUBT = 4;
@@ -37,7 +42,7 @@ public final class Planner {
   private final Trunk trunk;
   private final List<Job> jobs;
   private final Destinations book;
-  private final Map<Job, Vm> homeless;
+  private final Map<Job, Vm> homeless = new LinkedHashMap<>();
   private final List<Job> byStart;
 
   private Planner(
@@ -52,12 +57,10 @@ public final class Planner {
     traffic = new Traffic(backlog.site());
     trunk = new Trunk(backlog, links);
     jobs = Job.of(backlog);
-    book = new Destinations(backlog, Map.of());
     predict(jobs, 1);
     List<Job> byEnd = Ordering.byEnd(jobs, traffic, trunk.workingBytesPerS());
-    homeless = Placement.place(backlog, book, byEnd);
+    book = place(byEnd);
     List<Job> placed = byEnd.stream().filter(job -> !homeless.containsKey(job)).toList();
-    predict(placed, 1);
 
     Rehearsal.playBackwards(placed, traffic, trunk, limits);
     byStart = Ordering.sortedByStart(placed);
@@ -106,6 +109,29 @@ public final class Planner {
       }
     }
     return pausesS;
+  }
+
+  /**
+   * Places every job, and predicts it again on its hosts. One that then cannot converge must not
+   * keep room from one that can, so if any of those is left out, they all choose first.
+   */
+  private Destinations place(List<Job> byEnd) {
+    Set<Job> last = new LinkedHashSet<>();
+    for (int round = 1; ; round++) {
+      var fresh = new Destinations(backlog, Map.of());
+      homeless.clear();
+      homeless.putAll(
+          Placement.place(backlog, fresh, byEnd.stream().filter(not(last::contains)).toList()));
+      homeless.putAll(Placement.place(backlog, fresh, List.copyOf(last)));
+      byEnd.forEach(job -> job.legs.forEach(leg -> leg.to = fresh.hostOf(leg.vm.name())));
+      List<Job> placed = byEnd.stream().filter(not(homeless::containsKey)).toList();
+      predict(placed, 1);
+      if (round == MOST_PLACEMENTS
+          || homeless.keySet().stream().allMatch(job -> job.tooFast != null)
+          || !last.addAll(placed.stream().filter(job -> job.tooFast != null).toList())) {
+        return fresh;
+      }
+    }
   }
 
   private void predict(List<Job> some, double doubt) {

@@ -70,6 +70,18 @@ class PlacementTest {
   }
 
   @Test
+  void aWriterThatNoDestinationIsFastEnoughForKeepsNoRoomFromOthers() {
+    Hall hall = Hall.of(2, 0);
+    hall.host("b-slow", 20, 96, 1);
+    hall.addWriter("writer", "a0", "", 400, 0);
+    hall.add("calm", "a1", 8, "");
+    hall.talk("writer", "calm", 1);
+    assertThat(hall.plan().destinations()).containsOnlyKeys("calm");
+    Collections.reverse(hall.vms);
+    assertThat(hall.plan().destinations()).containsOnlyKeys("calm");
+  }
+
+  @Test
   void slowHostsTakeNoMoreThanTheyMustAndShareThatEvenly() {
     Hall hall = Hall.of(40, 0);
     IntStream.range(0, 800).forEach(i -> hall.add("vm" + i, "a" + i % 40, 4 << i % 4, ""));

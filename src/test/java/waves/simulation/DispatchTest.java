@@ -59,6 +59,30 @@ class DispatchTest {
     assertThat(summary.timeS()).isLessThan(60);
   }
 
+  /** Each hot set is full long before the commit, and sending it twice would be a waste. */
+  @Test
+  void aMemberThatWaitsLongSendsItsHotSetLittleMoreThanOnce() {
+    World world = Drill.hall(30, Drill::inGroup);
+    for (int i = 0; i < 30; i++) {
+      world = with(world, "vm" + i, Steps.constant(load(400, 1)));
+    }
+    Summary summary = new Drill(world).evacuate().finish();
+    assertThat(summary.aborts()).isZero();
+    assertThat(summary.bytesRatio()).isLessThan(1.33);
+  }
+
+  /** Members that lost their rate to a mate once lost their throttle too, and never got ready. */
+  @Test
+  void aLargeGroupOfUnlikeWritersCommitsAtItsFirstAttempt() {
+    World world = Drill.hall(48, Drill::inGroup);
+    for (int i = 0; i < 48; i++) {
+      world = with(world, "vm" + i, Steps.constant(load(5 * Math.pow(1.13, i), 0.3 + i % 4)));
+    }
+    Summary summary = new Drill(world).evacuate().finish();
+    assertThat(summary.moved()).isEqualTo(48);
+    assertThat(summary.aborts()).isZero();
+  }
+
   @Test
   void aGuestThatSpeedsUpInItsMoveIsCorrectedWithoutStartingOver() {
     var load = new Steps<>(load(20, 4), List.of(new Change<>(2, load(1500, 4))));

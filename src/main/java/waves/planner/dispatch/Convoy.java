@@ -34,6 +34,7 @@ final class Convoy {
   /** Its place in the line for rate: by standing, then the lower rank first. */
   Packer.Standing standing = Packer.Standing.NEW;
 
+  int criticality;
   double rank;
 
   /** No other convoy has rate that it wants. */
@@ -41,6 +42,9 @@ final class Convoy {
 
   /** The predicted time to its commit. */
   double toGoS;
+
+  /** How much longer its members take for what they write while they wait. */
+  double stretch = 1;
 
   // Kept by the corrector.
   double judgedAtS = Double.NEGATIVE_INFINITY;
@@ -70,6 +74,16 @@ final class Convoy {
       }
     }
     return false;
+  }
+
+  /** Whether it has begun, and was given no rate. */
+  boolean isParked() {
+    for (Mover mover : movers) {
+      if (mover.bytesPerS > 0) {
+        return false;
+      }
+    }
+    return isBegun();
   }
 
   /** Whether any member has an attempt. */

@@ -39,6 +39,11 @@ final class Convoys {
     return all;
   }
 
+  /** How many VMs they hold. */
+  int moves() {
+    return movers.size();
+  }
+
   @Nullable Mover of(String vm) {
     return movers.get(vm);
   }

@@ -76,9 +76,9 @@ final class Draft {
         order.addAll(later.pollFirstEntry().getValue());
       }
       boolean silent = unit.vms().stream().allMatch(vm -> cut.withPeers(vm.name(), _ -> true) == 0);
-      boolean spare = 3 * unit.endS() - 2 * unit.startS() < plan.forecast().timeS();
-      if (silent && spare && unit.startS() > 0 && !unit.split()) {
-        later.computeIfAbsent(unit.endS(), _ -> new ArrayList<>()).add(unit);
+      double latestS = plan.forecast().timeS() - 2 * (unit.endS() - unit.startS());
+      if (silent && latestS > unit.startS() && unit.startS() > 0 && !unit.split()) {
+        later.computeIfAbsent(Math.min(unit.endS(), latestS), _ -> new ArrayList<>()).add(unit);
       } else {
         order.add(unit);
       }

@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,12 @@ final class Horizon {
   private static final int LONGEST_AT_ONCE = 10_000;
 
   private static final int TICKETS_A_REVIEW = 2_500;
+
+  /** A port that carries this share of all that is left has other work while one unit waits. */
+  private static final double TRUNK_SHARE = 0.25;
+
+  /** Of two hosts or racks that have no time to lose, one with this share comes first. */
+  private static final double LAST_PORT_SHARE = 0.98;
 
   /** One count of the queue, as far as it has come. */
   private static final class Count {
@@ -91,6 +98,7 @@ final class Horizon {
         supply.closeBacklogs();
         countedAtS = nowS;
         uncountedS = 0;
+        count.lengthy.sort(Comparator.comparingDouble(ticket -> -ticket.longestS));
         lengthy = count.lengthy;
         bytes = count.bytes;
         countedPortS = count.portS;
@@ -190,24 +198,36 @@ final class Horizon {
   }
 
   boolean isCritical(Supply.Path path) {
-    return path.backlogS() >= CRITICAL_PORT_SHARE * countedLeftS;
+    return path.portsBusyFor(CRITICAL_PORT_SHARE * countedLeftS) > 0;
   }
 
-  boolean isCritical(Convoy convoy) {
+  /**
+   * In how many ways a delay to it would delay the end of the night. Where one rack holds up nearly
+   * every move, those that are also long or on a slow host so still come first.
+   */
+  int criticality(Convoy convoy) {
+    int ports = 0;
     for (Mover mover : convoy.movers) {
-      if (mover.path != null && isCritical(mover.path)) {
-        return true;
+      if (mover.path != null) {
+        int critical = mover.path.portsBusyFor(CRITICAL_PORT_SHARE * countedLeftS);
+        int last = critical > 0 ? mover.path.portsBusyFor(LAST_PORT_SHARE * countedLeftS) : 0;
+        ports = Math.max(ports, critical + last);
       }
     }
     double toGoS = convoy.movers.size() > 1 ? convoy.toGoS : convoy.movers.getFirst().toGoS;
-    return toGoS >= CRITICAL_SHARE * leftS;
+    return ports + (toGoS >= CRITICAL_SHARE * leftS ? 1 : 0);
+  }
+
+  /** The rate at which the hall empties: that of the links, unless a host or a rack holds it up. */
+  double flowBytesPerS() {
+    return leftS > 0 && bytes > 0 ? bytes / leftS : supply.usableBytesPerS();
   }
 
   /** How long the unit can be put off without lengthening the night. */
   double slackS(Ticket ticket) {
     double busyS = Math.max(ticket.longestS, ticket.unit.endS() - ticket.unit.startS());
     for (Supply.Path path : ticket.paths) {
-      busyS = Math.max(busyS, path.backlogS());
+      busyS = Math.max(busyS, path.backlogS(TRUNK_SHARE * bytes));
     }
     return leftS - 2 * busyS;
   }

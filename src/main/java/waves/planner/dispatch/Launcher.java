@@ -23,7 +23,6 @@ final class Launcher {
   /** How many of the next units have their samples brought up to date. */
   private static final int PREPARED_UNITS = 6;
 
-  private static final int MOST_PARKED = 32;
   private static final double FRESH_S = 30;
   private static final double STAGED_LOOK_AGAIN_S = 1;
 
@@ -78,7 +77,7 @@ final class Launcher {
       launchPressing(plan, nowS);
       launchInTurn(plan, idleBytesPerS > 0, nowS);
       if (wantedBytesPerS > packer.endingBytesPerS && lineup.ready().isEmpty()) {
-        lineup.endFirstWait(nowS); // No quiet spell is worth an idle link.
+        lineup.endFirstWait(_ -> true, nowS); // No quiet spell is worth an idle link.
       }
     }
     if (launched) {
@@ -115,7 +114,7 @@ final class Launcher {
   private void launchPressing(Current plan, double nowS) {
     for (Ticket ticket : horizon.pressing()) {
       boolean free = lineup.ready().contains(ticket) || (ticket.biding && lineup.isAside(ticket));
-      if (free && !isCrowded(ticket) && hasPorts(ticket, false)) {
+      if (free && (wantedBytesPerS > 0 || !isCrowded(ticket)) && hasPorts(ticket, false)) {
         start(ticket, plan, nowS);
       }
     }
@@ -124,7 +123,7 @@ final class Launcher {
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
   private boolean isCrowded(Ticket ticket) {
     double streams = supply.usableBytesPerS() / ticket.paths.getFirst().topBytesPerS;
-    return convoys.all().size() > streams + MOST_PARKED;
+    return convoys.moves() > streams + Packer.MOST_PARKED;
   }
 
   private void launchInTurn(Current plan, boolean idle, double nowS) {
@@ -142,6 +141,10 @@ final class Launcher {
         wave = Math.max(wave, ticket.wave);
       }
       ticket = lineup.ready().higher(ticket);
+    }
+    if (passes > LOOKAHEAD && horizon.isPortBound()) {
+      // No quiet spell is worth an idle host or rack that sets the end.
+      lineup.endFirstWait(waiting -> hasPorts(waiting, true), nowS);
     }
   }
 

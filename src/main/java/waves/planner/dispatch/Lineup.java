@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
 import waves.site.Shell;
@@ -100,9 +101,9 @@ final class Lineup {
   }
 
   /** Brings back the first in order of the units that only wait for a quiet spell. */
-  void endFirstWait(double nowS) {
+  void endFirstWait(Predicate<Ticket> useful, double nowS) {
     aside.stream()
-        .filter(ticket -> ticket.biding)
+        .filter(ticket -> ticket.biding && useful.test(ticket))
         .min(BY_PLACE)
         .ifPresent(ticket -> {
           ticket.urgent = true;

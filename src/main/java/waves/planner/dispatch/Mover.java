@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import static waves.planner.PauseBudget.SHORT_COPY_S;
+
 import org.jspecify.annotations.Nullable;
 import waves.planner.GroupCopy.Member;
 import waves.planner.Move;
@@ -11,13 +13,13 @@ import waves.site.Vm;
 
 /** One VM of a {@link Convoy}, from before its admission until it has crossed. */
 final class Mover {
-  /** The final copy to aim for: short enough that the rest of the pause is mostly the commit. */
-  static final double PAUSE_S = 0.02;
-
   /** Predictions allow for a throttle that leaves a guest's writes this share of its rate. */
   private static final double MOST_PREDICTED_LOAD = 0.9;
 
   private static final double ANSWER_S = 2;
+
+  /** A report and a review may both have to come before a move is parked. */
+  private static final double SHELVE_S = 0.55;
 
   final Convoy convoy;
   final Writer writer;
@@ -44,8 +46,23 @@ final class Mover {
   /** Past round one, whether it is sending or parked until the rest of its group is near. */
   boolean closing;
 
-  /** How long before the commit it should begin. */
-  double leadS;
+  /** How long before the commit it should be through what it has to send now. */
+  double spareS;
+
+  /** It needs nearly all the time until the commit, even at its top rate. */
+  boolean pressed;
+
+  /** Since when it has wanted to begin. */
+  double wantedSinceS = Double.NEGATIVE_INFINITY;
+
+  /** While it catches up, the others time themselves by it until this, and no longer. */
+  double awaitedUntilS;
+
+  /** If the commit turns out to be this far off, it stops catching up. */
+  double recededS;
+
+  /** It was parked just short of the end of round one. */
+  private boolean shelved;
 
   /** Its time to begin is near, and whether it should therefore be admitted now. */
   boolean soon;
@@ -146,6 +163,7 @@ final class Mover {
     closing = false;
     round = 0;
     near = false;
+    shelved = false;
     predictedWrites = null;
   }
 
@@ -155,7 +173,25 @@ final class Mover {
   }
 
   boolean isPastRoundOne() {
-    return round > 1 || (round == 1 && near);
+    return round > 1 || (round == 1 && (near || shelved));
+  }
+
+  /**
+   * Counts the end of round one as catching up, if it is about to wait. Once round two has begun, a
+   * page that is in it and is written again goes twice.
+   */
+  void shelve(double waitS, double top) {
+    Writes writes = writer.writes;
+    if (move != null && round == 1 && !shelved && waitS > 0) {
+      double unsent = (double) vm.memoryBytes() - sentBytes() - move.emptyBytes();
+      double twice = (leftBytes() - unsent) * writes.dirtyAfter(waitS) / (1 + writes.hotBytes());
+      shelved = unsent < SHELVE_S * top && twice > unsent / 2;
+    }
+  }
+
+  /** How long before the commit it should begin, or go on. */
+  double leadS() {
+    return spareS + toGoS;
   }
 
   /** Whether little enough is left for it to stop. */
@@ -196,13 +232,13 @@ final class Mover {
 
   /** The final copy for which it is held. A small hot set needs less rate for a longer one. */
   private double heldS() {
-    return needsLongPause() ? 0.8 * convoy.windowS : PAUSE_S;
+    return needsLongPause() ? 0.8 * convoy.windowS : SHORT_COPY_S;
   }
 
   /** Whether it can only converge with the longest final copy that its limit allows. */
   boolean needsLongPause() {
     return convoy.strikes > 0
-        || (path != null && PreCopy.leastRate(slowed(), PAUSE_S) > path.topBytesPerS);
+        || (path != null && PreCopy.leastRate(slowed(), SHORT_COPY_S) > path.topBytesPerS);
   }
 
   Member member() {
@@ -245,6 +281,7 @@ final class Mover {
   /** Predicts the rest of a move, taking one that would not converge to be throttled. */
   static PreCopy.Prediction rest(double unsentBytes, double dirtyBytes, Writes writes, double top) {
     double throttle = Math.max(0, 1 - MOST_PREDICTED_LOAD * top / writes.bytesPerS());
-    return PreCopy.predict(unsentBytes, dirtyBytes, writes.throttled(throttle), top, top * PAUSE_S);
+    return PreCopy.predict(
+        unsentBytes, dirtyBytes, writes.throttled(throttle), top, top * SHORT_COPY_S);
   }
 }

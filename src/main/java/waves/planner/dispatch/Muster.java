@@ -1,107 +1,147 @@
 package waves.planner.dispatch;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Times a convoy's members so that they finish together. A guest's writes cost bytes from the start
- * of its copy until the commit, so each member starts as late as it can, the busiest last. One that
- * is through round one early is parked, and catches up just in time.
+ * of its copy until the commit, so each member starts, and later catches up, when the {@link
+ * Timetable} says. In between it is parked.
  *
- * <p>A member only waits for one in round one, which ends, or for one that is catching up, which
- * the {@link Corrector} watches. So a group always comes to its end.
+ * <p>A member waits without limit only for one in round one, which ends. Once all are past that,
+ * the {@link Corrector} watches them. So a group always comes to its end.
  */
 final class Muster {
   /** A member starts this much before its time, which pays for its lease to arrive. */
   private static final double SLACK_S = 0.15;
 
+  /** And this share of the time to the commit, for the error of the timetable. */
+  private static final double SLACK_SHARE = 0.03;
+
   private static final double ADMIT_AHEAD_S = 1;
 
-  /** Streams come free one by one, so a group counts on only this share of the links. */
-  private static final double LANES = 0.5;
+  /** The links hold a group up if they need this share of its time, and more than any member. */
+  private static final double LINK_BOUND_SHARE = 0.6;
 
-  /** Parked members resume while this share of what they have would still do. */
-  private static final double CATCH_UP_SHARE = 0.7;
+  /** A member is pressed once it needs this share of the group's time, until it needs the less. */
+  private static final double PRESSED_SHARE = 0.8;
+
+  private static final double RELIEVED_SHARE = 0.64;
+
+  /** A member that is catching up is waited for this many times as long as it should take. */
+  private static final double AWAITED = 1.5;
+
+  /** It is parked again if the commit recedes to this many times its distance, and a little. */
+  private static final double RECEDED = 3;
+
+  private static final double LEAST_RECEDED_S = 5;
 
   /** However much a group writes, catching up is predicted to have this share of a port. */
   private static final double LEAST_CATCH_UP_SHARE = 0.3;
 
-  /** Members are paced to be ready in no less than this. */
+  /** Reports come too seldom to pace a member to be ready in less than this, until the very end. */
+  private static final double CATCH_UP_S = 2;
+
   private static final double LEAST_HORIZON_S = 0.1;
 
-  private static final Comparator<Mover> BUSIEST_FIRST =
-      Comparator.comparingDouble(
-          mover -> -(1 + mover.writer.writes.bytesPerS()) / (double) mover.vm.memoryBytes());
-
-  /** Round one goes first. Those that fill their hot set soonest lose least by waiting. */
   private static final Comparator<Mover> IN_TURN =
-      Comparator.<Mover>comparingInt(mover -> mover.isPastRoundOne() ? 2 : mover.begun ? 0 : 1)
-          .thenComparingDouble(mover ->
-              mover.isPastRoundOne()
-                  ? mover.writer.writes.bytesPerS() / (1 + mover.writer.writes.hotBytes())
-                  : -mover.leadS);
+      Comparator.comparingInt(Muster::turn).thenComparingDouble(Muster::place);
 
-  private Muster() {}
+  private final Convoy convoy;
+  private final Supply supply;
+  private final double nowS;
+  private double toGoBytes;
+  private double writesBytesPerS;
+  private double slowestS;
+  private double plannedS;
+  private boolean whole = true;
+  private boolean begun = true;
+  private boolean loaded = true;
+
+  private Muster(Convoy convoy, Supply supply, double nowS) {
+    this.convoy = convoy;
+    this.supply = supply;
+    this.nowS = nowS;
+  }
 
   /**
    * Sets each member's {@link Mover#wantedBytesPerS}, and sorts the members into the order in which
    * to serve them.
+   *
+   * @param flowBytesPerS the rate at which the hall empties
    */
-  static void want(Convoy convoy, Supply supply) {
-    if (convoy.movers.size() == 1) {
-      Mover only = convoy.movers.getFirst();
-      only.wantedBytesPerS = only.topBytesPerS(supply);
-      only.closing = only.isPastRoundOne();
-      only.soon = true;
-      convoy.closing = only.closing;
-      convoy.loaded = only.closing;
+  static void want(Convoy convoy, Supply supply, double flowBytesPerS, double nowS) {
+    if (convoy.movers.size() > 1) {
+      new Muster(convoy, supply, nowS).time(flowBytesPerS);
       return;
     }
-    double loadingBytes = 0;
-    double runningS = 0;
-    double slowestS = 0;
-    boolean whole = true;
-    List<Mover> waiting = new ArrayList<>();
-    for (Mover mover : convoy.movers) {
-      mover.predict(mover.topBytesPerS(supply));
-      slowestS = Math.max(slowestS, mover.toGoS);
-      loadingBytes += mover.isPastRoundOne() ? 0 : mover.toGoBytes;
-      whole &= mover.isAble() || (!mover.begun && !mover.stalled && mover.failures == 0);
-      whole &= mover.path != null;
-      if (!mover.begun) {
-        waiting.add(mover);
-      } else if (!mover.isPastRoundOne()) {
-        runningS = Math.max(runningS, mover.toGoS);
-      }
-    }
-    double loadingS = Math.max(lead(waiting, supply), loadingBytes / supply.usableBytesPerS());
-    double horizonS = Math.max(loadingS, slowestS);
-    double catchUpS = catchUpS(convoy, supply);
-    convoy.toGoS = Math.max(horizonS, catchUpS);
-    convoy.movers.sort(IN_TURN);
+    Mover only = convoy.movers.getFirst();
+    only.wantedBytesPerS = only.topBytesPerS(supply);
+    only.closing = only.isPastRoundOne();
+    only.soon = true;
+    convoy.closing = only.closing;
+    convoy.loaded = only.closing;
+  }
+
+  private void time(double flowBytesPerS) {
+    convoy.movers.forEach(this::count);
+    plannedS = Timetable.lay(convoy, supply, nowS);
+    convoy.toGoS = Math.max(loaded ? slowestS : plannedS, catchUpS());
+    convoy.loaded = whole && loaded;
     convoy.closing = true;
-    convoy.loaded = whole && loadingBytes == 0;
+    // Rate that such a group left unused would go to a new move, which it would then have to park.
+    boolean linkBound =
+        convoy.stretch * toGoBytes
+            > flowBytesPerS * Math.max(slowestS, LINK_BOUND_SHARE * plannedS);
     for (Mover mover : convoy.movers) {
       double top = mover.topBytesPerS(supply);
+      double inS = (1 - SLACK_SHARE) * plannedS - mover.leadS() - SLACK_S;
       if (mover.isPastRoundOne()) {
-        double dueS = Math.max(mover.toGoS, catchUpS / CATCH_UP_SHARE) + 2 * SLACK_S;
-        mover.closing =
-            whole
-                && (convoy.strikes > 0
-                    || dueS >= horizonS
-                    || (mover.closing && 4 * dueS >= horizonS));
-        mover.wantedBytesPerS = mover.closing ? Math.min(top, closingRate(mover, horizonS)) : 0;
+        catchUp(mover, top, loaded || (linkBound && begun) || inS <= SLACK_S);
       } else if (mover.begun) {
         mover.wantedBytesPerS = top;
       } else {
-        double inS = runningS - mover.leadS - SLACK_S;
-        mover.soon = inS <= ADMIT_AHEAD_S;
-        mover.wantedBytesPerS = inS <= 0 && (whole || mover.failures > 0) ? top : 0;
+        // It brings the commit forward by more than it costs, if it writes less than its share.
+        boolean cheap = mover.writer.writes.bytesPerS() * flowBytesPerS <= writesBytesPerS * top;
+        // One that will wait anyway takes a stream up to a turn early, so that none is left over.
+        begin(mover, top, linkBound && cheap ? 0 : inS - Math.min(mover.toGoS, mover.spareS));
       }
+      mover.pressed =
+          mover.toGoS >= (mover.pressed ? RELIEVED_SHARE : PRESSED_SHARE) * convoy.toGoS
+              && (loaded || !mover.closing || nowS < mover.awaitedUntilS);
       convoy.closing &= mover.closing;
     }
+    convoy.movers.sort(IN_TURN);
+  }
+
+  private void count(Mover mover) {
+    double top = mover.topBytesPerS(supply);
+    mover.predict(top);
+    mover.shelve(convoy.toGoS - mover.toGoS, top);
+    slowestS = Math.max(slowestS, mover.toGoS);
+    toGoBytes += mover.toGoBytes;
+    writesBytesPerS += mover.writer.writes.bytesPerS();
+    begun &= mover.begun;
+    loaded &= mover.isPastRoundOne();
+    whole &= mover.isAble() || (!mover.begun && !mover.stalled && mover.failures == 0);
+    whole &= mover.path != null;
+  }
+
+  private void begin(Mover mover, double top, double inS) {
+    mover.wantedSinceS = mover.wantedBytesPerS > 0 ? mover.wantedSinceS : nowS;
+    mover.soon = inS <= ADMIT_AHEAD_S;
+    mover.wantedBytesPerS = inS <= 0 && (whole || mover.failures > 0) ? top : 0;
+  }
+
+  private void catchUp(Mover mover, double top, boolean due) {
+    if (!mover.closing) {
+      mover.awaitedUntilS = nowS + AWAITED * mover.toGoS;
+      mover.recededS = RECEDED * convoy.toGoS + LEAST_RECEDED_S;
+    }
+    mover.closing =
+        whole && (due || convoy.strikes > 0 || (mover.closing && plannedS < mover.recededS));
+    double leftS = Math.max(plannedS, slowestS);
+    double horizonS = Math.max(leftS - mover.spareS, Math.min(leftS, CATCH_UP_S));
+    mover.wantedBytesPerS = mover.closing ? Math.min(top, closingRate(mover, horizonS)) : 0;
   }
 
   private static double closingRate(Mover mover, double horizonS) {
@@ -113,7 +153,7 @@ final class Muster {
   }
 
   /** How long the members that are past round one would take to be ready, with all the rate. */
-  private static double catchUpS(Convoy convoy, Supply supply) {
+  private double catchUpS() {
     Supply.Tally tally = supply.tally(LEAST_CATCH_UP_SHARE);
     double longestS = 0;
     for (Mover mover : convoy.movers) {
@@ -125,28 +165,15 @@ final class Muster {
     return Math.max(longestS, tally.linksS());
   }
 
-  /**
-   * Lays the members that have not begun on the links' streams and their own ports, backwards from
-   * the commit, and returns the time that their busiest port needs for them.
-   */
-  private static double lead(List<Mover> waiting, Supply supply) {
-    waiting.sort(BUSIEST_FIRST);
-    PriorityQueue<Double> lanes = new PriorityQueue<>();
-    Supply.Tally tally = supply.tally(1);
-    double tops = 0;
-    double longestS = 0;
-    for (Mover mover : waiting) {
-      double top = mover.topBytesPerS(supply);
-      tops += top;
-      boolean full = tops - top / 2 > LANES * supply.usableBytesPerS() && !lanes.isEmpty();
-      mover.leadS = mover.toGoS + (full ? lanes.remove() : 0);
-      lanes.add(mover.leadS);
-      if (mover.path != null) {
-        double portS = tally.add(mover.path, mover.toGoBytes, 0);
-        mover.leadS = Math.max(mover.leadS, portS);
-        longestS = Math.max(longestS, portS);
-      }
-    }
-    return longestS;
+  /** Whoever has no time to lose goes first, and then round one. */
+  private static int turn(Mover mover) {
+    return mover.pressed ? 0 : mover.isPastRoundOne() ? 3 : mover.begun ? 1 : 2;
+  }
+
+  /** In catching up, those that fill their hot set soonest lose least by waiting. */
+  private static double place(Mover mover) {
+    return mover.isPastRoundOne()
+        ? mover.writer.writes.bytesPerS() / (1 + mover.writer.writes.hotBytes())
+        : mover.begun ? 0 : -mover.leadS();
   }
 }

@@ -1,14 +1,14 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.ComparisonChain;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
 import waves.planner.Pace;
-import waves.planner.PreCopy;
+import waves.planner.PauseBudget;
 
 /**
  * Hands out the links' rate. Streams run at their top rate, and the calmest gets what is left,
@@ -31,17 +31,17 @@ final class Packer {
   /** How many of a group's members stand ready beyond those that have rate. */
   private static final int STANDBY_MEMBERS = 2;
 
-  /** Above this load, rounds shrink so slowly that a short final copy is no longer cheap. */
-  private static final double CHEAP_LOAD = 0.7;
-
-  /** Of the longest final copy that the leader accepts, the share that is aimed for at most. */
-  private static final double WINDOW_SHARE = 0.9;
-
-  /** A few pages: no hypervisor gets what is left much below this. */
-  private static final double LEAST_FINAL_BYTES = 512 << 10;
-
   /** Ranks by writes are this coarse, so that noise in a measurement moves no rate. */
   private static final int STEPS_A_DOUBLING = 2;
+
+  /** The share of delays that last until the move that caused them has ended. */
+  private static final double LASTING_SHARE = 0.25;
+
+  /** Rate is kept this long for a member of a group whose lanes are not open yet. */
+  private static final double PROMISE_S = 0.3;
+
+  /** A parked move still holds its lanes and reports, so only this many make way for new ones. */
+  static final int MOST_PARKED = 32;
 
   /** The kinds of convoy, in the order in which they are served. */
   enum Standing {
@@ -53,15 +53,10 @@ final class Packer {
     NEW
   }
 
-  private static final Comparator<Convoy> IN_LINE =
-      Comparator.<Convoy, Boolean>comparing(convoy -> !convoy.urgent)
-          .thenComparing(convoy -> convoy.standing)
-          .thenComparingDouble(convoy -> convoy.rank)
-          .thenComparingLong(convoy -> convoy.serial);
-
   private final Supply supply;
   private final Horizon horizon;
   private final List<Convoy> line = new ArrayList<>();
+  private final List<Mover> ending = new ArrayList<>();
 
   /** The rate that moves which are waiting to begin could take at once. */
   double standbyBytesPerS;
@@ -71,6 +66,12 @@ final class Packer {
 
   /** Whether some group is about to be ready. */
   boolean alert;
+
+  /** The rate that members of groups will take as soon as their lanes are open. */
+  private double promisedBytesPerS;
+
+  /** How many more moves may begin at the cost of one under way. */
+  private int mayPark;
 
   Packer(Supply supply, Horizon horizon) {
     this.supply = supply;
@@ -83,12 +84,18 @@ final class Packer {
     standbyBytesPerS = 0;
     endingBytesPerS = 1;
     alert = false;
+    promisedBytesPerS = 0;
+    mayPark = MOST_PARKED;
+    for (Convoy convoy : line) {
+      mayPark -= convoy.isParked() ? 1 : 0;
+    }
     line.clear();
+    ending.clear();
     for (Convoy convoy : convoys) {
       if (convoy.isStopping()) {
         keep(convoy);
       } else if (convoy.isActive() && usableBytesPerS > 0) {
-        Muster.want(convoy, supply);
+        Muster.want(convoy, supply, horizon.flowBytesPerS(), nowS);
         rank(convoy, nowS);
         line.add(convoy);
       } else {
@@ -98,14 +105,25 @@ final class Packer {
         publish(convoy, paces);
       }
     }
-    line.sort(IN_LINE);
+    line.sort(Packer::inLine);
     boolean first = true;
     for (Convoy convoy : line) {
-      convoy.favoured = serve(convoy) || first;
+      convoy.favoured = serve(convoy, nowS) || first;
       first = false;
       publish(convoy, paces);
     }
+    ending.forEach(this::vacate);
     line.forEach(this::standBy);
+  }
+
+  private static int inLine(Convoy one, Convoy other) {
+    return ComparisonChain.start()
+        .compareTrueFirst(one.urgent, other.urgent)
+        .compare(one.standing, other.standing)
+        .compare(other.criticality, one.criticality)
+        .compare(one.rank, other.rank)
+        .compare(one.serial, other.serial)
+        .result();
   }
 
   private void keep(Convoy convoy) {
@@ -121,49 +139,86 @@ final class Packer {
     if (convoy.strikes > 0 || (convoy.closing && convoy.movers.size() > 1)) {
       convoy.rank = convoy.standing == Standing.FINISHING ? convoy.rank : nowS;
       convoy.standing = Standing.FINISHING;
+      convoy.criticality = 0;
       return;
     }
     boolean begun = convoy.isBegun();
+    convoy.criticality = horizon.criticality(convoy);
     convoy.standing =
-        horizon.isCritical(convoy) ? Standing.CRITICAL : begun ? Standing.UNDER_WAY : Standing.NEW;
+        convoy.criticality > 0 && (begun || mayPark-- > 0)
+            ? Standing.CRITICAL
+            : begun ? Standing.UNDER_WAY : Standing.NEW;
+    convoy.rank =
+        begun ? -Math.floor(STEPS_A_DOUBLING * logHeat(convoy) / Math.log(2)) : Double.MAX_VALUE;
+  }
+
+  /**
+   * What a delay costs it for each byte withheld. A brief delay costs its writes over its rate, and
+   * a lasting one favours whatever ends soonest.
+   */
+  private double logHeat(Convoy convoy) {
     double writes = 1;
     double wanted = 1;
+    double bytes = 1;
     for (Mover mover : convoy.movers) {
       writes += mover.begun ? mover.writer.writes.bytesPerS() : 0;
       wanted += mover.wantedBytesPerS;
+      bytes += convoy.movers.size() > 1 ? mover.toGoBytes : mover.leftBytes();
     }
-    double heat = writes / Math.min(wanted, supply.usableBytesPerS());
-    convoy.rank =
-        begun ? -Math.floor(STEPS_A_DOUBLING * Math.log(heat) / Math.log(2)) : Double.MAX_VALUE;
+    double rate = Math.min(wanted, 1 + horizon.flowBytesPerS());
+    return Math.log(writes / rate) + LASTING_SHARE * Math.log(rate / bytes);
   }
 
   /** Returns whether it got all that it wanted. */
-  private boolean serve(Convoy convoy) {
+  private boolean serve(Convoy convoy, double nowS) {
     boolean content = true;
     int unadmitted = 0;
+    boolean mayBegin =
+        convoy.standing != Standing.NEW || supply.linksBytesPerS() > promisedBytesPerS;
+    hold(convoy);
     for (Mover mover : convoy.movers) {
       Supply.Path path = mover.path;
       double wanted = mover.isAble() ? mover.wantedBytesPerS : 0;
-      mover.bytesPerS = 0;
+      boolean waiting = !mover.begun && mover.wantedBytesPerS > 0;
       mover.due =
           path == null
               || mover.failures > 0
-              || (!mover.begun
-                  && mover.wantedBytesPerS > 0
-                  && supply.mayBegin(path)
-                  && unadmitted++ < STANDBY_MEMBERS);
-      if (path != null && wanted > 0 && (mover.begun || supply.mayBegin(path))) {
-        mover.bytesPerS = supply.take(path, wanted);
+              || (waiting && supply.mayBegin(path) && unadmitted++ < STANDBY_MEMBERS);
+      if (waiting && wanted == 0 && nowS - mover.wantedSinceS < PROMISE_S) {
+        promisedBytesPerS += mover.wantedBytesPerS;
+      }
+      if (path != null && wanted > 0 && (mover.begun || (mayBegin && supply.mayBegin(path)))) {
+        mover.bytesPerS += supply.take(path, wanted - mover.bytesPerS);
         mover.begun = true;
       }
-      content &= mover.bytesPerS >= wanted;
-      endingBytesPerS += mover.leftBytes() < ENDING_S * mover.bytesPerS ? mover.bytesPerS : 0;
+      content &= mover.bytesPerS >= 0.999 * wanted;
+      if (mover.leftBytes() < ENDING_S * mover.bytesPerS) {
+        endingBytesPerS += mover.bytesPerS;
+        if (!mover.closing || convoy.movers.size() == 1 || convoy.toGoS < ENDING_S) {
+          ending.add(mover);
+        }
+      }
     }
     if (convoy.movers.size() > 1 && convoy.toGoS <= ALERT_S * (1 + 10 * convoy.strikes)) {
       alert = true;
       addMargins(convoy);
     }
     return content;
+  }
+
+  /**
+   * Takes back the members' rates, but for what keeps those that are catching up from falling back.
+   * One that lost all its rate would lose its throttle too, and undo what it has sent.
+   */
+  private void hold(Convoy convoy) {
+    for (Mover mover : convoy.movers) {
+      boolean held =
+          convoy.movers.size() > 1 && mover.closing && mover.bytesPerS > 0 && mover.isAble();
+      mover.bytesPerS =
+          held && mover.path != null
+              ? supply.take(mover.path, Math.min(mover.wantedBytesPerS, mover.holdBytesPerS()))
+              : 0;
+    }
   }
 
   private void addMargins(Convoy convoy) {
@@ -175,6 +230,13 @@ final class Packer {
         double margin = (1 + convoy.strikes) * (HOLD_MARGIN * mover.holdBytesPerS() + least);
         mover.bytesPerS += supply.take(mover.path, Math.min(margin, top - mover.bytesPerS));
       }
+    }
+  }
+
+  /** Lets the next moves stand ready for the ports of one that is about to end. */
+  private void vacate(Mover mover) {
+    if (mover.path != null) {
+      supply.book(mover.path, -mover.bytesPerS);
     }
   }
 
@@ -233,20 +295,13 @@ final class Packer {
     }
   }
 
-  /** The shortest final copy that is cheap to reach. */
   private static double finalBytes(Mover mover) {
     Convoy convoy = mover.convoy;
     double rate = mover.bytesPerS;
-    double mostS = WINDOW_SHARE * convoy.windowS;
-    double load = mover.holdBytesPerS() / rate;
-    double pauseS = Mover.PAUSE_S;
-    if (mover.needsLongPause()) {
-      pauseS = mostS;
-    } else if (convoy.movers.size() > 1) {
-      pauseS *= Math.min(load > CHEAP_LOAD ? 2.5 : 2, 1 + convoy.movers.size() / 4.0);
-    } else if (load > CHEAP_LOAD) {
-      pauseS *= (1 - CHEAP_LOAD) / (1 - Math.min(load, PreCopy.MOST_LOAD));
-    }
-    return Math.min(mostS * rate, Math.max(pauseS * rate, LEAST_FINAL_BYTES));
+    return rate
+        * (mover.needsLongPause()
+            ? PauseBudget.longestAimS(convoy.windowS)
+            : PauseBudget.aimS(
+                mover.holdBytesPerS() / rate, rate, convoy.movers.size(), convoy.windowS));
   }
 }

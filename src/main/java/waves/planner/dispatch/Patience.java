@@ -10,6 +10,7 @@ import waves.planner.Cut;
 import waves.planner.Estate;
 import waves.planner.GroupCopy;
 import waves.planner.GroupCopy.Member;
+import waves.planner.PauseBudget;
 import waves.planner.PreCopy;
 import waves.planner.Writes;
 import waves.site.Limits;
@@ -233,7 +234,7 @@ final class Patience {
         // It fills its hot set in round one, and is throttled while that is sent again.
         bytes += memory + (1 + THROTTLE_WEIGHT) * writes.hotBytes() * 1.25;
       } else {
-        bytes += PreCopy.predict(memory, writes, top, top * Mover.PAUSE_S).bytes();
+        bytes += PreCopy.predict(memory, writes, top, top * PauseBudget.SHORT_COPY_S).bytes();
       }
     }
     return bytes;

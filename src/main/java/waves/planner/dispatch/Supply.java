@@ -92,13 +92,24 @@ final class Supply {
       return longestS;
     }
 
-    /** How long its busiest port needs for all that it has yet to carry. */
-    double backlogS() {
+    /** How long the busiest of its ports that have less than this yet to carry needs for it. */
+    double backlogS(double belowBytes) {
       double longestS = 0;
       for (Port port : ports) {
-        longestS = Math.max(longestS, port.backlogBytes / port.bytesPerS);
+        if (port.backlogBytes < belowBytes) {
+          longestS = Math.max(longestS, port.backlogBytes / port.bytesPerS);
+        }
       }
       return longestS;
+    }
+
+    /** How many of its ports need at least this long for all that they have yet to carry. */
+    int portsBusyFor(double seconds) {
+      int count = 0;
+      for (Port port : ports) {
+        count += port.backlogBytes >= seconds * port.bytesPerS ? 1 : 0;
+      }
+      return count;
     }
   }
 
