@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -8,8 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
@@ -24,8 +29,15 @@ import waves.world.generate.Recipe;
 
 /** An operator's commands must not get in the way of the moves. */
 class CommandCostTest {
-  @Test
-  void aSurveyIsLoggedOnlyAfterTheSwitchoverThatItFound() {
+  static Stream<Command.Builder> heavyCommands() {
+    return Stream.of(
+        Command.newBuilder().setSurvey(Inventories.encode(Drill.hall(1).site())),
+        Command.newBuilder().setCancel(Cancel.newBuilder().addAllVms(nCopies(5_000, "vm0"))));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("heavyCommands")
+  void aHeavyCommandIsLoggedOnlyAfterTheSwitchoverThatItFound(Command.Builder command) {
     List<Entry.BodyCase> logged = new ArrayList<>();
     World world = Drill.hall(1);
     var drill =
@@ -38,8 +50,7 @@ class CommandCostTest {
                   }
                   return passOn.get();
                 }));
-    var survey = Command.newBuilder().setSurvey(Inventories.encode(world.site()));
-    drill.at(Step.STOPPED, _ -> drill.simulation.operator.ask(survey, _ -> {}));
+    drill.at(Step.STOPPED, _ -> drill.simulation.operator.ask(command, _ -> {}));
     drill.evacuate().finish();
     assertThat(logged)
         .filteredOn(Set.of(Entry.BodyCase.COMMAND, Entry.BodyCase.COMMIT)::contains)

@@ -14,7 +14,6 @@ import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
@@ -228,7 +227,7 @@ public final class Leader {
           unanswered.remove(giveUp);
           replyTo.accept(Objects.requireNonNull(applied.reply()));
         };
-    if (Intake.isNeededFor(command)) {
+    if (Lull.isNeededFor(command)) {
       lull.submit(entry, answer, nowS);
       lull.review(flights.undecided(), nowS);
     } else {

@@ -3,15 +3,18 @@ package waves.control.leader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import waves.control.proto.Command;
 import waves.control.proto.Entry;
 
 /**
- * Keeps inventories and stopped guests apart. An inventory is megabytes long, and a commit behind
- * it in the log would wait while its guest stood still.
+ * Keeps heavy commands and stopped guests apart. An inventory or a list of VMs can be megabytes
+ * long, and a commit behind it in the log would wait while its guest stood still.
  */
 final class Lull {
   /** A switchover that a fault has hit is not waited for. */
   private static final double LONGEST_WAIT_S = 1;
+
+  private static final int MOST_LIGHT_BYTES = 4_096;
 
   private record Waiting(Entry.Builder entry, Outbox.Then then, double sinceS) {}
 
@@ -21,6 +24,14 @@ final class Lull {
 
   Lull(Outbox outbox) {
     this.outbox = outbox;
+  }
+
+  /** Whether the command is long, or touches a whole hall. */
+  static boolean isNeededFor(Command command) {
+    return command.hasSurvey()
+        || command.hasEvacuate()
+        || command.getCancel().getEverything()
+        || command.getSerializedSize() > MOST_LIGHT_BYTES;
   }
 
   /** Whether no guest may be told to stop now. */

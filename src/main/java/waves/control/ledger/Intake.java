@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
 
 /**
@@ -17,14 +18,10 @@ public final class Intake {
 
   /** Null for a command that brings no inventory. */
   public static @Nullable Intake of(Command command) {
-    if (!isNeededFor(command)) {
-      return null;
+    if (command.hasSurvey()) {
+      return new Intake(command.getSurvey());
     }
-    return new Intake(
-        command.hasSurvey() ? command.getSurvey() : command.getEvacuate().getInventory());
-  }
-
-  public static boolean isNeededFor(Command command) {
-    return command.hasSurvey() || command.getEvacuate().hasInventory();
+    Evacuate evacuate = command.getEvacuate();
+    return evacuate.hasInventory() ? new Intake(evacuate.getInventory()) : null;
   }
 }
