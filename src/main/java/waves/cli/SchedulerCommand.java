@@ -129,6 +129,12 @@ final class SchedulerCommand implements Callable<Integer> {
       description = "For rehearsals: a file that skews this process's clocks.")
   @Nullable Path clockFile;
 
+  @Option(
+      names = "--snapshot-entries",
+      paramLabel = "N",
+      description = "For rehearsals: the log entries between snapshots. Default: ${DEFAULT-VALUE}.")
+  int snapshotEntries = ReplicaConfig.SNAPSHOT_EVERY_ENTRIES;
+
   @Override
   public Integer call() throws IOException {
     Scheduler scheduler = new Scheduler(config());
@@ -149,7 +155,8 @@ final class SchedulerCommand implements Callable<Integer> {
       ClusterFile.Scheduler own = cluster.scheduler(id);
       Credentials credentials = Credentials.load(cluster.credentials(), Identity.scheduler(id));
       return new Scheduler.Config(
-          new ReplicaConfig(cluster, credentials, address(listenRaft, own.raft()), data, runtime),
+          new ReplicaConfig(cluster, credentials, address(listenRaft, own.raft()), data, runtime)
+              .snapshottingEvery(snapshotEntries),
           address(listenAgents, own.agent()),
           address(listenApi, own.api()),
           Tuning.forScale(scale, windowMs / 1000),

@@ -15,10 +15,13 @@ final class Elections {
   private final Guard guard;
   private final Soundings soundings;
   private final Tenure tenure;
+  private final Intake intake;
   private final Succession succession;
   private long termAtStart = -1;
 
-  Elections(String self, LocalRaft raft, Guard guard, Soundings soundings, Tenure tenure) {
+  Elections(
+      String self, LocalRaft raft, Guard guard, Soundings soundings, Tenure tenure, Intake intake) {
+    this.intake = intake;
     this.tenure = tenure;
     this.self = self;
     this.raft = raft;
@@ -79,7 +82,7 @@ final class Elections {
               .mapToLong(Report::getTerm)
               .reduce(own.get().getTerm(), Math::max);
       LOG.info("standing for term {}: a majority has no leader", highest + 1);
-      raft.stand(term, highest);
+      intake.standIfIdle(term, highest);
     }
   }
 

@@ -80,9 +80,7 @@ final class Guard {
 
   synchronized void installed(TermIndex snapshotEnd) {
     installing = false;
-    if (snapshotEnd.getIndex() >= flushed.getIndex()) {
-      flushed(snapshotEnd);
-    }
+    flushed(snapshotEnd);
   }
 
   synchronized void shut() {

@@ -163,6 +163,15 @@ final class LocalRaft {
                 .build());
   }
 
+  /** Takes the log up to here as committed. */
+  void commitUpTo(long index) {
+    division().getRaftLog().updateCommitIndex(index, term(), false);
+  }
+
+  CompletableFuture<Long> dropFrom(long index) {
+    return division().getRaftLog().truncate(index);
+  }
+
   void stepDown() throws IOException {
     server()
         .transferLeadership(

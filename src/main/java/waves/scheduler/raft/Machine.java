@@ -69,6 +69,11 @@ final class Machine extends BaseStateMachine {
     return draft != null;
   }
 
+  /** Whether a snapshot from the leader has arrived, and is not loaded yet. */
+  boolean installing() {
+    return installing;
+  }
+
   @Override
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {

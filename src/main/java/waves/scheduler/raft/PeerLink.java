@@ -44,14 +44,17 @@ final class PeerLink implements AutoCloseable {
   private int failedPolls;
 
   PeerLink(String peer, Address address, Credentials credentials) {
-    channel =
-        NettyChannelBuilder.forAddress(address.host(), address.port())
-            .sslContext(
-                GrpcUtil.buildSslContextForClient(
-                    RatisSettings.tls(credentials, Identity.scheduler(peer)::equals)))
-            .proxyDetector(_ -> null)
-            .disableRetry()
-            .build();
+    channel = channel(peer, address, credentials);
+  }
+
+  static ManagedChannel channel(String peer, Address address, Credentials credentials) {
+    return NettyChannelBuilder.forAddress(address.host(), address.port())
+        .sslContext(
+            GrpcUtil.buildSslContextForClient(
+                RatisSettings.tls(credentials, Identity.scheduler(peer)::equals)))
+        .proxyDetector(_ -> null)
+        .disableRetry()
+        .build();
   }
 
   /** Called from one thread. */

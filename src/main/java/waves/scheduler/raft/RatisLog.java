@@ -36,7 +36,6 @@ public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final java.util.logging.Logger GRPC_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
-  private static final int SNAPSHOT_EVERY_ENTRIES = 20_000;
   private static final long LEAST_FREE_BYTES = 1 << 20;
 
   private final Path folder;
@@ -58,19 +57,20 @@ public final class RatisLog implements ReplicatedLog {
   private final AtomicBoolean closed = new AtomicBoolean();
   private String lastDetail = "";
 
-  private RatisLog(ReplicaConfig config, LogListener listener, int snapshotEveryEntries)
-      throws IOException {
+  private RatisLog(ReplicaConfig config, LogListener listener) throws IOException {
     String id = config.cluster().scheduler(config.id()).id();
     // Under its id, so that another replica's disk looks empty rather than intact.
     folder = Files.createDirectories(config.dataFolder().resolve(id));
     mendTermFile(folder);
     mark = new MarkFile(config.runtimeFolder(), id);
     guard = new Guard(id, raft, mark, this::fail);
-    elections = new Elections(id, raft, guard, soundings, tenure);
-    peers = new Peers(config, guard, elections, soundings);
     delivery = new Delivery(listener, raft);
-    machine =
-        new Machine(raft, guard, delivery, new Snapshots(folder), snapshotEveryEntries, this::fail);
+    var snapshots = new Snapshots(folder);
+    int snapshotEveryEntries = config.snapshotEveryEntries();
+    machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
+    var intake = new Intake(raft, snapshots, machine::installing);
+    elections = new Elections(id, raft, guard, soundings, tenure, intake);
+    peers = new Peers(config, guard, elections, soundings);
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -81,7 +81,7 @@ public final class RatisLog implements ReplicatedLog {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) -> builder.addService(peers.service()).intercept(new Gate(id, guard)));
-    Transport.provide(parameters, new Canvass(raft, guard, peers, elections), peers);
+    Transport.provide(parameters, new Canvass(raft, guard, peers, elections), peers, intake);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))
@@ -99,14 +99,9 @@ public final class RatisLog implements ReplicatedLog {
    * called before this returns.
    */
   public static ReplicatedLog start(ReplicaConfig config, LogListener listener) throws IOException {
-    return start(config, listener, SNAPSHOT_EVERY_ENTRIES);
-  }
-
-  static ReplicatedLog start(ReplicaConfig config, LogListener listener, int snapshotEveryEntries)
-      throws IOException {
     ExitUtils.disableSystemExit();
     GRPC_LOG.setLevel(Level.SEVERE);
-    RatisLog log = new RatisLog(config, listener, snapshotEveryEntries);
+    RatisLog log = new RatisLog(config, listener);
     try {
       log.raft.attach(log.server);
       log.server.start();

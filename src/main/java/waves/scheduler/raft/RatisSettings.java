@@ -91,6 +91,8 @@ final class RatisSettings {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("2MB"));
+    // The Intake orders appends. Ratis's own queue takes two with one first index for the same.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     // Logging the commit index would double the syncs.
     Log.setLogMetadataEnabled(properties, false);
     // A torn tail is cut off. If it held a promise, the restart rule sees to the repair.

@@ -18,7 +18,25 @@ public record ReplicaConfig(
     Credentials credentials,
     Address listen,
     Path dataFolder,
-    Path runtimeFolder) {
+    Path runtimeFolder,
+    int snapshotEveryEntries) {
+  public static final int SNAPSHOT_EVERY_ENTRIES = 20_000;
+
+  public ReplicaConfig(
+      ClusterFile cluster,
+      Credentials credentials,
+      Address listen,
+      Path dataFolder,
+      Path runtimeFolder) {
+    this(cluster, credentials, listen, dataFolder, runtimeFolder, SNAPSHOT_EVERY_ENTRIES);
+  }
+
+  public ReplicaConfig snapshottingEvery(int entries) {
+    if (entries < 1) {
+      throw new IllegalArgumentException("a snapshot needs at least 1 entry, not " + entries);
+    }
+    return new ReplicaConfig(cluster, credentials, listen, dataFolder, runtimeFolder, entries);
+  }
 
   /** This replica's id. */
   public String id() {

@@ -12,11 +12,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
@@ -31,6 +36,9 @@ final class Snapshots extends SimpleStateMachineStorage {
   private static final int MAGIC = 0x57_41_56_53;
   private static final int VERSION = 1;
 
+  private static final String INSTALLED = "installed-";
+  private static final Pattern LOG_FILE = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
+
   private final Path draft;
   private final Path incoming;
   private volatile @Nullable SingleFileSnapshotInfo latest;
@@ -42,6 +50,7 @@ final class Snapshots extends SimpleStateMachineStorage {
 
   @Override
   public void init(RaftStorage storage) throws IOException {
+    finishInstall(storage.getStorageDir());
     super.init(storage);
     loadLatestSnapshot();
     FileUtils.deleteFully(incoming);
@@ -86,6 +95,18 @@ final class Snapshots extends SimpleStateMachineStorage {
                 new FileInfo(file.toPath(), written.digest()), written.end()));
   }
 
+  /**
+   * Readies the folder in which Ratis gathers a snapshot from the leader, and drops those of
+   * attempts that broke off. A note in it names the snapshot's end, and is published along with it.
+   */
+  void expect(String requestId, TermIndex end) throws IOException {
+    Path folder = incoming.resolve("snapshot-" + UUID.fromString(requestId));
+    if (!Files.exists(folder)) {
+      FileUtils.deleteFully(incoming);
+      Files.createFile(Files.createDirectories(folder).resolve(INSTALLED + end.getIndex()));
+    }
+  }
+
   /** Ratis drops its log for a snapshot from the leader without syncing that snapshot. */
   void syncIncoming() throws IOException {
     try (Stream<Path> files = Files.walk(incoming)) {
@@ -107,6 +128,36 @@ final class Snapshots extends SimpleStateMachineStorage {
       throw new IOException(file + " is not a snapshot of format " + VERSION);
     }
     return in;
+  }
+
+  /**
+   * Ratis sets the old snapshots aside, moves the new one in, and then drops the log. After a kill
+   * between two of those steps it would start with no snapshot, or vote by a log that is behind it.
+   */
+  private static void finishInstall(RaftStorageDirectory disk) throws IOException {
+    Path snapshots = disk.getStateMachineDir().toPath();
+    for (Path aside : list(disk.getRoot().toPath(), snapshots.getFileName() + ".tmp")) {
+      if (Files.exists(snapshots)) {
+        FileUtils.deleteFully(aside);
+      } else {
+        Files.move(aside, snapshots);
+      }
+    }
+    for (Path note : list(Files.createDirectories(snapshots), INSTALLED)) {
+      long end = Long.parseLong(note.getFileName().toString().substring(INSTALLED.length()));
+      for (Path file : list(disk.getCurrentDir().toPath(), "")) {
+        Matcher log = LOG_FILE.matcher(file.getFileName().toString());
+        if (log.matches() && Long.parseLong(log.group(1)) <= end) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private static List<Path> list(Path folder, String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
   }
 
   private static void sync(Path fileOrFolder) throws IOException {

@@ -24,12 +24,16 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
-/** Ratis's gRPC transport, with its outgoing votes handed to the {@link Canvass}. */
+/**
+ * Ratis's gRPC transport. Votes leave through the {@link Canvass}, and all arrives through the
+ * {@link Intake}.
+ */
 final class Transport implements RpcType {
 
   /** Ratis makes this class by name, so its collaborators travel in the parameters. */
-  static void provide(Parameters parameters, Canvass canvass, Peers peers) {
-    parameters.put(Factory.class.getName(), new Factory(parameters, canvass, peers), Factory.class);
+  static void provide(Parameters parameters, Canvass canvass, Peers peers, Intake intake) {
+    parameters.put(
+        Factory.class.getName(), new Factory(parameters, canvass, peers, intake), Factory.class);
   }
 
   @Override
@@ -42,7 +46,7 @@ final class Transport implements RpcType {
     return parameters.getNonNull(Factory.class.getName(), Factory.class);
   }
 
-  private record Factory(Parameters parameters, Canvass canvass, Peers peers)
+  private record Factory(Parameters parameters, Canvass canvass, Peers peers, Intake intake)
       implements ServerFactory {
     @Override
     public RpcType getRpcType() {
@@ -52,7 +56,7 @@ final class Transport implements RpcType {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
       GrpcServicesImpl grpc =
-          (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(server);
+          (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(intake.before(server));
       // After a long cut, TCP may sit out a retransmission timer as long as the cut was.
       peers.onReturn(id ->
           Thread.startVirtualThread(() -> grpc.getProxies().resetProxy(RaftPeerId.valueOf(id))));

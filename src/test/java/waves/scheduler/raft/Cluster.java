@@ -72,7 +72,9 @@ final class Cluster implements AutoCloseable {
     Journal journal = new Journal();
     running.put(
         id,
-        new Replica(RatisLog.start(network.plugIn(id, members), journal, snapshotEvery), journal));
+        new Replica(
+            RatisLog.start(network.plugIn(id, members).snapshottingEvery(snapshotEvery), journal),
+            journal));
   }
 
   /** Side by side, since Ratis takes up to a second to close. */

@@ -38,9 +38,9 @@ final class ReplicaMain implements LogListener {
                 Credentials.load(cluster.credentials(), Identity.scheduler(args[1])),
                 Address.parse(args[2]),
                 Path.of(args[3]),
-                Path.of(args[4])),
-            state,
-            2_000);
+                Path.of(args[4]),
+                2_000),
+            state);
     long periodNanos = (long) (TimeUnit.SECONDS.toNanos(1) / Double.parseDouble(args[5]));
     while (!state.failure.isDone()) {
       long term = state.leadingTerm;
