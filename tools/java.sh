@@ -80,6 +80,8 @@ run_waves() {
     ;;
   *)
     [[ ${1:-} != lab && ${1:-} != demo ]] || find_caches "$jar"
+    # Making the caches takes longer than they save in one demo.
+    [[ ${1:-} != demo || -f ${WAVES_BUILD_CACHE:-}/scheduler/classes ]] || unset WAVES_BUILD_CACHE
     # The other commands end before the optimising compiler would pay for itself.
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
     [[ ! -f ${jar%.jar}.jsa ]] || options+=("-XX:SharedArchiveFile=${jar%.jar}.jsa")

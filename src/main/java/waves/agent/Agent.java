@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.stream.StreamServer;
@@ -23,11 +24,13 @@ import waves.net.Identity;
 public final class Agent implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final Duration ATTACH_RETRY = Duration.ofMillis(500);
+  private static final Duration LATE_WARM_UP = Duration.ofSeconds(2);
 
   private final AgentConfig config;
   private final HypervisorDriver driver;
   private final StreamSettings settings;
   private final StreamServer streams;
+  private boolean warm;
 
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
   public Agent(AgentConfig config) throws IOException {
@@ -43,19 +46,21 @@ public final class Agent implements Closeable {
 
   /** Tries its certificate and its code on a move to itself. Once is enough for a process. */
   public void warmUp() throws IOException, InterruptedException {
+    warm = true;
     WarmUp.run(settings.credentials());
     // Shrinks the heap, which an idle agent would otherwise keep at the size that its start needed.
     System.gc();
   }
 
   /** Serves until interrupted. Returns only if another agent has taken over the host. */
-  public void run() throws InterruptedException {
+  public void run() throws IOException, InterruptedException {
     Map<String, String> addresses = addresses();
     LOG.info("started host={} addresses={}", config.host(), addresses);
     Incarnation.End end = Incarnation.End.HYPERVISOR_LOST;
     while (end == Incarnation.End.HYPERVISOR_LOST) {
       var lost = new CompletableFuture<Boolean>();
       Hypervisor hypervisor = attach(lost);
+      warmUpOnce(hypervisor);
       var loop = new Loop(config.clock());
       var schedulers = new Schedulers(config, settings.credentials(), loop);
       try (var incarnation =
@@ -70,6 +75,34 @@ public final class Agent implements Closeable {
   @Override
   public void close() {
     streams.close();
+  }
+
+  /** A guest that stands stopped is waiting for this agent, so then the warm-up comes later. */
+  private void warmUpOnce(Hypervisor hypervisor) throws IOException, InterruptedException {
+    if (warm) {
+      return;
+    }
+    if (!mayHoldStoppedGuest(hypervisor)) {
+      warmUp();
+      return;
+    }
+    warm = true;
+    Thread.startVirtualThread(() -> {
+      try {
+        Thread.sleep(LATE_WARM_UP);
+        WarmUp.run(settings.credentials());
+      } catch (IOException | InterruptedException e) {
+        LOG.warn("the warm-up failed cause=\"{}\"", e.toString());
+      }
+    });
+  }
+
+  private static boolean mayHoldStoppedGuest(Hypervisor hypervisor) {
+    try {
+      return hypervisor.guests().stream().anyMatch(guest -> guest.state() != Guest.State.RUNNING);
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   private Map<String, String> addresses() {

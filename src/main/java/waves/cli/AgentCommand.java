@@ -85,8 +85,8 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Agent agent = open()) {
-      agent.warmUp();
       if (check) {
+        agent.warmUp();
         return Exit.OK;
       }
       agent.run();
