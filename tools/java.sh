@@ -74,7 +74,7 @@ run_waves() {
   simulate | audit)
     # One thread waits on memory, so small objects and large pages pay. What outlives one
     # collection is evidence, and stays. Less inlining halves the compiler's work.
-    options+=(-XX:+UseSerialGC -Xmn256m -XX:MaxTenuringThreshold=1 -XX:MetaspaceSize=128m
+    options+=(-XX:+UseParallelGC -Xmn256m -XX:MaxTenuringThreshold=1 -XX:MetaspaceSize=128m
       -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
     [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
     ;;

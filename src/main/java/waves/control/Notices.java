@@ -3,6 +3,7 @@ package waves.control;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Assignments;
@@ -46,20 +47,26 @@ public final class Notices {
 
   /** Tells a host what its report shows that it has missed. */
   static void correct(Ledger ledger, String host, Report report, SchedulerEffects effects) {
-    Assignments.Builder notice = Assignments.newBuilder();
+    Assignments.Builder notice = null;
     for (int i = 0; i < report.getAttemptsCount(); i++) {
       AttemptReport part = report.getAttempts(i);
       Attempt attempt = ledger.attempts().find(part.getAttempt());
       if (attempt != null && Attempts.awaits(attempt, host)) {
         if (attempt.getOutcome() != part.getOutcome()
             && attempt.getOutcome() != Outcome.UNDECIDED) {
-          notice.addAttempts(attempt);
+          notice = begun(notice).addAttempts(attempt);
         }
       } else if (part.getStep() == Step.DONE && part.getAttempt() <= ledger.attempts().lastId()) {
-        notice.addSettled(part.getAttempt());
+        notice = begun(notice).addSettled(part.getAttempt());
       }
     }
-    send(host, notice, effects);
+    if (notice != null) {
+      send(host, notice, effects);
+    }
+  }
+
+  private static Assignments.Builder begun(Assignments.@Nullable Builder notice) {
+    return notice == null ? Assignments.newBuilder() : notice;
   }
 
   private static void send(String host, Assignments.Builder notice, SchedulerEffects effects) {

@@ -2,6 +2,7 @@ package waves.planner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,9 +77,10 @@ public final class GroupCopy {
   /** Judges a group against its streams, hosts and racks, and the room of all links together. */
   public static Verdict judge(List<Member> members, Limits limits, double roomBytesPerS) {
     GroupCopy group = new GroupCopy(members);
-    if (!group.isEasy(limits, roomBytesPerS)) {
-      group.fitAll(limits, roomBytesPerS);
+    if (group.isEasy(limits, roomBytesPerS)) {
+      return new Verdict(Collections.nCopies(members.size(), 0.0), group.windowS, null);
     }
+    group.fitAll(limits, roomBytesPerS);
     return new Verdict(
         Arrays.stream(group.throttles).boxed().toList(), group.windowS, group.shortfall);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import waves.control.proto.Attempt;
+import waves.control.proto.Progress;
 import waves.world.Fault;
 
 /** The hosts of both halls, and the links and streams between them. */
@@ -27,6 +28,9 @@ final class Halls {
 
   /** The attempts whose destination's copy died before it ever ran. */
   final List<Attempt> stillborn = new ArrayList<>();
+
+  /** Shared by the streams, since each is polled several times a second. */
+  final Progress.Builder progress = Progress.newBuilder();
 
   private BiConsumer<Fault.Step, Attempt> watcher = (_, _) -> {};
 

@@ -94,14 +94,20 @@ final class Log {
     if (current == null || !commits(current)) {
       return;
     }
+    boolean news = false;
     while (!open.isEmpty() && open.element().dueS() <= scene.nowS()) {
-      committed.add(new Logged(term, open.remove().entry()));
+      Entry entry = open.remove().entry();
+      committed.add(new Logged(term, entry));
+      news |= !entry.hasProof();
     }
     current.applyUpTo(committed.size());
     if (!open.isEmpty()) {
       commitAlarm.set(open.element().dueS());
     }
-    feedFollowers();
+    // A follower does nothing for a proof that anyone could see, so it may wait for the next entry.
+    if (news) {
+      feedFollowers();
+    }
   }
 
   private void feedFollowers() {

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,7 @@ import waves.planner.LinkReading;
 /** A scheduler: the production core, with its effects and its disk. */
 final class Replica implements SchedulerEffects, Node.Program {
   /** The state after this many entries of the log. */
-  private record Saved(int index, ByteString snapshot) {}
+  private record Saved(int index, Snapshot snapshot) {}
 
   private static final int SNAPSHOTS_KEPT = 2;
   private static final int LEAST_ENTRIES_A_SNAPSHOT = 200;
@@ -110,7 +109,7 @@ final class Replica implements SchedulerEffects, Node.Program {
       core.applied(next.term(), next.entry(), node.nowS());
       int last = snapshots.isEmpty() ? 0 : snapshots.getLast().index();
       if (applied - last >= LEAST_ENTRIES_A_SNAPSHOT + ENTRIES_A_VM * vms) {
-        keep(new Saved(applied, core.snapshot().toByteString()));
+        keep(new Saved(applied, core.snapshot()));
       }
     }
   }
@@ -192,7 +191,7 @@ final class Replica implements SchedulerEffects, Node.Program {
   private void restore(Saved saved) {
     try {
       if (core != null) {
-        core.restore(Snapshot.parseFrom(saved.snapshot()));
+        core.restore(Snapshot.parseFrom(saved.snapshot().toByteString()));
         applied = saved.index();
       }
     } catch (InvalidProtocolBufferException e) {

@@ -42,6 +42,10 @@ final class Stream {
   private Hypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
   private double payloadBytesPerS;
+
+  /** The part of its rate that the copy has bytes for. */
+  private double use;
+
   private double passedS;
   private double heardAtS = NEVER_HEARD_S;
   private boolean hearing;
@@ -77,9 +81,15 @@ final class Stream {
     if (phase == Phase.CLOSED) {
       return;
     }
+    boolean same = next.equals(leases);
+    if (same && source.node.nowS() < leasedUntilClockS && untilClockS >= leasedUntilClockS) {
+      // No rate changes. The alarm finds the later end when it rings.
+      leasedUntilClockS = untilClockS;
+      return;
+    }
     pass();
     leasedUntilClockS = untilClockS;
-    if (!next.equals(leases)) {
+    if (!same) {
       leases = next;
       List<SimulatedLane> dropped = new ArrayList<>(lanes);
       for (int i = 0; i < next.size(); i++) {
@@ -131,8 +141,12 @@ final class Stream {
   }
 
   Progress progress() {
-    refresh();
-    var progress = Progress.newBuilder().setPeerSilentS(scene.nowS() - heardAtS);
+    pass();
+    // Every other cause of a change refreshes the stream when it happens.
+    if (copy != null && (copy.stopped() || copy.use(payloadBytesPerS) != use)) {
+      refresh();
+    }
+    var progress = halls.progress.clear().setPeerSilentS(scene.nowS() - heardAtS);
     if (copy != null) {
       progress
           .setSentBytes(copy.sentBytes)
@@ -207,7 +221,7 @@ final class Stream {
       payloadBytesPerS += lane.payloadBytesPerS();
       show(lane);
     }
-    double use = copy == null ? 0 : copy.use(payloadBytesPerS);
+    use = copy == null ? 0 : copy.use(payloadBytesPerS);
     boolean pathClear = halls.network.passes(source.node, destination.node);
     for (SimulatedLane lane : lanes) {
       lane.flow(use, pathClear);

@@ -36,6 +36,7 @@ final class Flights {
   private final Landings landings;
   private final Map<Long, Flight> all = new LinkedHashMap<>();
   private final List<Flight> undecided = new ArrayList<>();
+  private final Settle.Builder settling = Settle.newBuilder();
   private double remindAtS = Session.LONG_AGO;
 
   Flights(
@@ -109,7 +110,7 @@ final class Flights {
   /** Takes a fresh report. */
   Urgency hear(Session session, Report report, double nowS) {
     Urgency urgency = Urgency.NONE;
-    Settle.Builder settle = Settle.newBuilder();
+    Settle.Builder settle = settling.clear();
     for (int i = 0; i < report.getAttemptsCount(); i++) {
       AttemptReport part = report.getAttempts(i);
       Flight flight = all.get(part.getAttempt());
@@ -124,7 +125,7 @@ final class Flights {
     }
     if (settle.getAttemptsCount() > 0) {
       settle.setHost(session.host).setIncarnation(session.incarnation);
-      outbox.submit(Entry.newBuilder().setSettle(settle), (_, _) -> roll.check(session));
+      outbox.submit(Entry.newBuilder().setSettle(settle.build()), (_, _) -> roll.check(session));
     }
     return urgency;
   }

@@ -20,6 +20,8 @@ final class Granter {
   private final Ledger ledger;
   private final Leases leases;
   private final SchedulerEffects effects;
+  private final Grant.Builder draft = Grant.newBuilder();
+  private final ToAgent.Builder envelope = ToAgent.newBuilder();
   private long seq;
 
   Granter(long term, Ledger ledger, Leases leases, SchedulerEffects effects) {
@@ -31,7 +33,8 @@ final class Granter {
 
   void grant(Session session, double nowS) {
     Grant.Builder grant =
-        Grant.newBuilder()
+        draft
+            .clear()
             .setTerm(term)
             .setSeq(++seq)
             .setIncarnation(session.incarnation)
@@ -48,7 +51,7 @@ final class Granter {
         }
       }
     }
-    effects.send(session.host, ToAgent.newBuilder().setGrant(grant).build());
+    effects.send(session.host, envelope.setGrant(grant.build()).build());
   }
 
   private Order order(Flight flight, double nowS) {

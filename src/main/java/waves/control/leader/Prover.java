@@ -1,7 +1,6 @@
 package waves.control.leader;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
@@ -19,7 +18,7 @@ final class Prover {
   private final LogSpeed speed;
   private final Set<Session> toGrant;
   private final Runnable onProved;
-  private final Set<Session> asking = new LinkedHashSet<>();
+  private final List<Session> asking = new ArrayList<>();
   private final List<DoubleConsumer> readers = new ArrayList<>();
   private boolean inFlight;
   private boolean urgent;
@@ -35,7 +34,10 @@ final class Prover {
   }
 
   void ask(Session session) {
-    asking.add(session);
+    if (!session.asking) {
+      session.asking = true;
+      asking.add(session);
+    }
   }
 
   void read(DoubleConsumer reader, double nowS) {
@@ -81,8 +83,10 @@ final class Prover {
       return;
     }
     List<Request> requests = new ArrayList<>(asking.size());
-    asking.forEach(
-        session -> requests.add(new Request(session, session.incarnation, session.latest)));
+    for (Session session : asking) {
+      session.asking = false;
+      requests.add(new Request(session, session.incarnation, session.latest));
+    }
     List<DoubleConsumer> reads = List.copyOf(readers);
     asking.clear();
     readers.clear();

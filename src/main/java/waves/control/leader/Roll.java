@@ -44,8 +44,12 @@ final class Roll {
   }
 
   Session session(String host) {
-    return sessions.computeIfAbsent(
-        host, _ -> new Session(host, ledger.agent(host).getIncarnation()));
+    Session session = sessions.get(host);
+    if (session == null) {
+      session = new Session(host, ledger.agent(host).getIncarnation());
+      sessions.put(host, session);
+    }
+    return session;
   }
 
   @Nullable Session find(String host) {

@@ -25,6 +25,10 @@ final class Session {
 
   boolean connected;
   boolean joining;
+
+  /** Its latest request waits for the next proof. */
+  boolean asking;
+
   boolean reconciling;
   long incarnation;
   @Nullable Listing listing;
