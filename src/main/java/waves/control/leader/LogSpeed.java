@@ -17,7 +17,7 @@ final class LogSpeed {
   private static final double HOPELESS_SHARE = 0.7;
 
   /** A log that has been no quicker for this long, or twice as long, is not waited for. */
-  private static final double USUAL_S = 3;
+  private static final double USUAL_S = 8;
 
   private static final double USUAL_MARGIN = 1.25;
 
