@@ -85,7 +85,7 @@ public final class Leader {
     lull = new Lull(outbox);
     leases = new Leases(tuning, toGrant, nowS);
     roll = new Roll(ledger, outbox, effects, toGrant);
-    var speed = new LogSpeed(nowS);
+    var speed = new LogSpeed();
     var landings = new Landings(speed);
     flights = new Flights(term, ledger, outbox, leases, roll, landings, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
@@ -210,18 +210,14 @@ public final class Leader {
   }
 
   public void command(Command command, Consumer<Reply> replyTo, double nowS) {
-    if (command.hasResolveVm()
-        && ledger.history().action(command.getId()) == null
-        && !isInDoubt(command.getResolveVm())) {
-      String why =
-          "the destination of %s has not reported it gone; if that host is off, resolve the host"
-              .formatted(command.getResolveVm());
-      replyTo.accept(Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(why).build());
-      return;
-    }
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
     Entry.Builder entry = Entry.newBuilder().setCommand(command);
+    if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
+      entry.setVeto(
+          "the destination of %s has not reported it gone; if that host is off, resolve the host"
+              .formatted(command.getResolveVm()));
+    }
     Outbox.Then answer =
         (applied, _) -> {
           unanswered.remove(giveUp);

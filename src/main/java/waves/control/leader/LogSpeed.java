@@ -26,11 +26,7 @@ final class LogSpeed {
   private double lastS;
   private double quickestS;
   private double earlierQuickestS;
-  private double quickestSinceS;
-
-  LogSpeed(double electedAtS) {
-    quickestSinceS = electedAtS;
-  }
+  private double quickestSinceS = Session.LONG_AGO;
 
   /** One entry is timed at a time. */
   void submitted(double nowS) {

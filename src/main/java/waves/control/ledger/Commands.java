@@ -46,7 +46,7 @@ final class Commands {
     requests = new Requests(ledger, epochMs);
   }
 
-  Reply apply(Command command, @Nullable Intake intake) {
+  Reply apply(Command command, String veto, @Nullable Intake intake) {
     long fingerprint = Details.fingerprint(command);
     Action earlier = ledger.history().action(command.getId());
     if (earlier != null && !command.getId().isEmpty()) {
@@ -55,6 +55,9 @@ final class Commands {
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Reply.Builder reply;
     try {
+      if (!veto.isEmpty()) {
+        throw new Refusal(veto);
+      }
       reply = carryOut(command, intake).setResult(Reply.Result.ACCEPTED);
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();

@@ -67,7 +67,7 @@ public final class Ledger {
       case COMMAND ->
           reply =
               new Commands(this, moves, hosts, entry.getEpochMs())
-                  .apply(entry.getCommand(), intake);
+                  .apply(entry.getCommand(), entry.getVeto(), intake);
       case PROOF -> entry.getProof().getAllowancesList().forEach(moves::allow);
       case JOINED -> hosts.join(entry.getJoined());
       case ADMIT -> entry.getAdmit().getMovesList().forEach(moves::admit);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 
 class LandingsTest {
-  private final LogSpeed log = new LogSpeed(0);
+  private final LogSpeed log = new LogSpeed();
   private final Landings landings = new Landings(log);
 
   @Test
