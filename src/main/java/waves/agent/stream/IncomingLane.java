@@ -19,6 +19,9 @@ final class IncomingLane implements Pump.Client {
 
   private static final double LONGEST_GAP_S = 0.02;
 
+  /** A source wants its answer by its next frame, so a frame waits for half that time at most. */
+  private static final double MOST_PATIENCE_S = 0.004;
+
   private final IncomingStream stream;
   private final TlsChannel channel;
   private final Runnable onClose;
@@ -59,7 +62,7 @@ final class IncomingLane implements Pump.Client {
   }
 
   @Override
-  public void serve(Pump.Seat seat, boolean readable) throws IOException {
+  public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     this.seat = seat;
     for (int reads = 0; readable && reads < MOST_READS_AN_ACK; reads++) {
       readable = channel.read(reader);
@@ -68,7 +71,7 @@ final class IncomingLane implements Pump.Client {
       double nowS = stream.settings.nowS();
       frameGapS += GAP_WEIGHT * (Math.min(nowS - frameAtS, LONGEST_GAP_S) - frameGapS);
       frameAtS = nowS;
-      seat.framesEvery(frameGapS);
+      seat.expect(1 / frameGapS, Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || channel.flush();

@@ -15,6 +15,11 @@ final class Lane {
 
   private static final int MOST_CONNECTIONS = 4;
 
+  /** The allowance holds one frame and the tokens for the next, with a little for a late timer. */
+  private static final double PATIENCE_SHARE = 0.43;
+
+  private static final double MOST_PATIENCE_S = 0.01;
+
   final OutgoingStream stream;
   final Route route;
   final Pacer pacer = new Pacer();
@@ -53,6 +58,12 @@ final class Lane {
   /** The time between full frames. */
   double frameGapS() {
     return cost.ofFrame(fullPayloadBytes) / pacer.bytesPerS();
+  }
+
+  /** For how long after a frame its ack may lie unread, at no cost to the rate. */
+  double patienceS() {
+    double windowS = pacer.allowanceBytes() / pacer.bytesPerS();
+    return Math.min(Math.min(frameGapS(), PATIENCE_SHARE * windowS), MOST_PATIENCE_S);
   }
 
   boolean isSending(double nowS) {

@@ -21,7 +21,7 @@ final class LaneConnection implements Pump.Client {
   private static final double DEAD_S = 3;
 
   /** A frame goes beside another lane's once this much of it is paid for. */
-  private static final double EARLY_SHARE = 0.67;
+  private static final double EARLY_SHARE = 0.5;
 
   /** Then the replies are read, and the pump's other lanes have their turn. */
   private static final int MOST_FRAMES_A_TURN = 8;
@@ -151,14 +151,14 @@ final class LaneConnection implements Pump.Client {
   }
 
   @Override
-  public void serve(Pump.Seat seat, boolean readable) throws IOException {
+  public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     // After a freeze the timer comes first, and the answers that are waiting must count.
     if (readable || overdue(DEAD_S, stream.settings.nowS())) {
       channel.read(reader);
     }
     for (int frames = 0; frames < MOST_FRAMES_A_TURN; frames++) {
       if (!channel.hasUnsent()) {
-        ByteBuffer[] frame = nextFrame(seat, frames == 0 && !readable);
+        ByteBuffer[] frame = nextFrame(seat, tick && frames == 0);
         if (frame.length == 0) {
           return;
         }
@@ -202,7 +202,7 @@ final class LaneConnection implements Pump.Client {
         return NO_FRAME;
       }
       stream.rescueStalled(this, nowS);
-      seat.framesEvery(lane.frameGapS());
+      seat.expect(1 / lane.frameGapS(), stream.ended() ? 0 : lane.patienceS());
       int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
       double earliestS = waitS(ready, EARLY_SHARE, nowS);
       double dueS = waitS(ready, 1, nowS);
@@ -317,6 +317,7 @@ final class LaneConnection implements Pump.Client {
     if (frames > unanswered.size()) {
       throw new ProtocolException("an ack for " + frames + " of " + unanswered.size() + " frames");
     }
+    boolean wasOpen = isOpen();
     stream.outbox.delivered(delivered);
     if (frames > 0) {
       Unanswered frame = unanswered.remove();
@@ -328,7 +329,11 @@ final class LaneConnection implements Pump.Client {
       stalled &= !unanswered.isEmpty();
       stream.answered(frame.sentAtS());
     }
-    stream.wantMore();
+    if (wasOpen) {
+      stream.wantMore();
+    } else {
+      stream.planReading();
+    }
   }
 
   /** Returns when it will count as dead, unless it is answered. */

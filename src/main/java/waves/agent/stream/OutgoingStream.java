@@ -60,6 +60,11 @@ public final class OutgoingStream implements Closeable {
   private volatile @Nullable ReadableByteChannel hypervisor;
   private double takenAtS = Double.NEGATIVE_INFINITY;
   private long expectedBytes;
+  private long aheadBytes;
+
+  /** The reader sleeps until there is room for more than this. */
+  private long worthBytes;
+
   private boolean bulk;
   private boolean ended;
   private volatile boolean closed;
@@ -102,7 +107,7 @@ public final class OutgoingStream implements Closeable {
         leases.forEach((route, lease) ->
             lanes.computeIfAbsent(route, _ -> new Lane(this, route)).renew(lease));
       }
-      wantMore();
+      planReading();
     } finally {
       lock.unlock();
     }
@@ -114,6 +119,7 @@ public final class OutgoingStream implements Closeable {
     lock.lock();
     try {
       expectedBytes = outbox.filledBytes() + remainingBytes / settings.scale();
+      planReading();
     } finally {
       lock.unlock();
     }
@@ -182,9 +188,15 @@ public final class OutgoingStream implements Closeable {
     return outbox.take(bytes, views);
   }
 
+  /** Something has changed how far ahead it should read. */
+  void planReading() {
+    sizeReads();
+    wantMore();
+  }
+
   /** Wakes the reader, if that is worth it. */
   void wantMore() {
-    if (closed || readAheadBytes() > 0) {
+    if (closed || outbox.room(aheadBytes) > worthBytes) {
       wanted.signal();
     }
   }
@@ -226,9 +238,9 @@ public final class OutgoingStream implements Closeable {
       outbox.filled(justRead);
       lanes.values().forEach(Lane::wakeIfFed);
       while (!closed) {
-        long readAheadBytes = readAheadBytes();
-        if (readAheadBytes > 0) {
-          return outbox.space(readAheadBytes);
+        sizeReads();
+        if (outbox.room(aheadBytes) > worthBytes) {
+          return outbox.space(aheadBytes);
         }
         wanted.awaitUninterruptibly();
       }
@@ -239,10 +251,9 @@ public final class OutgoingStream implements Closeable {
   }
 
   /**
-   * How far ahead to read now, or 0 to wait. What is read ahead counts in the pause, so near the
-   * end it is one frame and a moment's sending.
+   * What is read ahead counts in the pause, so near the end it is a frame and a moment's sending.
    */
-  private long readAheadBytes() {
+  private void sizeReads() {
     int frameBytes = 0;
     double bytesPerS = 0;
     double nowS = settings.nowS();
@@ -256,9 +267,8 @@ public final class OutgoingStream implements Closeable {
     long batchBytes =
         (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
     bulk = batchBytes > 2L * frameBytes;
-    long aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
+    aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
     long sipBytes = Math.min(aheadBytes - frameBytes, settings.windowBytes() / 4) / 4;
-    long worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);
-    return outbox.room(aheadBytes) > worthBytes ? aheadBytes : 0;
+    worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);
   }
 }

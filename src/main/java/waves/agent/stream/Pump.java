@@ -15,14 +15,18 @@ import java.util.function.DoubleSupplier;
 /**
  * One thread that serves many connections and never blocks on any. Waking a thread costs more than
  * a small frame does, so when one connection's time has come, those that are nearly due go with it,
- * and from then on they stay in step. And with many slow connections it looks at their sockets only
- * every few milliseconds.
+ * and from then on they stay in step. With many frames to carry it also stops waking for each
+ * arrival, and looks at its sockets once a tick.
  */
 final class Pump {
   /** One end of a lane. Both calls come on the pump's thread. */
   interface Client {
-    /** Does what can be done without waiting, and tells the seat when to come back. */
-    void serve(Seat seat, boolean readable) throws IOException;
+    /**
+     * Does what can be done without waiting, and tells the seat when to come back.
+     *
+     * @param tick what is nearly due should go now
+     */
+    void serve(Seat seat, boolean readable, boolean tick) throws IOException;
 
     /** Must close the connection. */
     void failed(IOException cause);
@@ -33,13 +37,8 @@ final class Pump {
 
   private static final double SHORTEST_NAP_S = 0.0001;
 
-  /** What arrives may wait for this share of the time between the quickest client's frames. */
-  private static final double NAP_SHARE = 0.3;
-
-  private static final double LONGEST_NAP_S = 0.003;
-
-  /** A nap must gather this many frames. */
-  private static final double LEAST_FRAMES_A_NAP = 2;
+  /** It ticks only if a tick gathers this many frames. */
+  private static final double LEAST_FRAMES_A_TICK = 3;
 
   private final Pumps pumps;
   private final DoubleSupplier clock;
@@ -49,6 +48,7 @@ final class Pump {
   private final Consumer<SelectionKey> onReady = key -> ((Seat) key.attachment()).ready();
   private final Thread thread = Thread.ofPlatform().daemon().name("pump").unstarted(this::run);
   private boolean busy;
+  private double tickedAtS = Double.NEGATIVE_INFINITY;
 
   Pump(Pumps pumps, DoubleSupplier clock) throws IOException {
     this.pumps = pumps;
@@ -82,29 +82,39 @@ final class Pump {
 
   private void turn() throws IOException {
     double dueAtS = Double.POSITIVE_INFINITY;
-    double napS = LONGEST_NAP_S;
+    double tickS = Double.POSITIVE_INFINITY;
     double framesPerS = 0;
+    boolean poked = false;
     for (Seat seat : seats) {
-      dueAtS = Math.min(dueAtS, seat.poked ? Double.NEGATIVE_INFINITY : seat.dueAtS);
-      napS = Math.min(napS, NAP_SHARE * seat.frameGapS);
-      framesPerS += 1 / seat.frameGapS;
+      poked |= seat.poked;
+      dueAtS = Math.min(dueAtS, seat.dueAtS);
+      tickS = Math.min(tickS, seat.patienceS);
+      framesPerS += seat.framesPerS;
+    }
+    boolean ticking = busy && tickS * framesPerS >= LEAST_FRAMES_A_TICK;
+    if (ticking) {
+      dueAtS = Math.min(dueAtS, tickedAtS + tickS);
     }
     double waitS = dueAtS - clock.getAsDouble();
-    if (busy && napS * framesPerS >= LEAST_FRAMES_A_NAP) {
-      nap(Math.min(waitS, napS));
-    } else if (waitS < 1e-3) {
+    if (poked) {
+      selector.selectNow(onReady);
+    } else if (ticking || waitS < 1e-3) {
       nap(waitS);
     } else {
       double ms = waitS * 1e3;
       selector.select(onReady, (long) (ms < ROUNDED_FROM_MS ? ms : Math.ceil(ms)));
     }
-    busy = false;
     double nowS = clock.getAsDouble();
     boolean tick = nowS >= dueAtS;
+    if (tick || !busy) {
+      tickedAtS = nowS;
+      busy = false;
+    }
     for (Seat seat : seats) {
-      if (seat.poked || seat.selected || (tick && nowS >= seat.earliestAtS)) {
+      boolean due = tick && nowS >= seat.earliestAtS;
+      if (due || seat.poked || seat.selected) {
         busy = true;
-        seat.serve();
+        seat.serve(tick);
       }
     }
   }
@@ -127,7 +137,8 @@ final class Pump {
     private boolean selected;
     private double earliestAtS = Double.POSITIVE_INFINITY;
     private double dueAtS = Double.POSITIVE_INFINITY;
-    private double frameGapS = Double.POSITIVE_INFINITY;
+    private double framesPerS;
+    private double patienceS = Double.POSITIVE_INFINITY;
 
     private Seat(TlsChannel channel, Client client) throws IOException {
       this.channel = channel;
@@ -155,22 +166,23 @@ final class Pump {
       this.dueAtS = dueAtS;
     }
 
-    /** Says how far apart its frames are. A source's allowance lasts for twice that at least. */
-    void framesEvery(double seconds) {
-      frameGapS = seconds;
+    /** Says how busy it is, and for how long what arrives for it may lie unread. */
+    void expect(double framesPerS, double patienceS) {
+      this.framesPerS = framesPerS;
+      this.patienceS = patienceS;
     }
 
     private void ready() {
       selected = true;
     }
 
-    private void serve() throws IOException {
+    private void serve(boolean tick) throws IOException {
       boolean readable = selected;
       selected = false;
       poked = false;
       try {
         if (key.isValid()) {
-          client.serve(this, readable);
+          client.serve(this, readable, tick);
           key.interestOps(channel.interest());
         }
       } catch (IOException e) {

@@ -48,7 +48,7 @@ public final class StreamSettings {
 
   /** How far the source's hypervisor may run ahead of what the destination has taken. */
   int windowBytes() {
-    return Math.max(512 << 10, (16 << 20) / scale);
+    return Math.max(1 << 20, (16 << 20) / scale);
   }
 
   double nowS() {

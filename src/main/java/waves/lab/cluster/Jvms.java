@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import waves.site.Site;
 
 /**
  * Which just-in-time compilers a lab's JVMs use. A dozen optimising compilers keep two cores busy
@@ -11,6 +12,7 @@ import java.util.List;
  */
 public final class Jvms {
   private static final int CORES_TO_SPARE_FROM = 8;
+  private static final int STREAMS_OF_A_BUSY_AGENT = 8;
   private static final int SMALL_HALL_VMS = 500;
   private static final List<String> QUICK_START =
       List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmn32m");
@@ -47,8 +49,16 @@ public final class Jvms {
     return vms < SMALL_HALL_VMS ? QUICK_START : SMALL_HEAP;
   }
 
-  /** For agents, which carry a small part of their real traffic here. */
-  static List<String> forAgents(Path folder) throws IOException {
+  /**
+   * For agents. Most carry too little here to repay the optimising compiler. Those with many
+   * streams each do repay it, as it takes a third off the cost of a frame.
+   */
+  static List<String> forAgents(Site site, Path folder) throws IOException {
+    double budget = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
+    double streams = Math.min(site.moving().size(), budget / site.limits().streamBytesPerS());
+    if (!fewCores() && 2 * streams / site.hosts().size() >= STREAMS_OF_A_BUSY_AGENT) {
+      return List.of();
+    }
     Path directives = Files.writeString(folder.resolve("agent-compilers.json"), ONLY_CIPHERS);
     return List.of("-XX:CompilerDirectivesFile=" + directives);
   }

@@ -53,7 +53,7 @@ public final class Nodes {
     this.folder = plan.folder();
     this.paths = paths;
     this.sockets = sockets;
-    agentCompilers = Jvms.forAgents(folder.setup());
+    agentCompilers = Jvms.forAgents(plan.world().site(), folder.setup());
     insideClusterFile = folder.setup().resolve("cluster.json");
     Json.write(insideClusterFile, new ClusterFile(paths.schedulers(), plan.credentials()).toJson());
   }
