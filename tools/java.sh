@@ -71,6 +71,13 @@ run_waves() {
     [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
     use_cache scheduler
     ;;
+  survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \
+    schedule | staging | limits | resolve | racks | history | report | replicas | token)
+    # Starting is nearly all of their time, and the schedulers' cache holds their classes too.
+    [[ $# -gt 1 ]] || asks_only=false
+    options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
+    use_cache scheduler
+    ;;
   simulate | audit)
     # One thread waits on memory, so small objects and large pages pay. What outlives one
     # collection is evidence, and stays. Less inlining halves the compiler's work.

@@ -88,7 +88,7 @@ public final class Night {
             .toList();
     for (GuestHistory guest : guests.values()) {
       guest.close(endS);
-      if (!guest.vm().affinityGroup().isEmpty()) {
+      if (!guest.vm().affinityGroup().isEmpty() && !guest.deleted()) {
         groups.computeIfAbsent(guest.vm().affinityGroup(), _ -> new ArrayList<>()).add(guest);
       }
     }
@@ -123,7 +123,9 @@ public final class Night {
 
   /** The guest with the rest of its declared group, if it has one. */
   List<GuestHistory> unitOf(GuestHistory guest) {
-    return groups.getOrDefault(guest.vm().affinityGroup(), List.of(guest));
+    return guest.deleted()
+        ? List.of(guest)
+        : groups.getOrDefault(guest.vm().affinityGroup(), List.of(guest));
   }
 
   /** The oldest moment whose room and settings migration may still be following at this time. */

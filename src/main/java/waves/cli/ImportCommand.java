@@ -80,7 +80,9 @@ final class ImportCommand {
 
     @Override
     public Integer call() throws IOException {
-      return options.write(OpenStack.read(servers, flavors, hypervisors, groups));
+      return options.write(
+          OpenStack.read(
+              servers, flavors, hypervisors, groups, options.spec.commandLine().getErr()::println));
     }
   }
 

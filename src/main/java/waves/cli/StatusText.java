@@ -207,6 +207,10 @@ final class StatusText {
     String silent =
         hosts.silentCount() > 0 ? "; SILENT: " + names(hosts.silent(), hosts.silentCount()) : "";
     out.printf("Agents: %,d of %,d connected%s%n", hosts.connected(), hosts.total(), silent);
+    if (!hosts.unlisted().isEmpty()) {
+      out.println("NOT IN THE INVENTORY, so in no rack: " + names(hosts.unlisted()));
+      out.println("    Add them to hosts.csv, and run: waves survey SITE");
+    }
     if (!hosts.cordoned().isEmpty()) {
       out.println("Cordoned: " + names(hosts.cordoned()));
     }

@@ -2,6 +2,7 @@ package waves.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ import waves.world.WorldWriter;
 /**
  * The run that the JVM watches to make the schedulers' {@link waves.startup.StartCache}. Three of
  * them start, elect a leader and take an inventory and an agent. A simulated night adds the moves.
+ * The commands that talk to a cluster start from the same cache.
  */
 public final class Training {
   private static final int PATIENCE_S = 300;
@@ -28,7 +30,8 @@ public final class Training {
 
   /** Any of these may be needed in a hurry, though this run does not reach them all. */
   private static final Pattern OWN_CLASSES =
-      Pattern.compile("waves/(control|planner|scheduler|lab/(link|relay|hypervisor))/.+\\.class");
+      Pattern.compile(
+          "waves/(cli|control|planner|scheduler|lab/(link|relay|hypervisor))/.+\\.class");
 
   private final Path folder;
   private final ClusterFile cluster;
@@ -72,6 +75,11 @@ public final class Training {
     join();
     run("status", clusterOption, timeout);
     run("replicas", clusterOption);
+    for (String command : List.of("pause", "resume", "racks", "history", "token")) {
+      run(command, clusterOption);
+    }
+    run("status", "--list=waiting", "--json", clusterOption);
+    run("plan", site.toString(), clusterOption);
     loadClasses();
   }
 

@@ -6,6 +6,7 @@ import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 import static waves.site.Units.MBPS;
 
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -171,11 +172,19 @@ public final class SiteCheck {
       return;
     }
     label(place, column, group);
-    String first = groupSpellings.putIfAbsent(column + group.toLowerCase(Locale.ROOT), group);
+    String first =
+        groupSpellings.putIfAbsent(
+            column + Normalizer.normalize(group, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT),
+            group);
     if (first != null && !first.equals(group)) {
       problems.add(
           place,
-          column + " " + quote(group) + " differs from " + quote(first) + " only in letter case");
+          column
+              + " "
+              + quote(group)
+              + " differs from "
+              + quote(first)
+              + " only in letter case or form");
     }
   }
 

@@ -25,7 +25,7 @@ import waves.site.Problems.Place;
 public record Table(List<String> required, List<String> optional) {
   public static final long MOST_BYTES = 256L << 20;
   public static final int MOST_ROWS = 5_000_000;
-  private static final int MOST_TITLE_ROWS = 20;
+  public static final int MOST_TITLE_ROWS = 20;
   private static final String TOO_WIDE =
       "has more cells than the header; quote any cell that holds the separator";
   private static final String SEPARATORS = ",;\t|";

@@ -66,6 +66,18 @@ class AuditTest {
     }
 
     @Test
+    void aDeletedMemberDoesNotSplitItsGroup() {
+      History night =
+          new History()
+              .move("solo", "a1", "b1", 10, 0.05)
+              .add(new Event.Deleted(5, "db", "a2"))
+              .move("web", "a1", "b1", 20, 0.05)
+              .read(900, "web", "b1", Standing.MOVED);
+      holds(night);
+      assertThat(night.judge().longestSplitS()).isZero();
+    }
+
+    @Test
     void aGuestCreatedInTheNightIsDueLikeAnyOther() {
       History night =
           History.clean()

@@ -56,6 +56,44 @@ class ImportCommandTest {
   }
 
   @Test
+  void readsInternalColumnNamesUnderATitle() throws IOException {
+    try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
+        var workbook = new Workbook(out, "test", "1.0")) {
+      fill(
+          workbook.newWorksheet("vInfo"),
+          """
+          Export of 31 January
+          vInfoVMName|vInfoPowerstate|vInfoCPUs|vInfoMemory|vInfoHost|vInfoCluster|vInfoClusterRule|vInfoClusterRuleName
+          web|poweredOn|2|4096|esx-1|old|Affinity|pair
+          """);
+      fill(
+          workbook.newWorksheet("VHOST"),
+          """
+          vHostName|vHostCluster|vHostinMaintenanceMode|vHostNumCpuCores|vHostMemorySize
+          esx-1|old|False|32|262144
+          esx-2|new|False|64|524288
+          esx-3|new|True|64|524288
+          """);
+    }
+    assertThat(waves(RVTOOLS + "old")).isZero();
+    assertThat(site().hosts()).extracting(Host::name).containsExactly("esx-1", "esx-2");
+    assertThat(site().vms())
+        .extracting(Vm::memoryBytes, Vm::affinityGroup)
+        .containsExactly(tuple(4L << 30, "old/pair"));
+  }
+
+  @Test
+  void aServersHostIsItsHypervisorWithOrWithoutTheDomain() throws IOException {
+    writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");
+    write(
+        "hypervisors",
+        Files.readString(folder.resolve("hypervisors")).replace("c1", "c1.example.net"));
+    assertThat(waves(OPENSTACK)).isZero();
+    assertThat(site().hosts()).extracting(Host::name).containsExactly("c1.example.net", "c2");
+    assertThat(site().moving()).extracting(Vm::host).containsExactly("c1.example.net");
+  }
+
+  @Test
   void namesTheChoicesAndNeverOverwrites() throws IOException {
     writeWorkbook();
     assertThat(waves(RVTOOLS + "olde")).isEqualTo(2);
@@ -114,6 +152,10 @@ class ImportCommandTest {
         2030-03-17 17:45:00.000,50.000,6,10.0.0.1,fd00:0::3,100000000
         2030-03-17 17:45:20.000,80.000,6,10.0.0.1,fd00::3,25000000
         2030-03-17 17:45:20.000,10.000,6,10.0.0.1,192.0.2.9,5000000
+        """,
+        """
+        firstSeen;duration;srcAddr;dstAddr;inBytes
+        2030-03-17 17:45:00.000;100.000;10.0.0.1;fd00::3;125000000
         """,
         """
         ts,te,td,sa,da,ibyt,obyt

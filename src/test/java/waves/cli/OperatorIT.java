@@ -149,6 +149,14 @@ class OperatorIT {
     assertThat(ok("racks"))
         .contains("rack-1  safe to power off", "rack-2  occupied: a-3 does not answer");
 
+    var fewer = site.hosts().stream().filter(host -> !host.name().equals("b-3")).toList();
+    SiteWriter.write(
+        new Site(site.links(), site.limits(), site.evacuation(), fewer, site.vms(), List.of()),
+        folder.resolve("fewer"));
+    connect("b-3", List.of());
+    run("survey", folder.resolve("fewer").toString(), "--for", "0s");
+    assertThat(ok("status")).contains("NOT IN THE INVENTORY, so in no rack: b-3");
+
     second.close();
     await().atMost(Duration.ofSeconds(30)).until(() -> json("status").at("/racks/safe").isEmpty());
     assertThat(ok("racks")).contains("rack-1  unknown: a-2 does not answer");

@@ -91,9 +91,16 @@ public final class ApiBench {
       // These agents move nothing, so the evacuation is planned and held at its start.
       var later =
           Evacuate.newBuilder()
+              .setAnyway(true)
               .setInventory(Inventories.encode(site))
               .setStartEpochMs(System.currentTimeMillis() + 3_600_000);
-      time("POST evacuate", 1, 1, () -> client.command(Command.newBuilder().setEvacuate(later)));
+      var checked = Command.newBuilder().setEvacuate(later.clone().setAnyway(false));
+      time("POST evacuate, with the fit check", 1, 1, () -> client.command(checked));
+      time(
+          "POST evacuate, again",
+          1,
+          1,
+          () -> client.command(Command.newBuilder().setEvacuate(later)));
       while (client.status().waves() == 0) {
         Thread.sleep(200);
       }
@@ -136,6 +143,10 @@ public final class ApiBench {
             "/v1/vms",
             "/v1/night",
             "/v1/report",
+            "/v1/report?vms=true",
+            "/v1/openapi.json",
+            "/healthz",
+            "/readyz",
             "/v1/replica",
             "/metrics")) {
       time("GET " + path, 1, 20, () -> raw.toLeader(path, HttpRequest.Builder::GET));
@@ -144,10 +155,22 @@ public final class ApiBench {
   }
 
   private void commands() throws Exception {
-    String dir = folder.resolve("site").toString();
+    Map<String, String> names =
+        Map.of(
+            "VM",
+            vm,
+            "SITE",
+            folder + "/site",
+            "OUT",
+            folder + "/report",
+            "LINK",
+            site.links().getFirst().name(),
+            "HOST",
+            site.hosts().getLast().name());
     for (String line :
         List.of(
             "status",
+            "status --list waiting",
             "why VM",
             "racks",
             "history",
@@ -156,19 +179,29 @@ public final class ApiBench {
             "resume",
             "cancel VM",
             "move VM --first",
+            "budget LINK 1",
+            "budget LINK --reset",
+            "cordon HOST",
+            "cordon HOST --undo",
+            "exclude VM --undo",
+            "limits VM --max-throttle-pct 99",
+            "schedule --deadline +9h",
+            "token",
+            "report --out OUT",
+            "plan SITE",
             "evacuate SITE",
             "survey SITE --for 0s")) {
       String[] args =
           Arrays.stream(line.split(" "))
-              .map(word -> word.equals("VM") ? vm : word.equals("SITE") ? dir : word)
+              .map(word -> names.getOrDefault(word, word))
               .toArray(String[]::new);
       time(
           "waves " + line,
           1,
-          3,
+          5,
           () -> {
             int exit = waves(args).redirectError(Redirect.INHERIT).start().waitFor();
-            if (exit != 0 && !line.startsWith("survey")) {
+            if (exit != 0 && !line.contains("SITE")) {
               throw new IOException("waves " + line + " exited with " + exit);
             }
             return exit;

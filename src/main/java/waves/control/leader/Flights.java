@@ -144,7 +144,7 @@ final class Flights {
     if (part.getStep() == Step.DONE && !flight.sourceSettling) {
       flight.sourceSettling = true;
       boolean resumed = part.getOutcome() != Outcome.LANDED;
-      settle.addAttempts(pause(flight, resumed ? part.getStoppedForS() : 0));
+      settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? part.getStoppedForS() : 0));
     }
     if (flight.undecided() && (isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;

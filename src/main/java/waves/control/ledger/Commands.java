@@ -179,8 +179,11 @@ final class Commands {
   }
 
   private void cordon(Cordon change) throws Refusal {
-    Set<String> cordoned =
-        toggled(ledger.controls().cordoned(), knownHost(change.getHost()), change.getCordoned());
+    Set<String> before = ledger.controls().cordoned();
+    // A cordon outlasts an inventory that leaves its host out, and can still be lifted.
+    String host =
+        before.contains(change.getHost()) ? change.getHost() : knownHost(change.getHost());
+    Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
   }
 

@@ -129,14 +129,19 @@ final class MoveRecords {
     for (Cost cost : abort.getAttemptsList()) {
       Attempt attempt = attempts.find(cost.getAttempt());
       if (attempt != null && undecided(attempt)) {
-        abort(attempt, abort.getReason());
+        abort(attempt.toBuilder(), abort.getReason());
         charge(attempt, cost);
       }
     }
   }
 
+  /** As a side effect of another record, which knows nothing of its cost. */
   void abort(Attempt attempt, String reason) {
-    put(attempt.toBuilder().setOutcome(Outcome.ABORTED));
+    abort(attempt.toBuilder().setUncharged(true), reason);
+  }
+
+  private void abort(Attempt.Builder attempt, String reason) {
+    put(attempt.setOutcome(Outcome.ABORTED));
     ledger.fleet().update(attempt.getVm(), state -> state.setLastFailure(reason));
   }
 
@@ -176,7 +181,9 @@ final class MoveRecords {
         }
       }
       put(next);
-      charge(attempt, cost);
+      charge(
+          attempt,
+          attempt.getUncharged() ? cost : Cost.newBuilder().setPauseS(cost.getPauseS()).build());
       ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
     }
   }

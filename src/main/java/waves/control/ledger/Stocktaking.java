@@ -9,7 +9,7 @@ import waves.site.Vm;
 
 /**
  * Takes an inventory over the one before. The ledger's word on a VM that has moved outranks the
- * operator's files, and a VM with a request is kept though the files leave it out.
+ * operator's files, and a VM of which anything was asked is kept though the files leave it out.
  */
 final class Stocktaking {
   private final Ledger ledger;
@@ -55,7 +55,7 @@ final class Stocktaking {
       return;
     }
     for (Tracked tracked : old.all()) {
-      if (tracked.due() || (tracked.present() && tracked.state().getAttempts() > 0)) {
+      if (tracked.due() || (tracked.present() && matters(tracked))) {
         requireKept(old, tracked.host().name());
       }
     }
@@ -68,7 +68,7 @@ final class Stocktaking {
   private void requireKept(Fleet old, String host) throws Refusal {
     if (!isKept(old, host)) {
       throw new Refusal(
-          "host %s holds VMs that are moving or have moved, so it must stay in the inventory, in %s"
+          "host %s holds VMs that have moved, or that a command named, so it must stay in the inventory, in %s"
               .formatted(host, old.host(host).hall()));
     }
   }
@@ -113,9 +113,21 @@ final class Stocktaking {
     }
   }
 
+  /** Whether the log knows something of it that neither files nor hypervisors could give back. */
+  private static boolean matters(Tracked vm) {
+    VmState state = vm.state();
+    return vm.due()
+        || state.getAttempts() > 0
+        || state.getExcluded()
+        || state.getCancelled()
+        || state.hasMaxDowntimeS()
+        || state.hasMaxThrottle();
+  }
+
   private void keepIfLeftOut(Tracked known) {
-    boolean matters = known.due() || known.state().getAttempts() > 0;
-    if (matters && next.find(known.name()) == null && next.findHost(known.host().name()) != null) {
+    if (matters(known)
+        && next.find(known.name()) == null
+        && next.findHost(known.host().name()) != null) {
       Vm listed = known.listed();
       next.add(listed, carry(known, listed).setFound(Inventories.encode(listed)).build());
     }

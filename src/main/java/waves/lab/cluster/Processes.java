@@ -137,17 +137,16 @@ public final class Processes {
         || (!process.isAlive() && process.exitValue() <= Cluster.SIGNALLED);
   }
 
-  /** The process that runs the node's command now, whoever started it. */
+  /** The process that stands for the node now, whoever started it and with whatever options. */
   public Optional<ProcessHandle> find(Node node) throws IOException {
     synchronized (this) {
       if (isRunning(node.id())) {
         return Optional.of(process(node.id()).toHandle());
       }
     }
-    List<String> own =
-        node.command().subList(node.command().indexOf(Nodes.MAIN), node.command().size());
+    String own = (node.role() == Node.Role.AGENT ? "--host=" : "--id=") + node.name();
     return Survivors.of(folder).stream()
-        .filter(process -> Survivors.arguments(process).containsAll(own))
+        .filter(process -> Survivors.arguments(process).containsAll(List.of(Nodes.MAIN, own)))
         .findAny();
   }
 

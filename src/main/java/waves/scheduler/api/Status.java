@@ -111,6 +111,8 @@ public record Status(
    *
    * @param connected those whose agent has joined and is connected to the leader
    * @param silent the others, but for those declared off
+   * @param unlisted hosts whose agent is connected and that the inventory lacks. No rack counts
+   *     them
    */
   public record Hosts(
       int total,
@@ -118,7 +120,8 @@ public record Status(
       int silentCount,
       List<String> silent,
       List<String> cordoned,
-      List<String> off) {}
+      List<String> off,
+      List<String> unlisted) {}
 
   /**
    * The racks of the hall that is being emptied.

@@ -76,6 +76,10 @@ final class Attention {
       String names = Notice.names(hosts.silent(), hosts.silentCount());
       warn("silent", names, "No agent answers for these hosts.", null);
     }
+    if (!hosts.unlisted().isEmpty()) {
+      String text = "Their agents answer, but no rack counts them. Add them to hosts.csv.";
+      warn("not in the inventory", Notice.names(hosts.unlisted()), text, "waves survey SITE");
+    }
     if (!hosts.cordoned().isEmpty()) {
       String fix = Reason.command("waves cordon --undo", hosts.cordoned().getFirst());
       notices.add(

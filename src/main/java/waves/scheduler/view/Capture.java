@@ -66,6 +66,7 @@ public final class Capture {
             vms,
             rows(flights(_ -> true), vms),
             glance.hosts(),
+            glance.unlisted(),
             links(),
             ledger.assumesMtu(),
             outlook,

@@ -11,13 +11,15 @@ import waves.planner.Outlook;
  * What the leader has heard and forecast, as opposed to what the log holds.
  *
  * @param silent hosts whose agent the leader does not hear
+ * @param unlisted hosts whose agent it hears, and that the inventory lacks
  */
-record Glance(Outlook outlook, List<HostFacts> hosts, Set<String> silent) {
+record Glance(Outlook outlook, List<HostFacts> hosts, Set<String> silent, List<String> unlisted) {
   static final Glance NONE =
       new Glance(
           new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
           List.of(),
-          Set.of());
+          Set.of(),
+          List.of());
 
   /** A copy, for any thread. */
   static Outlook outlook(Dispatcher dispatcher, double nowS) {

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import waves.control.leader.LeaderView;
+import waves.scheduler.api.Status;
 import waves.site.Host;
 
 /** The facts of one inventory's hosts in one term. Only those that change are read again. */
@@ -17,6 +19,7 @@ final class HostBook {
   private final Map<String, Integer> places = new HashMap<>();
   private List<HostFacts> facts = new ArrayList<>();
   private Set<String> silent = new HashSet<>();
+  private final Set<String> unlisted = new TreeSet<>();
 
   HostBook(LeaderView view) {
     hosts = view.ledger().fleet().site().hosts();
@@ -27,6 +30,7 @@ final class HostBook {
         silent.add(host.name());
       }
     }
+    view.ledger().agents().forEach(agent -> noteIfUnlisted(view, agent.getHost()));
   }
 
   /** In the inventory's order. The list never changes. */
@@ -39,8 +43,14 @@ final class HostBook {
     return silent;
   }
 
+  /** The first of the hosts whose agent is connected though the inventory lacks them. */
+  List<String> unlisted() {
+    return unlisted.stream().limit(Status.MOST_LISTED).toList();
+  }
+
   void follow(LeaderView view) {
     Set<String> changed = view.takeChangedHosts();
+    changed.forEach(host -> noteIfUnlisted(view, host));
     changed.retainAll(places.keySet());
     if (changed.isEmpty()) {
       return;
@@ -59,6 +69,14 @@ final class HostBook {
           silent.add(name);
         }
       }
+    }
+  }
+
+  private void noteIfUnlisted(LeaderView view, String host) {
+    if (!places.containsKey(host) && view.reachable(host)) {
+      unlisted.add(host);
+    } else {
+      unlisted.remove(host);
     }
   }
 

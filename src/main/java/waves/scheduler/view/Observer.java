@@ -56,6 +56,6 @@ public final class Observer {
       takenAtRevision = revision;
       takenAtS = view.nowS();
     }
-    return new Glance(outlook, hosts.facts(), hosts.silent());
+    return new Glance(outlook, hosts.facts(), hosts.silent(), hosts.unlisted());
   }
 }

@@ -36,6 +36,7 @@ public final class Picture {
       List<Tracked> vms,
       VmRows rows,
       List<HostFacts> hosts,
+      List<String> unlisted,
       List<Status.LinkStatus> links,
       boolean assumesMtu,
       Outlook outlook,
@@ -206,6 +207,7 @@ public final class Picture {
         silent.size(),
         silent.stream().limit(Status.MOST_LISTED).toList(),
         List.copyOf(facts.settings().getCordonedList()),
-        off);
+        off,
+        facts.unlisted());
   }
 }

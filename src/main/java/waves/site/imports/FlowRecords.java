@@ -38,6 +38,8 @@ public final class FlowRecords {
 
   private static final Dialect CURRENT =
       new Dialect("srcaddr", "dstaddr", "bytes", "outbytes", "firstseen", "duration", "lastseen");
+  private static final Dialect IN_AND_OUT =
+      new Dialect("srcaddr", "dstaddr", "inbytes", "outbytes", "firstseen", "duration", "lastseen");
   private static final Dialect OLD = new Dialect("sa", "da", "ibyt", "obyt", "ts", "td", "te");
 
   private record Pair(String from, String to) {}
@@ -68,7 +70,10 @@ public final class FlowRecords {
 
   public void read(Path file) throws IOException {
     if (Table.readable(file, Table.MOST_BYTES, problems)) {
-      Dialect dialect = OLD.table().describes(file) ? OLD : CURRENT;
+      Dialect dialect =
+          OLD.table().describes(file)
+              ? OLD
+              : IN_AND_OUT.table().describes(file) ? IN_AND_OUT : CURRENT;
       inSummary = false;
       dialect.table().read(file, problems, row -> add(row, dialect));
     }
@@ -138,12 +143,18 @@ public final class FlowRecords {
       lastS =
           Math.max(
               lastS,
-              end.isEmpty()
-                  ? startS + row.number(dialect.duration(), 0)
-                  : Times.epochMs(end) / 1000.0);
+              end.isEmpty() ? startS + durationS(row, dialect) : Times.epochMs(end) / 1000.0);
     } catch (BadInput e) {
       problems.add(row.place(), e.getMessage() + "; with --over, times are not read");
     }
+  }
+
+  /** nfdump prints three decimals, which in a table could otherwise be read as thousands. */
+  private static double durationS(Row row, Dialect dialect) {
+    String text = row.text(dialect.duration());
+    return text.matches("\\d+\\.\\d{3}")
+        ? Double.parseDouble(text)
+        : row.number(dialect.duration(), 0);
   }
 
   private Set<String> vmsAt(Row row, String column) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
@@ -40,6 +42,9 @@ public final class OpenStack {
   private static final Listing GROUPS =
       new Listing("server group list --all-projects --long", List.of("id", "name", "members"));
 
+  /** Nova's default for the longest list in one answer. */
+  private static final int PAGE = 1000;
+
   /** Any other status, ERROR among them, may stand for a guest that runs. */
   private static final Set<String> WITHOUT_MEMORY =
       Set.of("SHUTOFF", "SUSPENDED", "SHELVED", "SHELVED_OFFLOADED", "DELETED", "SOFT_DELETED");
@@ -56,15 +61,26 @@ public final class OpenStack {
   private final Multimap<String, String> apart = LinkedHashMultimap.create();
   private final Multimap<String, String> zonesByHost = LinkedHashMultimap.create();
 
-  private OpenStack() {}
+  private final SetMultimap<String, String> hypervisorsByLabel = LinkedHashMultimap.create();
+  private final Consumer<String> notes;
 
-  public static Export read(Path servers, Path flavors, Path hypervisors, @Nullable Path groups)
+  private OpenStack(Consumer<String> notes) {
+    this.notes = notes;
+  }
+
+  public static Export read(
+      Path servers, Path flavors, Path hypervisors, @Nullable Path groups, Consumer<String> notes)
       throws IOException {
-    return new OpenStack().export(servers, flavors, hypervisors, groups);
+    return new OpenStack(notes).export(servers, flavors, hypervisors, groups);
   }
 
   private Export export(Path servers, Path flavors, Path hypervisors, @Nullable Path groups)
       throws IOException {
+    List<Row> machines = rows(hypervisors, HYPERVISORS);
+    for (Row machine : machines) {
+      String name = machine.text("hypervisor_hostname");
+      hypervisorsByLabel.put(firstLabel(name), name);
+    }
     for (Row flavor : rows(flavors, FLAVORS)) {
       flavorsById.put(flavor.text("id"), flavor);
       flavorsByName.put(flavor.text("name"), flavor);
@@ -73,7 +89,7 @@ public final class OpenStack {
       rows(groups, GROUPS).forEach(this::group);
     }
     List<Guest> vms = rows(servers, SERVERS).stream().map(this::vm).toList();
-    List<Machine> hosts = rows(hypervisors, HYPERVISORS).stream().map(this::host).toList();
+    List<Machine> hosts = machines.stream().map(this::host).toList();
     problems.throwIfAny();
     return new Export(hosts, vms);
   }
@@ -90,13 +106,14 @@ public final class OpenStack {
 
   private Guest vm(Row row) {
     String id = row.text("id");
-    boolean live = !WITHOUT_MEMORY.contains(row.text("status")) && !row.text("host").isEmpty();
+    String host = hypervisor(row);
+    boolean live = !WITHOUT_MEMORY.contains(row.text("status")) && !host.isEmpty();
     Row flavor = live ? flavor(row) : null;
-    zonesByHost.put(row.text("host"), row.text("availability_zone"));
+    zonesByHost.put(host, row.text("availability_zone"));
     return new Guest(
         row.text("name"),
         id,
-        row.text("host"),
+        host,
         List.of(row.text("availability_zone")),
         live,
         flavor == null ? 0 : Math.round(flavor.number("ram") * Units.MIB),
@@ -105,6 +122,25 @@ public final class OpenStack {
         List.copyOf(together.get(id)),
         List.copyOf(apart.get(id)),
         WORDS.splitToStream(row.text("networks")).filter(InetAddresses::isInetAddress).toList());
+  }
+
+  /** Older clients give the compute service's host, which may lack the domain or have one more. */
+  private String hypervisor(Row server) {
+    String host = server.text("host");
+    List<String> alike =
+        hypervisorsByLabel.get(firstLabel(host)).stream()
+            .filter(name -> name.startsWith(host + ".") || host.startsWith(name + "."))
+            .toList();
+    if (hypervisorsByLabel.containsEntry(firstLabel(host), host) || alike.isEmpty()) {
+      return host;
+    } else if (alike.size() > 1) {
+      problems.add(server.place(), "host " + Problems.quote(host) + " could be any of " + alike);
+    }
+    return alike.getFirst();
+  }
+
+  private static String firstLabel(String host) {
+    return host.replaceFirst("\\..*", "");
   }
 
   /** From compute API 2.47 on, a server names its flavor and gives no id. */
@@ -140,6 +176,11 @@ public final class OpenStack {
       JsonNode list = Json.read(file, JsonNode.class);
       if (!list.isArray()) {
         throw new BadInput(file + ": is not a list");
+      }
+      if (list.size() == PAGE) {
+        notes.accept(
+            "%s has exactly %,d entries, where OpenStack cuts a list off. If there are more, an older client needs --limit -1"
+                .formatted(file, PAGE));
       }
       List<Row> rows = new ArrayList<>();
       if (!list.isEmpty()) {

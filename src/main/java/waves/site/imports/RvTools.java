@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -28,6 +29,20 @@ public final class RvTools {
   private static final Table HOSTS = new Table(List.of("host", "cores", "memory"), List.of());
   private static final Table VMS =
       new Table(List.of("vm", "powerstate", "cpus", "memory", "host"), List.of());
+
+  /** The internal names that are more than the sheet's name and the heading. */
+  private static final Map<String, String> INTERNAL =
+      Map.of(
+          "vinfovmname", "vm",
+          "vinfoprimaryipaddress", "primary_ip_address",
+          "vinfoclusterrule", "cluster_rule_s",
+          "vinfoclusterrulename", "cluster_rule_name_s",
+          "vhostname", "host",
+          "vhostnumcpucores", "cores",
+          "vhostmemorysize", "memory",
+          "vhostinmaintenancemode", "in_maintenance_mode",
+          "vhostvsanfaultdomainname", "vsan_fault_domain_name");
+
   private static final Splitter RULES = Splitter.on(',').trimResults().omitEmptyStrings();
   private static final long MOST_UNPACKED_BYTES = 2L << 30;
 
@@ -69,12 +84,16 @@ public final class RvTools {
       ReadableWorkbook workbook, String name, Table table, Function<Row, T> parser)
       throws IOException {
     Sheet sheet =
-        workbook.findSheet(name).orElseThrow(() -> new BadInput(file + ": has no sheet " + name));
+        workbook
+            .getSheets()
+            .filter(each -> Table.key(each.getName()).equals(Table.key(name)))
+            .findFirst()
+            .orElseThrow(() -> new BadInput(file + ": has no sheet " + name));
     String where = file + ":" + name;
     List<T> items = new ArrayList<>();
     try (Stream<org.dhatim.fastexcel.reader.Row> stream = sheet.openStream()) {
       Iterator<org.dhatim.fastexcel.reader.Row> lines = stream.limit(Table.MOST_ROWS).iterator();
-      var rows = table.under(lines.hasNext() ? cells(lines.next()) : List.of(), where, problems);
+      var rows = table.under(headings(lines, table, name), where, problems);
       lines.forEachRemaining(line -> {
         Row row = rows.apply(new Place(where, line.getRowNum()), cells(line));
         if (!row.text(table.required().getFirst()).isEmpty()) {
@@ -83,6 +102,27 @@ public final class RvTools {
       });
     }
     return items;
+  }
+
+  /** The first row that names the table's first column. People put titles above it. */
+  private static List<String> headings(
+      Iterator<org.dhatim.fastexcel.reader.Row> lines, Table table, String sheet) {
+    for (int above = 0; above <= Table.MOST_TITLE_ROWS && lines.hasNext(); above++) {
+      List<String> keys =
+          cells(lines.next()).stream()
+              .map(cell -> shown(Table.key(cell), Table.key(sheet)))
+              .toList();
+      if (keys.contains(table.required().getFirst())) {
+        return keys;
+      }
+    }
+    return List.of();
+  }
+
+  /** RVTools can also export its internal column names, such as vInfoVMName for VM. */
+  private static String shown(String key, String sheet) {
+    String rest = key.startsWith(sheet) ? key.substring(sheet.length()) : "";
+    return rest.isEmpty() ? key : INTERNAL.getOrDefault(key, rest);
   }
 
   private static List<String> cells(org.dhatim.fastexcel.reader.Row line) {

@@ -137,7 +137,9 @@ public final class SiteImport {
     return guests.stream()
         .map(vm ->
             new Vm(
-                names.count(vm.name()) > 1 ? vm.name() + "-" + vm.id() : vm.name(),
+                names.count(vm.name()) > 1
+                    ? vm.name() + "-" + (vm.id().isEmpty() ? vm.host() : vm.id())
+                    : vm.name(),
                 vm.host(),
                 vm.memoryBytes(),
                 vm.vcpus(),

@@ -7,12 +7,15 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import waves.control.proto.Abort;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Allowance;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
+import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.control.proto.Exclude;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Join;
@@ -23,7 +26,9 @@ import waves.control.proto.Proof;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Revert;
+import waves.control.proto.Settle;
 import waves.control.proto.Snapshot;
+import waves.site.Site;
 
 class LedgerTest {
   private final LedgerFixture f = new LedgerFixture();
@@ -40,6 +45,38 @@ class LedgerTest {
     long first = f.admit("db1", "b1", true);
     f.commit(first);
     f.settle(first, "b1", "a1");
+  }
+
+  @Test
+  void anExclusionAndItsHostOutliveFilesThatLeaveThemOut() {
+    f.command(
+        Command.newBuilder().setExclude(Exclude.newBuilder().addVms("spare").setExcluded(true)));
+    f.command(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    Site all = LedgerFixture.SITE;
+    Site without = all.withVms(all.vms().subList(0, 2));
+    f.evacuate(without);
+    assertThat(ledger.fleet().get("spare").state().getExcluded()).isTrue();
+    assertThat(ledger.fleet().get("spare").due()).isFalse();
+
+    var hosts = all.hosts().stream().filter(host -> !host.name().equals("a2")).toList();
+    var smaller =
+        new Site(all.links(), all.limits(), all.evacuation(), hosts, without.vms(), List.of());
+    assertThat(f.evacuate(smaller).getMessage()).contains("a2", "must stay in the inventory");
+  }
+
+  @Test
+  void anAttemptIsChargedOnceWhoeverAbortsIt() {
+    long cancelled = f.admit("lone", "b1", false);
+    cancel("lone");
+    long failed = f.admit("spare", "b2", false);
+    Cost.Builder cost = Cost.newBuilder().setSentBytes(5);
+    f.apply(Entry.newBuilder().setAbort(Abort.newBuilder().addAttempts(cost.setAttempt(failed))));
+    Settle.Builder settle = Settle.newBuilder().setIncarnation(1);
+    f.apply(Entry.newBuilder().setSettle(settle.clone().setHost("a2").addAttempts(cost)));
+    f.apply(
+        Entry.newBuilder().setSettle(settle.setHost("a1").addAttempts(cost.setAttempt(cancelled))));
+    assertThat(ledger.fleet().get("lone").state().getSentBytes()).isEqualTo(5);
+    assertThat(ledger.fleet().get("spare").state().getSentBytes()).isEqualTo(5);
   }
 
   private static Listing listing(long finished, String... running) {
