@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import waves.agent.hypervisor.Guest;
 
-/** Carries out the commands of one attachment, each on its own thread, since some of them wait. */
+/** Carries out the commands of one attachment, on threads of their own where they may wait. */
 record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
   /** Serves until the connection ends. */
   void serve() throws IOException {
@@ -14,7 +14,11 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       wire.send(Reply.done(0, attachment)::write);
       while (true) {
         Request request = Request.read(wire.in);
-        Thread.startVirtualThread(() -> answer(request));
+        if (request.verb() == Request.Verb.PROGRESS) {
+          answer(request);
+        } else {
+          Thread.startVirtualThread(() -> answer(request));
+        }
       }
     } finally {
       machine.detach(attachment);

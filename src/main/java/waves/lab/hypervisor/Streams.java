@@ -9,8 +9,8 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   /** An empty answer to a pull makes the driver ask again, which shows that it is still there. */
   private static final long IDLE_WAIT_MS = Math.round(Outgoing.MIN_ROUND_S * 1e3);
 
-  /** The wait doubles while a held guest writes nothing. A stop ends it at once. */
-  private static final long LONGEST_IDLE_WAIT_MS = 8 * IDLE_WAIT_MS;
+  /** The wait doubles while a held guest has only a trickle to send. A stop ends it at once. */
+  private static final long LONGEST_IDLE_WAIT_MS = 20 * IDLE_WAIT_MS;
 
   void serve(Request request) throws IOException, InterruptedException {
     Copy copy = start(request);
@@ -62,10 +62,10 @@ record Streams(Machine machine, Wire wire, Traps traps) {
         if (answer.remaining() == wanted) {
           machine.wait(waitMs);
           complete = copy.fill(wire, answer);
+          waitMs = Math.min(2 * waitMs, LONGEST_IDLE_WAIT_MS);
         }
       }
-      boolean idle = answer.remaining() == wanted;
-      waitMs = idle ? Math.min(2 * waitMs, LONGEST_IDLE_WAIT_MS) : IDLE_WAIT_MS;
+      waitMs = answer.hasRemaining() ? waitMs : IDLE_WAIT_MS;
       wire.writeAll(answer.putInt(0, answer.position() - Integer.BYTES).flip());
     }
     wire.in.readInt();
