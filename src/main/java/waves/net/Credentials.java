@@ -38,8 +38,11 @@ public final class Credentials {
     Path authorityFile = folder.resolve(AUTHORITY_FILE);
     for (Path needed : new Path[] {own, authorityFile}) {
       if (!Files.isReadable(needed)) {
-        throw new BadInput(
-            "cannot read " + needed + ", which " + identity + " needs; `waves certs` makes it");
+        String cause =
+            Files.notExists(needed)
+                ? "`waves certs` makes it"
+                : "the user " + System.getProperty("user.name") + " has no permission";
+        throw new BadInput("cannot read " + needed + ", which " + identity + " needs; " + cause);
       }
     }
     try {

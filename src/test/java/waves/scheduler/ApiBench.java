@@ -200,7 +200,7 @@ public final class ApiBench {
           1,
           5,
           () -> {
-            int exit = waves(args).redirectError(Redirect.INHERIT).start().waitFor();
+            int exit = waves(args).redirectError(Redirect.DISCARD).start().waitFor();
             if (exit != 0 && !line.contains("SITE")) {
               throw new IOException("waves " + line + " exited with " + exit);
             }

@@ -32,7 +32,7 @@ import waves.site.Site;
 public final class ApiClient implements AutoCloseable {
   public static final String PROTOBUF = "application/x-protobuf";
 
-  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(5);
   private static final UnaryOperator<HttpRequest.Builder> GET = HttpRequest.Builder::GET;
 
   private final ClusterFile cluster;
@@ -117,7 +117,7 @@ public final class ApiClient implements AutoCloseable {
     return get("/v1/night", Night.class);
   }
 
-  /** One scheduler's own view. It is asked once, and has two seconds to answer. */
+  /** One scheduler's own view. It is asked once, and has five seconds to answer. */
   public Replica replica(String id) throws IOException {
     return read(
         transport.to(cluster.scheduler(id), "/v1/replica", GET, REPLICA_TIMEOUT), Replica.class);
