@@ -44,7 +44,16 @@ changed. Seed 1 then passed at loads up to 421. The cause is likely and not prov
 the timing. Nor was it the whole cause: [a later run](../docs/checking.md#results) failed `pause` at a load of 32,
 because schedulers took 4.7 s to start.
 
+## A lab that people steer
+
+A `lab up` folder audited as unknown, since no client recorded what was asked. The cluster's history has every
+command, and reading it would have been least work. But a cluster that lost a lowered budget would then be
+judged by the budget that it remembered. So each command records itself, and the history serves only to cast
+doubt: a command in it that no client recorded makes the promises that it could touch unknown.
+
+The launcher first knew a restarted process by its whole command line. A scheduler restarted with one option
+changed then stayed "killed" to the end, which would have excused every later pause. It now goes by the name.
+
 ## What it does not see
 
-A guest that its tenant deletes during a run looks like one that the system destroyed. A storm or a
-partition excuses any long pause during it, on whichever hosts.
+A storm or a partition excuses any long pause during it, on whichever hosts.

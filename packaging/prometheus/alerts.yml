@@ -35,6 +35,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} agents do not answer. Their racks are not known empty."}
+      - alert: WavesVmsGone
+        expr: delta(waves_gone_vms[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "VMs have stopped running. See `waves status --list gone`."}
       - alert: WavesCountersStale
         expr: waves_link_counters_age_seconds > 60
         for: 1m
