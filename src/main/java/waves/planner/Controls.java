@@ -42,7 +42,7 @@ public record Controls(
         paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, hosts);
   }
 
-  boolean takesVms(String host) {
+  public boolean takesVms(String host) {
     return !cordoned.contains(host) && !off.contains(host);
   }
 

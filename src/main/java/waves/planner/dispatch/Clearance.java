@@ -93,6 +93,10 @@ final class Clearance {
       ticket.blocked = obstacle;
       lineup.setAside(ticket, obstacle.words(), nowS + BLOCKED_LOOK_AGAIN_S);
       return null;
+    } else if (passage.staged() && !split && nowS < splits.restsUntilS(ticket.unit.name())) {
+      String reason = "its group stalled while it was split, moved back, and waits to try again";
+      lineup.setAside(ticket, reason, splits.restsUntilS(ticket.unit.name()));
+      return null;
     } else if (passage.staged() && !split && splits.isStagingAny()) {
       lineup.setAside(
           ticket, "another staged group has first call on the links", nowS + LOOK_AGAIN_S);

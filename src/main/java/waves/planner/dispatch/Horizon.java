@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
+import waves.planner.PreCopy;
+import waves.site.Vm;
 
 /**
  * How much of the night is left, for the links and for each host and rack, and so whose delay would
@@ -39,6 +41,9 @@ final class Horizon {
 
   /** Of two hosts or racks that have no time to lose, one with this share comes first. */
   private static final double LAST_PORT_SHARE = 0.98;
+
+  /** A unit that a busy spell would block keeps this share of the night in hand to wait one out. */
+  private static final double SPELLS_SHARE = 0.12;
 
   /** One count of the queue, as far as it has come. */
   private static final class Count {
@@ -164,10 +169,30 @@ final class Horizon {
       add(count, path, more);
       longestS = Math.max(longestS, more / top);
     }
+    double spellsS = SPELLS_SHARE * sampler.nightS;
+    if (ticket.strict && Double.isFinite(spellsS) && countedLeftS < 2 * spellsS) {
+      longestS += mayBlock(ticket, usableBytesPerS) ? spellsS : 0;
+    }
     ticket.longestS = longestS;
     if (NEAR_END * longestS >= countedLeftS) {
       count.lengthy.add(ticket);
     }
+  }
+
+  /**
+   * Whether the unit could not converge if its guests were as busy as they have been seen to be.
+   */
+  private boolean mayBlock(Ticket ticket, double usableBytesPerS) {
+    double sum = 0;
+    for (int i = 0; i < ticket.paths.size(); i++) {
+      Vm vm = ticket.unit.vms().get(i);
+      double writes = sampler.of(vm).busyBytesPerS * (1 - vm.maxThrottle());
+      sum += writes;
+      if (writes > PreCopy.MOST_LOAD * ticket.paths.get(i).topBytesPerS) {
+        return true;
+      }
+    }
+    return sum > PreCopy.MOST_LOAD * usableBytesPerS;
   }
 
   private boolean waits(String vm) {

@@ -55,7 +55,7 @@ final class Mover {
   /** Since when it has wanted to begin. */
   double wantedSinceS = Double.NEGATIVE_INFINITY;
 
-  /** While it catches up, the others time themselves by it until this, and no longer. */
+  /** Once it is catching up, it is counted on to be ready by this. */
   double awaitedUntilS;
 
   /** If the commit turns out to be this far off, it stops catching up. */

@@ -76,6 +76,10 @@ final class Muster {
     }
     Mover only = convoy.movers.getFirst();
     only.wantedBytesPerS = only.topBytesPerS(supply);
+    if (!only.closing && only.isPastRoundOne()) {
+      only.predict(only.wantedBytesPerS);
+      only.awaitedUntilS = nowS + AWAITED * only.toGoS;
+    }
     only.closing = only.isPastRoundOne();
     only.soon = true;
     convoy.closing = only.closing;

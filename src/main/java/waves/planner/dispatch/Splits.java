@@ -6,8 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
 import waves.planner.Estate.Split;
+import waves.planner.Goal;
 import waves.planner.GroupCopy.Member;
 import waves.planner.Haul;
 import waves.planner.Unit;
@@ -21,11 +23,29 @@ final class Splits {
 
   private static final double RESERVE_SHARE = 0.15;
 
+  /** A member that has not switched over this long after it should have is not counted on. */
+  private static final double OVERDUE_S = 2;
+
+  /** How often a group has turned back, from which split, and until when it rests. */
+  private record Setback(int count, long sinceEpochMs, double untilS) {
+    private static final double FIRST_REST_S = 10;
+    private static final double MOST_REST_S = 300;
+
+    static Setback of(Split split, @Nullable Setback last, double nowS) {
+      int count =
+          last == null ? 1 : last.count + (last.sinceEpochMs == split.sinceEpochMs() ? 0 : 1);
+      double restS = Math.min(MOST_REST_S, FIRST_REST_S * Math.pow(2, count - 1));
+      return new Setback(count, split.sinceEpochMs(), nowS + restS);
+    }
+  }
+
   private final Estate estate;
   private final Convoys convoys;
   private final Sampler sampler;
   private final Set<String> split = new HashSet<>();
   private final Map<String, String> homes = new HashMap<>();
+  private final Map<String, Double> stalledSinceS = new HashMap<>();
+  private final Map<String, Setback> setbacks = new HashMap<>();
   private long homesRevision = -1;
 
   Splits(Estate estate, Convoys convoys, Sampler sampler) {
@@ -58,46 +78,84 @@ final class Splits {
     return convoys.all().stream().anyMatch(convoy -> convoy.staged);
   }
 
-  /** The groups that must turn back now to be whole in time. */
-  List<String> retreats(double roomBytesPerS) {
+  /** When a group that has turned back may be staged again. */
+  double restsUntilS(String group) {
+    Setback last = setbacks.get(group);
+    return last == null ? Double.NEGATIVE_INFINITY : last.untilS;
+  }
+
+  /** The groups that must turn back now to be whole in time, or at all. */
+  List<String> retreats(double roomBytesPerS, double nowS) {
+    stalledSinceS.keySet().retainAll(split);
     List<String> retreats = new ArrayList<>();
     for (Split each : split.isEmpty() ? List.<Split>of() : estate.splits()) {
-      if (!each.retreating() && mustRetreat(each, roomBytesPerS)) {
+      if (each.retreating()) {
+        setbacks.compute(each.group(), (_, last) -> Setback.of(each, last, nowS));
+      } else if (mustRetreat(each, roomBytesPerS, nowS)) {
         retreats.add(each.group());
       }
     }
     return retreats;
   }
 
-  private boolean mustRetreat(Split each, double roomBytesPerS) {
+  private boolean mustRetreat(Split each, double roomBytesPerS, double nowS) {
     var on = new Haul(estate.inventory().limits(), roomBytesPerS);
     var back = new Haul(estate.inventory().limits(), roomBytesPerS);
+    String hall = dueIn(each.group());
     boolean stalled = false;
+    boolean welcome = true;
     for (String name : estate.members(each.group())) {
       Vm vm = estate.vm(name);
       Mover mover = convoys.of(name);
       if (vm == null) {
         continue;
-      } else if (estate.goal(name) == null) {
-        if (vm.host().equals(home(name)) || !estate.reachable(vm.host())) {
+      }
+      if (estate.goal(name) != null) {
+        stalled |= mover == null || isStalled(mover, nowS);
+        on.add(
+            mover == null ? member(vm, "") : mover.member(),
+            mover == null ? (double) vm.memoryBytes() : mover.leftBytes());
+      } else if (estate.host(vm.host()).hall().equals(hall)) {
+        boolean outward = hall.equals(estate.inventory().evacuation().to());
+        String home = home(name);
+        if ((outward && vm.host().equals(home)) || !estate.reachable(vm.host())) {
           return false; // It was there before the evacuation, or cannot leave.
         }
-        back.add(member(vm, home(name)), (double) vm.memoryBytes());
-      } else if (mover == null) {
-        stalled = true;
-        on.add(member(vm, ""), (double) vm.memoryBytes());
-      } else {
-        stalled |= !mover.isStopping() && (!mover.isAble() || mover.convoy.isHopeless());
-        stalled |= mover.convoy.strikes > 2;
-        on.add(mover.member(), mover.leftBytes());
+        welcome &= !outward || (estate.reachable(home) && estate.controls().takesVms(home));
+        back.add(member(vm, outward ? home : ""), (double) vm.memoryBytes());
       }
     }
     double limitS = estate.inventory().limits().maxSplitS();
     double leftS = limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
     double backS = back.timeS();
     double onS = on.timeS();
+    if (!stalled) {
+      stalledSinceS.remove(each.group());
+    }
+    double stalledS = stalled ? nowS - stalledSinceS.computeIfAbsent(each.group(), _ -> nowS) : 0;
+    if (backS >= leftS) {
+      // Too late to be whole in time. It waits as long as the way back would take, and no longer.
+      return welcome && stalledS > backS + OVERDUE_S;
+    }
     boolean lastChance = leftS < BACK_MARGIN * backS + RESERVE_SHARE * limitS;
-    return lastChance && backS < leftS && (stalled || (BACK_MARGIN * onS > leftS && backS < onS));
+    return lastChance && (stalled || (BACK_MARGIN * onS > leftS && backS < onS));
+  }
+
+  /** The hall that the group's remaining members are due in, or empty. */
+  private String dueIn(String group) {
+    for (String name : estate.members(group)) {
+      Goal goal = estate.goal(name);
+      if (goal != null) {
+        return goal.hall();
+      }
+    }
+    return "";
+  }
+
+  private static boolean isStalled(Mover mover, double nowS) {
+    boolean overdue = mover.closing && nowS > mover.awaitedUntilS + OVERDUE_S;
+    return mover.convoy.strikes > 2
+        || (!mover.isStopping() && (overdue || !mover.isAble() || mover.convoy.isHopeless()));
   }
 
   /** The destination is a host's name, or empty if it is not known. */

@@ -12,6 +12,9 @@ final class Ticket {
   final Unit unit;
   final double memoryBytes;
 
+  /** Whether some guest of it may be slowed by little, or not at all. */
+  final boolean strict;
+
   /** Each VM's memory, at hand for counting the queue. */
   final double[] memories;
 
@@ -70,6 +73,7 @@ final class Ticket {
     this.unit = unit;
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
     memoryBytes = Arrays.stream(memories).sum();
+    strict = unit.vms().stream().anyMatch(vm -> vm.maxThrottle() < 0.9);
     resendFactor = Math.max(1, unit.bytes() / memoryBytes);
   }
 }

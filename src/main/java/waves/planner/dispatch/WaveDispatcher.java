@@ -175,7 +175,7 @@ public final class WaveDispatcher implements Dispatcher {
         directives.paces.clear();
         packer.pack(convoys.all(), usableBytesPerS, directives.paces, nowS);
       }
-      directives.retreats.addAll(splits.retreats(usableBytesPerS));
+      directives.retreats.addAll(splits.retreats(usableBytesPerS, nowS));
       if (convoys.all().isEmpty()
           && (lineup.hasHomeless() || !lineup.aside().isEmpty())
           && planning.ageS(nowS) > IDLE_REPLAN_S) {

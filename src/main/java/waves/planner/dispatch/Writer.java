@@ -33,6 +33,9 @@ final class Writer {
   /** The lowest rate of any spell so far. */
   double quietBytesPerS = Double.POSITIVE_INFINITY;
 
+  /** And the highest. */
+  double busyBytesPerS;
+
   /** Whether its rate has ever risen or fallen markedly. */
   boolean hasChanged;
 
@@ -85,6 +88,7 @@ final class Writer {
       needsLong |= rate > before;
     }
     quietBytesPerS = Math.min(quietBytesPerS, rate);
+    busyBytesPerS = Math.max(busyBytesPerS, rate);
     sampledAtS = nowS;
   }
 
