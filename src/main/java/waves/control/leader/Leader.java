@@ -43,6 +43,15 @@ public final class Leader {
   /** A round with the dispatcher in it counts as this many. */
   private static final int STEER_GAPS = 4;
 
+  /**
+   * Both its cost and the events that call for it grow with the moves, so past this many it waits
+   * for more events. A rate that comes free then idles for a few hundredths of a second.
+   */
+  private static final int MOST_MOVES_STEERED_AT_ONCE = 64;
+
+  private static final double STEER_GAP_PER_MOVE_S = 0.000_4;
+  private static final double LONGEST_STEER_GAP_S = 0.04;
+
   private static final double HUSH_POLL_S = 0.005;
 
   private final Ledger ledger;
@@ -252,7 +261,7 @@ public final class Leader {
   private void roundSoon(Urgency urgency) {
     if (urgency != Urgency.NONE) {
       steerDue |= urgency == Urgency.STEER;
-      wakeBy(urgency == Urgency.STEER ? nextSteerAtS : nextRoundAtS);
+      wakeBy(urgency == Urgency.STEER ? Math.min(nextSteerAtS, nextRoundAtS) : nextRoundAtS);
     }
   }
 
@@ -274,7 +283,9 @@ public final class Leader {
       steerDue = true;
       nextSteerAtS = nowS + HUSH_POLL_S;
     } else if (tick || (steerDue && nowS >= nextSteerAtS)) {
-      nextSteerAtS = nowS + STEER_GAPS * gapS;
+      double batchS =
+          STEER_GAP_PER_MOVE_S * (flights.undecided().size() - MOST_MOVES_STEERED_AT_ONCE);
+      nextSteerAtS = nowS + Math.max(STEER_GAPS * gapS, Math.min(batchS, LONGEST_STEER_GAP_S));
       steerDue = dispatcher != null && steer(dispatcher, nowS);
     }
     boolean needsLog = leases.grant(nowS);
