@@ -20,12 +20,16 @@ final class Writer {
   /** Rates that differ by less than this, or than a factor of two, are the same spell. */
   private static final double SAME_BYTES_PER_S = 10 * Units.MB;
 
+  /** Short samples that differ only by the grain are averaged, over about this many. */
+  private static final int MOST_AVERAGED = 6;
+
   private static final int BISECTIONS = 24;
 
   final String vm;
   final Emptiness emptiness;
   private final double memoryBytes;
   private double shortBytes;
+  private int averaged;
 
   /** Unthrottled. Idle until the first sample. */
   Writes writes;
@@ -80,8 +84,10 @@ final class Writer {
       hot = memoryBytes;
       needsLong = true;
     }
-    shortBytes = dirtyBytes;
-    writes = new Writes(rate(dirtyBytes, SHORT_S, hot), hot);
+    boolean agrees = Math.abs(dirtyBytes - shortBytes) <= 3 * Math.sqrt(shortBytes * GRAIN_BYTES);
+    averaged = agrees ? Math.min(averaged + 1, MOST_AVERAGED) : 1;
+    shortBytes += (dirtyBytes - shortBytes) / averaged;
+    writes = new Writes(rate(shortBytes, SHORT_S, hot), hot);
     double rate = writes.bytesPerS();
     if (!isSampled() || differ(rate, before)) {
       hasChanged |= isSampled();

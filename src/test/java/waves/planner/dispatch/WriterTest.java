@@ -38,6 +38,15 @@ class WriterTest {
   }
 
   @Test
+  void samplesThatDifferByTheirNoiseAreAveragedAndAChangeIsNot() {
+    writer.sampledShort(11 * MB, 0);
+    writer.sampledShort(13 * MB, 20);
+    assertThat(writer.writes.bytesPerS()).isCloseTo(24 * MB, withPercentage(1));
+    writer.sampledShort(20 * MB, 40);
+    assertThat(writer.writes.bytesPerS()).isCloseTo(40 * MB, withPercentage(1));
+  }
+
+  @Test
   void aBurstIsToldFromTheQuietSpellBeforeIt() {
     sample(new Writes(20 * MB, 4 * GIB), 0);
     assertThat(writer.isNoisy()).isFalse();
