@@ -40,10 +40,16 @@ public final class Watchdog {
     System.exit(watchdog.watch() ? CANCELLED : 0);
   }
 
-  /** QEMU's first look of its own comes 10 s into a migration, which leaves this time to start. */
+  /**
+   * QEMU's first look of its own comes 10 s into a migration, which leaves this time to start. It
+   * waits a second, since a copy often begins while the one before it is in its pause.
+   */
   Process start() throws IOException {
     return new ProcessBuilder(
             "setsid",
+            "sh",
+            "-c",
+            "sleep 1; exec \"$0\" \"$@\"",
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",

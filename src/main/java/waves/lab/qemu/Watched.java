@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -27,6 +28,9 @@ final class Watched {
   private static final Duration PATIENCE = Duration.ofDays(1);
 
   private static final Duration CHECK_LIMIT = Duration.ofSeconds(60);
+
+  /** A check takes a core, which the rest of the guest's group may need for their resumes. */
+  private static final Duration CHECK_DELAY = Duration.ofMillis(200);
 
   /** A {@code STOP} or a {@code RESUME}, at QEMU's own time. */
   record Turn(Watched copy, double atS, boolean running) {}
@@ -71,6 +75,7 @@ final class Watched {
 
   /** Has the running guest check all of its memory. Silence counts as wrong. */
   boolean saysItIsIntact() {
+    Uninterruptibles.sleepUninterruptibly(CHECK_DELAY);
     try (var port = SocketChannel.open(UnixDomainSocketAddress.of(serial))) {
       CompletableFuture.delayedExecutor(CHECK_LIMIT.toSeconds(), TimeUnit.SECONDS)
           .execute(() -> SecureSocket.closeQuietly(port));
