@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static waves.scheduler.raft.Cluster.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,42 +13,27 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
+import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.TransactionContext;
-import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.IOUtils;
-import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.scheduler.raft.Replicas.Applied;
 
 /** The faults of Ratis without this package's guards. If one stops failing, a guard can go. */
 class PlainRatisIT {
   private static final List<String> IDS = List.of("s0", "s1", "s2");
 
-  private final Map<String, RaftServer> running = new TreeMap<>();
+  private final Map<String, PlainRatis> running = new TreeMap<>();
   private final Network network;
+  private final Path root;
 
   PlainRatisIT(@TempDir Path root) throws IOException {
+    this.root = root;
     network = new Network(root, IDS);
-  }
-
-  @BeforeEach
-  void startAll() throws IOException {
-    for (String id : IDS) {
-      start(id);
-    }
   }
 
   @AfterEach
@@ -58,6 +44,7 @@ class PlainRatisIT {
 
   @Test
   void anOldDiskVotesAtOnceAndAcknowledgedWritesAreLost() throws IOException {
+    start(IDS);
     String leader = leaderAmong(IDS);
     List<String> followers = without(leader);
     await().until(() -> followers.stream().allMatch(id -> info(id).getLastAppliedIndex() >= 0));
@@ -70,15 +57,16 @@ class PlainRatisIT {
     stop(followers.get(1));
 
     network.rewind(followers.get(1));
-    start(followers.get(0));
-    start(followers.get(1));
+    start(followers);
 
     assertThat(read(leaderAmong(followers))).isZero();
   }
 
   @Test
   void aBusyLeaderThatIsCutOffServesStaleReads() throws IOException {
+    start(IDS);
     String old = leaderAmong(IDS);
+    assertThat(read(old)).isZero();
     network.cut(old, true);
 
     await()
@@ -93,27 +81,35 @@ class PlainRatisIT {
     assertThat(read(old)).isZero();
   }
 
-  /** Ours, but with Ratis's own election timer in charge. */
-  static RaftProperties properties(ReplicaConfig config) {
-    RaftProperties properties =
-        RatisSettings.properties(config.listen(), config.dataFolder(), 1000);
-    Rpc.setTimeoutMin(properties, TimeDuration.valueOf(400, TimeUnit.MILLISECONDS));
-    Rpc.setTimeoutMax(properties, TimeDuration.valueOf(600, TimeUnit.MILLISECONDS));
-    return properties;
+  /** On waking, its reader races with its stepping down, and nearly always wins. */
+  @Test
+  void aLeaderThatWasFrozenServesStaleReads() throws IOException {
+    Path folder = Files.createDirectory(root.resolve("processes"));
+    try (var replicas = new Replicas(folder, 3, 0, 0, "-XX:TieredStopAtLevel=1")) {
+      replicas.main = PlainReplicaMain.class;
+      replicas.startAll();
+
+      assertThat(IntStream.range(0, 30).anyMatch(_ -> readsStaleOnWaking(replicas))).isTrue();
+    }
   }
 
-  private void start(String id) throws IOException {
-    ReplicaConfig config = network.plugIn(id, IDS);
-    RaftServer server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(id))
-            .setGroup(RatisSettings.group(config.cluster()))
-            .setProperties(properties(config))
-            .setStateMachine(new Counter())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    running.put(id, server);
-    server.start();
+  private static boolean readsStaleOnWaking(Replicas replicas) {
+    Applied old = replicas.next(_ -> true);
+    replicas.freeze(old.id(), true);
+    Applied fresh =
+        replicas.next(read -> read.count() > old.count() || !read.id().equals(old.id()));
+    int from = replicas.mark();
+    replicas.freeze(old.id(), false);
+    long laterNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500);
+    replicas.next(read -> read.askedNanos() > laterNanos);
+    return replicas.since(from).stream()
+        .anyMatch(read -> read.askedNanos() > fresh.seenNanos() && read.count() < fresh.count());
+  }
+
+  private void start(List<String> ids) throws IOException {
+    for (String id : ids) {
+      running.put(id, new PlainRatis(network.plugIn(id, IDS)));
+    }
   }
 
   private void stop(String id) throws IOException {
@@ -134,47 +130,18 @@ class PlainRatisIT {
   }
 
   private DivisionInfo info(String id) {
-    try {
-      return Objects.requireNonNull(running.get(id)).getDivision(RatisSettings.GROUP).getInfo();
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
+    return ratis(id).info();
   }
 
   private CompletableFuture<RaftClientReply> write(String id) throws IOException {
-    return send(id, RaftClientRequest.writeRequestType());
+    return ratis(id).send(RaftClientRequest.writeRequestType());
   }
 
   private int read(String id) throws IOException {
-    Message count = send(id, RaftClientRequest.readRequestType()).join().getMessage();
-    return Integer.parseInt(count.getContent().toStringUtf8());
+    return PlainRatis.count(ratis(id).send(RaftClientRequest.readRequestType()).join());
   }
 
-  private CompletableFuture<RaftClientReply> send(String id, RaftClientRequest.Type type)
-      throws IOException {
-    return Objects.requireNonNull(running.get(id))
-        .submitClientRequestAsync(
-            RaftClientRequest.newBuilder()
-                .setClientId(ClientId.randomId())
-                .setServerId(RaftPeerId.valueOf(id))
-                .setGroupId(RatisSettings.GROUP)
-                .setMessage(Message.valueOf("one"))
-                .setType(type)
-                .build());
-  }
-
-  private static final class Counter extends BaseStateMachine {
-    private final AtomicInteger count = new AtomicInteger();
-
-    @Override
-    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-      count.incrementAndGet();
-      return super.applyTransaction(transaction);
-    }
-
-    @Override
-    public CompletableFuture<Message> query(Message request) {
-      return CompletableFuture.completedFuture(Message.valueOf(count.toString()));
-    }
+  private PlainRatis ratis(String id) {
+    return Objects.requireNonNull(running.get(id));
   }
 }

@@ -26,21 +26,8 @@ final class ReplicaMain implements LogListener {
 
   /** Takes a cluster file, id, listen address, two folders, entries a second and entry bytes. */
   public static void main(String[] args) throws IOException {
-    ProcessHandle.current()
-        .parent()
-        .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0)));
-    ClusterFile cluster = ClusterFile.read(Path.of(args[0]));
     ReplicaMain state = new ReplicaMain();
-    ReplicatedLog log =
-        RatisLog.start(
-            new ReplicaConfig(
-                cluster,
-                Credentials.load(cluster.credentials(), Identity.scheduler(args[1])),
-                Address.parse(args[2]),
-                Path.of(args[3]),
-                Path.of(args[4]),
-                2_000),
-            state);
+    ReplicatedLog log = RatisLog.start(config(args), state);
     long periodNanos = (long) (TimeUnit.SECONDS.toNanos(1) / Double.parseDouble(args[5]));
     while (!state.failure.isDone()) {
       long term = state.leadingTerm;
@@ -55,12 +42,28 @@ final class ReplicaMain implements LogListener {
     System.exit(3);
   }
 
+  /** Also has this process end with its parent. */
+  static ReplicaConfig config(String[] args) throws IOException {
+    ProcessHandle.current()
+        .parent()
+        .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0)));
+    ClusterFile cluster = ClusterFile.read(Path.of(args[0]));
+    return new ReplicaConfig(
+        cluster,
+        Credentials.load(cluster.credentials(), Identity.scheduler(args[1])),
+        Address.parse(args[2]),
+        Path.of(args[3]),
+        Path.of(args[4]),
+        2_000);
+  }
+
   @Override
   public void apply(long index, long term, byte[] entry) {
     long submittedNanos = ByteBuffer.wrap(entry).getLong();
     hash = 31 * hash + submittedNanos;
     long latencyNanos = term == leadingTerm ? System.nanoTime() - submittedNanos : -1;
-    System.out.println(++count + " " + hash + " " + term + " " + latencyNanos);
+    System.out.println(
+        ++count + " " + hash + " " + term + " " + latencyNanos + " " + submittedNanos);
   }
 
   @Override

@@ -3,6 +3,7 @@ package waves.scheduler.raft;
 import static waves.scheduler.raft.Cluster.await;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +19,14 @@ import waves.site.Json;
 /** Replicas as processes under load. It notices if any two ever apply different entries. */
 final class Replicas implements AutoCloseable {
   /** A line of {@link ReplicaMain}'s. Only the leader that submitted an entry has its latency. */
-  record Applied(String id, long count, long hash, long term, long latencyNanos, long seenNanos) {
+  record Applied(
+      String id,
+      long count,
+      long hash,
+      long term,
+      long latencyNanos,
+      long askedNanos,
+      long seenNanos) {
     boolean byLeader() {
       return latencyNanos >= 0;
     }
@@ -26,6 +34,7 @@ final class Replicas implements AutoCloseable {
 
   final Network network;
   final List<String> ids;
+  Class<?> main = ReplicaMain.class;
   private final Path root;
   private final List<String> load;
   private final List<String> jvmOptions;
@@ -64,7 +73,7 @@ final class Replicas implements AutoCloseable {
             "--enable-native-access=ALL-UNNAMED",
             "-cp",
             System.getProperty("java.class.path"),
-            ReplicaMain.class.getName(),
+            main.getName(),
             clusterFile.toString(),
             id,
             config.listen().toString(),
@@ -88,9 +97,13 @@ final class Replicas implements AutoCloseable {
     process(id).onExit().join();
   }
 
-  void freeze(String id, boolean frozen) throws IOException {
+  void freeze(String id, boolean frozen) {
     String signal = "kill -" + (frozen ? "STOP " : "CONT ") + process(id).pid();
-    new ProcessBuilder("sh", "-c", signal).start().onExit().join();
+    try {
+      new ProcessBuilder("sh", "-c", signal).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Waits for an entry that is applied from now on and fits a description. */
@@ -126,7 +139,7 @@ final class Replicas implements AutoCloseable {
   private synchronized void record(String id, String line) {
     long[] values = Arrays.stream(line.split(" ")).mapToLong(Long::parseLong).toArray();
     Applied applied =
-        new Applied(id, values[0], values[1], values[2], values[3], System.nanoTime());
+        new Applied(id, values[0], values[1], values[2], values[3], values[4], System.nanoTime());
     history.add(applied);
     if (hashes.computeIfAbsent(applied.count(), _ -> applied.hash()) != applied.hash()) {
       divergent.add(applied);
