@@ -121,13 +121,16 @@ final class Succession {
         .collect(Collectors.toSet());
   }
 
+  /** Those that should go first, or are going already. */
   private long betters(Follower now, Map<String, Report> reports) {
     Comparator<Map.Entry<String, Report>> merit =
         Map.Entry.<String, Report>comparingByValue(Comparator.comparing(Succession::logEnd))
             .thenComparing(Map.Entry.comparingByKey(Comparator.reverseOrder()));
     return reports.entrySet().stream()
-        .filter(peer -> peer.getValue().getEager())
-        .filter(peer -> merit.compare(peer, Map.entry(self, now.own())) > 0)
+        .filter(peer ->
+            peer.getValue().getLeadsOrStands()
+                ? peer.getValue().getTerm() >= now.own().getTerm()
+                : peer.getValue().getEager() && merit.compare(peer, Map.entry(self, now.own())) > 0)
         .count();
   }
 
