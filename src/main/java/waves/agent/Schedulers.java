@@ -1,8 +1,7 @@
 package waves.agent;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -10,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
-import waves.net.ClusterFile;
+import waves.net.Address;
 import waves.net.Connection;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -19,25 +18,24 @@ import waves.net.Redialer;
 /** A connection to every scheduler, so that a new leader or a decision needs no dialling. */
 final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToScheduler> {
   private static final Logger LOG = LoggerFactory.getLogger(Schedulers.class);
+  private static final int MAX_SCHEDULERS = 64;
   private static final int MAX_UNHANDLED = 64;
 
   private final Loop loop;
   private final Prober prober;
-  private final List<Redialer> redialers = new ArrayList<>();
+  private final AgentConfig config;
+  private final Credentials credentials;
+  private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
+  private boolean closed;
 
   Schedulers(AgentConfig config, Credentials credentials, Loop loop) {
     this.loop = loop;
     prober = new Prober(config.localAddress());
-    for (ClusterFile.Scheduler scheduler : config.cluster().schedulers()) {
-      redialers.add(
-          Redialer.start(
-              credentials.context(Identity.scheduler(scheduler.id())::equals),
-              config.localAddress(),
-              scheduler.agent(),
-              Connection.handler(ToAgent.parser(), this)));
-    }
+    this.config = config;
+    this.credentials = credentials;
+    config.cluster().schedulers().forEach(scheduler -> dial(scheduler.id(), scheduler.agent()));
   }
 
   @Override
@@ -61,6 +59,10 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
 
   @Override
   public void received(Connection<ToScheduler> connection, ToAgent message) {
+    if (message.hasMembers()) {
+      message.getMembers().getAddressesMap().forEach((id, at) -> dial(id, Address.parse(at)));
+      return;
+    }
     if (message.hasProbe()) {
       prober.probe(
           message.getProbe(),
@@ -87,7 +89,21 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   }
 
   @Override
-  public void close() {
-    redialers.forEach(Redialer::close);
+  public synchronized void close() {
+    closed = true;
+    redialers.values().forEach(Redialer::close);
+  }
+
+  /** One that seems to have been replaced is still dialled, since the news may be the older. */
+  private synchronized void dial(String id, Address address) {
+    if (!closed && !redialers.containsKey(id) && redialers.size() < MAX_SCHEDULERS) {
+      redialers.put(
+          id,
+          Redialer.start(
+              credentials.context(Identity.scheduler(id)::equals),
+              config.localAddress(),
+              address,
+              Connection.handler(ToAgent.parser(), this)));
+    }
   }
 }

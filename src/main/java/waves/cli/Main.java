@@ -62,6 +62,7 @@ public final class Main {
           "report",
           "replicas",
           "token",
+          "revoke",
           "generate",
           "import",
           "completion");

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,7 +64,12 @@ final class ReplicasCommand extends ClientCommand {
                     () -> probe(client, one.id()), Thread::startVirtualThread))
             .toList();
     List<Probe> probes = asked.stream().map(CompletableFuture::join).toList();
-    print(probes, out -> probes.forEach(probe -> describe(probe, out)));
+    print(
+        probes,
+        out -> {
+          probes.forEach(probe -> describe(probe, out));
+          noteNewMembers(probes, out);
+        });
     boolean led =
         probes.stream()
             .anyMatch(
@@ -84,6 +91,15 @@ final class ReplicasCommand extends ClientCommand {
     } catch (IOException e) {
       return new Probe(id, null, e.getMessage());
     }
+  }
+
+  private static void noteNewMembers(List<Probe> probes, PrintWriter out) {
+    Set<String> unlisted = new TreeSet<>();
+    for (Probe probe : probes) {
+      unlisted.addAll(probe.replica() == null ? List.of() : probe.replica().members());
+    }
+    probes.forEach(probe -> unlisted.remove(probe.id()));
+    unlisted.forEach(id -> out.println(id + ": a member that this cluster file lacks"));
   }
 
   private static void describe(Probe probe, PrintWriter out) {

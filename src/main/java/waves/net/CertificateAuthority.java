@@ -46,7 +46,6 @@ public final class CertificateAuthority {
   private static final X500Name NAME = new X500Name("CN=waves cluster authority");
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(825);
-  private static final Duration BACKDATED = Duration.ofDays(30);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path folder;
@@ -193,7 +192,7 @@ public final class CertificateAuthority {
     return new JcaX509v3CertificateBuilder(
         NAME,
         new BigInteger(127, RANDOM),
-        Date.from(now.minus(BACKDATED)),
+        Date.from(now.minus(Revocations.BACKDATED)),
         Date.from(now.plus(life)),
         subject,
         pair.getPublic());

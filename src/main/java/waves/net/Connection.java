@@ -68,6 +68,17 @@ public final class Connection<O extends MessageLite> implements Closeable {
     return socket.peer();
   }
 
+  /** Closes the connection if the peer's certificate is among these, and says whether it is. */
+  public boolean closeIfRevoked(Revocations revocations) {
+    try {
+      socket.check(revocations);
+      return false;
+    } catch (IOException e) {
+      fail(e);
+      return true;
+    }
+  }
+
   /**
    * Queues a message without blocking. A message or a backlog past the limits closes the
    * connection, so the peer never sees a gap.

@@ -17,6 +17,7 @@ public final class Redialer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
   private static final long FIRST_WAIT_MS = 100;
   private static final long REFUSED_WAIT_MS = 400;
+  private static final int QUICK_DIALS = 100;
   private static final long LONGEST_WAIT_MS = 1_000;
 
   private final Thread thread;
@@ -48,17 +49,19 @@ public final class Redialer implements Closeable {
       SecureSocket.Handler handler) {
     long waitMs = FIRST_WAIT_MS;
     String lastFailure = "";
+    int refusals = 0;
     while (true) {
       long dialledAt = System.nanoTime();
       try (SecureSocket socket =
           SecureSocket.dial(context, new Socket(Proxy.NO_PROXY), from, address)) {
         handler.serve(socket);
         lastFailure = "";
+        refusals = 0;
         if (System.nanoTime() - dialledAt > LONGEST_WAIT_MS * 1_000_000) {
           waitMs = FIRST_WAIT_MS;
         }
       } catch (IOException e) {
-        if (e instanceof ConnectException) {
+        if (e instanceof ConnectException && refusals++ < QUICK_DIALS) {
           // A refusal costs both ends next to nothing, and a stopped guest may wait for this dial.
           waitMs = Math.min(waitMs, REFUSED_WAIT_MS);
         }

@@ -8,6 +8,8 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,15 @@ public final class SecureSocket implements Closeable {
   /** Whom the peer's certificate names. */
   public Identity peer() {
     return peer;
+  }
+
+  /** Throws if the peer's certificate is among these. */
+  void check(Revocations revocations) throws IOException {
+    try {
+      revocations.check((X509Certificate) tls.getSession().getPeerCertificates()[0]);
+    } catch (CertificateException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   boolean dialled() {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +23,9 @@ import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.net.ClusterFile;
 import waves.net.ProcessClock;
+import waves.net.Revocations;
 import waves.planner.LinkReading;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -55,6 +58,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
   private volatile boolean leading;
+  private volatile Revocations revocations = Revocations.NONE;
 
   CoreDriver(Scheduler.Config config, MeterRegistry meters, Consumer<Throwable> failed)
       throws IOException {
@@ -160,6 +164,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
+  public Revocations revocations() {
+    return revocations;
+  }
+
+  @Override
   public ReplicatedLog log() {
     return log;
   }
@@ -176,6 +185,11 @@ final class CoreDriver implements Backend, AutoCloseable {
     log.close();
     loop.close();
     planning.shutdownNow();
+  }
+
+  private void noteRevocations() {
+    revocations = new Revocations(core.ledger().settings().getRevokedEpochMsMap());
+    agents.shutOut(revocations);
   }
 
   private Capture capture(LeaderView view) {
@@ -276,6 +290,9 @@ final class CoreDriver implements Backend, AutoCloseable {
             entries.record(ready.entry(), core.ledger());
           }
           core.applied(term, ready.entry(), ready.intake(), clock.nowS());
+          if (ready.entry().getCommand().hasRevoke()) {
+            noteRevocations();
+          }
         });
       } catch (InvalidProtocolBufferException e) {
         loop.close();
@@ -310,7 +327,15 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void restore(InputStream in) throws IOException {
       var snapshot = waves.control.proto.Snapshot.parseFrom(in);
-      loop.post(() -> core.restore(snapshot));
+      loop.post(() -> {
+        core.restore(snapshot);
+        noteRevocations();
+      });
+    }
+
+    @Override
+    public void membersAre(List<ClusterFile.Scheduler> members) {
+      loop.post(() -> agents.announce(members));
     }
 
     @Override

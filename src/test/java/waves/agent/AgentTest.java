@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Join;
+import waves.control.proto.Members;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.control.proto.ToAgent;
@@ -104,6 +105,25 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   void endsWhenALaterIncarnationHasJoined() {
     welcome(2);
     assertThat(running).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void dialsASchedulerThatItsFileLacks() throws Exception {
+    Identity fresh = Identity.scheduler("fresh");
+    CertificateAuthority.open(folder).issue(List.of(fresh));
+    try (var port = new Acceptor(ANY_PORT, 4)) {
+      port.start(
+          Credentials.load(folder, fresh).context(_ -> true),
+          Thread.ofVirtual().factory(),
+          Connection.handler(ToScheduler.parser(), this));
+
+      var members = Members.newBuilder().putAddresses("fresh", "127.0.0.1:" + port.port());
+      connection.send(ToAgent.newBuilder().setMembers(members).build());
+
+      connection = connections.take();
+      welcome(2);
+      assertThat(running).succeedsWithin(Duration.ofSeconds(30));
+    }
   }
 
   @Test

@@ -1,26 +1,40 @@
 package waves.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static waves.scheduler.LocalCluster.OPERATOR;
+import static waves.scheduler.LocalCluster.VIEWER;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.Command;
+import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
+import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.ReadToken;
 import waves.site.SiteReader;
 
-/** The two repairs that need an operator, by the commands that the manual gives. */
+/** The repairs that need an operator, by the commands that the manual gives. */
 class ReplicasIT {
   private static final StillDispatcher STILL = new StillDispatcher(60, Map.of());
 
@@ -60,7 +74,8 @@ class ReplicasIT {
   @Test
   void aReplacementBecomesPartOfTheMajority() throws IOException {
     try (LocalCluster next = cluster.replacing("s2", "s3");
-        ApiClient nextClient = next.client(OPERATOR)) {
+        ApiClient nextClient = next.client(OPERATOR);
+        var agent = new IdleAgent(cluster, "b-1", List.of())) {
       assertThat(replicas(next, "--replace s2")).startsWith("exit 2").contains("go together");
       cluster.stop("s2");
       assertThat(replicas(next, "--replace s7 --with s3")).contains("must be a member");
@@ -72,8 +87,61 @@ class ReplicasIT {
       assertThat(replicas(next, "--replace s2 --with s3"))
           .startsWith("exit 0")
           .contains("the members are s0, s1, s3");
+      assertThat(replicas(cluster, "")).contains("s3: a member that this cluster file lacks");
+      until(() -> next.file.scheduler("s3").agent().toString().equals(agent.members().get("s3")));
       cluster.stop("s0");
       assertThat(nextClient.status().vms().due()).isEqualTo(14);
+
+      // s0 lacks this command, so s3 leads next. The old file does not name it.
+      nextClient.command(Command.newBuilder().setSetPaused(true));
+      cluster.stop("s1");
+      cluster.start("s0", _ -> STILL);
+      assertThat(client.status().leader()).isEqualTo("s3");
+    }
+  }
+
+  @Test
+  void aRevokedUserAndHostStayOutAfterAFailoverUntilTheyHaveNewCertificates() throws Exception {
+    String token =
+        ReadToken.issue(cluster.credentials(VIEWER), System.currentTimeMillis() + 600_000);
+    try (ApiClient viewer = cluster.client(VIEWER);
+        var _ = new IdleAgent(cluster, "b-1", List.of())) {
+      until(() -> agentsAt("s0") + agentsAt("s1") + agentsAt("s2") == 3);
+      assertThat(statusWith(token)).isEqualTo(200);
+
+      assertThat(waves(cluster, "revoke scheduler:s0")).startsWith("exit 2");
+      assertThat(waves(cluster, "revoke vera")).startsWith("exit 2").contains("viewer:NAME");
+      assertThat(waves(cluster, "revoke viewer:vera")).startsWith("exit 0");
+      assertThat(waves(cluster, "revoke agent:b-1")).startsWith("exit 0");
+      String leader = client.status().leader();
+      cluster.stop(leader);
+      cluster.start(leader, _ -> STILL);
+
+      assertThat(client.actions()).extracting(Action::detail).contains("revoke agent:b-1");
+      until(() -> agentsAt("s0") + agentsAt("s1") + agentsAt("s2") == 0);
+      assertThatThrownBy(viewer::status).hasMessageContaining("viewer:vera is revoked");
+      until(() -> statusWith(token) == 401);
+      until(() -> {
+        Files.delete(VIEWER.file(cluster.file.credentials()));
+        try (ApiClient renewed = cluster.client(VIEWER)) {
+          return renewed.status().vms().due() == 14;
+        }
+      });
+    }
+  }
+
+  private int agentsAt(String id) throws IOException {
+    return client.replica(id).agents();
+  }
+
+  private int statusWith(String token) throws Exception {
+    var anonymous = SSLContext.getInstance("TLS");
+    anonymous.init(
+        null, new TrustManager[] {cluster.credentials(OPERATOR).trustManager(_ -> true)}, null);
+    URI status = URI.create("https://" + cluster.file.scheduler("s0").api() + "/v1/status");
+    try (var http = HttpClient.newBuilder().sslContext(anonymous).build()) {
+      var request = HttpRequest.newBuilder(status).header("Authorization", "Bearer " + token);
+      return http.send(request.build(), BodyHandlers.discarding()).statusCode();
     }
   }
 
@@ -82,7 +150,11 @@ class ReplicasIT {
   }
 
   private static String replicas(LocalCluster of, String options) {
-    String[] line = ("replicas " + options + " --cluster=").split(" +");
+    return waves(of, "replicas " + options);
+  }
+
+  private static String waves(LocalCluster of, String words) {
+    String[] line = (words + " --cluster=").split(" +");
     line[line.length - 1] += of.path;
     var text = new StringWriter();
     var out = new PrintWriter(text, true);

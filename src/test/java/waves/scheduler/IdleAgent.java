@@ -2,6 +2,7 @@ package waves.scheduler;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +30,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   private final Set<Connection<ToScheduler>> open = ConcurrentHashMap.newKeySet();
   private final List<Guest> guests;
   private final List<Redialer> dialers;
+  private volatile Map<String, String> members = Map.of();
   private volatile long follows;
   private volatile long incarnation;
 
@@ -52,6 +54,11 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
     Thread.startVirtualThread(this::join);
   }
 
+  /** As a scheduler last told them. */
+  public Map<String, String> members() {
+    return members;
+  }
+
   @Override
   public void opened(Connection<ToScheduler> connection) {
     open.add(connection);
@@ -66,6 +73,8 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
     } else if (message.hasGrant() && message.getGrant().getListingSeq() == 0 && incarnation > 0) {
       var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(1).setAnswered(true);
       connection.send(ToScheduler.newBuilder().setListing(listing.addAllGuests(guests)).build());
+    } else if (message.hasMembers()) {
+      members = message.getMembers().getAddressesMap();
     } else if (message.hasProbe()) {
       var probed = Probed.newBuilder().setId(message.getProbe().getId());
       message.getProbe().getAddressesList().forEach(_ -> probed.addErrors("Connection refused"));

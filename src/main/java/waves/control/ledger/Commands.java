@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
@@ -24,13 +25,16 @@ import waves.site.Units;
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
 final class Commands {
   private static final double MOST_THROTTLE = 0.99;
+  private static final int MOST_REVOKED = 10_000;
+  private static final Pattern REVOCABLE = Pattern.compile("(agent|operator|viewer):.{1,255}");
   private static final Set<Command.BodyCase> SETTINGS_ALONE =
       EnumSet.of(
           Command.BodyCase.SET_PAUSED,
           Command.BodyCase.SET_SCHEDULE,
           Command.BodyCase.SET_BUDGET,
           Command.BodyCase.ALLOW_STAGING,
-          Command.BodyCase.CORDON);
+          Command.BodyCase.CORDON,
+          Command.BodyCase.REVOKE);
 
   private final Ledger ledger;
   private final MoveRecords moves;
@@ -91,7 +95,7 @@ final class Commands {
   }
 
   private Reply.Builder carryOut(Command command, @Nullable Intake intake) throws Refusal {
-    if (!ledger.hasInventory() && intake == null) {
+    if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
       throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
     }
     switch (command.getBodyCase()) {
@@ -116,6 +120,7 @@ final class Commands {
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> hosts.powerOff(knownHost(command.getResolveHostOff()));
       case RESOLVE_VM -> resolve(command.getResolveVm(), command.getUser());
+      case REVOKE -> revoke(command.getRevoke());
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
     return Reply.newBuilder();
@@ -185,6 +190,18 @@ final class Commands {
         before.contains(change.getHost()) ? change.getHost() : knownHost(change.getHost());
     Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
+  }
+
+  private void revoke(String identity) throws Refusal {
+    if (identity.startsWith("scheduler:")) {
+      throw new Refusal("a scheduler cannot be revoked; give the cluster new credentials");
+    } else if (!REVOCABLE.matcher(identity).matches()) {
+      throw new Refusal("name agent:HOST, operator:NAME or viewer:NAME");
+    } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED) {
+      throw new Refusal("too many are revoked already; give the cluster new credentials");
+    }
+    long atMs = Math.max(epochMs, ledger.settings().getRevokedEpochMsOrDefault(identity, 0));
+    ledger.changeSettings(s -> s.putRevokedEpochMs(identity, atMs));
   }
 
   private static Set<String> toggled(Set<String> names, String name, boolean on) {

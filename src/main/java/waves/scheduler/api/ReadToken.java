@@ -13,6 +13,7 @@ import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.Revocations;
 import waves.net.Role;
 
 /**
@@ -48,7 +49,7 @@ public final class ReadToken {
   }
 
   /** Whom a valid token names, by the authority that {@code own} trusts. */
-  public static Identity check(String token, Credentials own, long nowEpochMs)
+  public static Identity check(String token, Credentials own, Revocations revoked, long nowEpochMs)
       throws GeneralSecurityException {
     String[] parts = token.split("\\.", -1);
     if (parts.length != 3) {
@@ -64,6 +65,7 @@ public final class ReadToken {
           (X509TrustManager)
               own.trustManager(user -> user.role() == Role.OPERATOR || user.role() == Role.VIEWER);
       trust.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
+      revoked.check(certificate);
       long expiresEpochMs = Long.parseLong(parts[1]);
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(certificate);

@@ -12,14 +12,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
 import waves.net.Credentials;
@@ -39,17 +42,21 @@ public final class Transport implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
-  private final List<Scheduler> schedulers;
+  /** Those of the cluster file, and then any leader that a redirect has named. */
+  private final CopyOnWriteArrayList<Target> schedulers = new CopyOnWriteArrayList<>();
+
   private final Duration patience;
   private final HttpClient http;
   private volatile int lastLeader;
+
+  private record Target(String id, Address api) {}
 
   private record Answer(
       int from, @Nullable HttpResponse<byte[]> response, @Nullable Throwable error) {}
 
   /** A transport that gives up on a request after {@code patience}. */
   public Transport(ClusterFile cluster, Credentials credentials, Duration patience) {
-    this.schedulers = cluster.schedulers();
+    cluster.schedulers().forEach(each -> schedulers.add(new Target(each.id(), each.api())));
     this.patience = patience;
     http =
         HttpClient.newBuilder()
@@ -92,7 +99,7 @@ public final class Transport implements AutoCloseable {
         } else {
           Problem problem = problem(answer.response());
           troubles.put(id, problem.error());
-          int hinted = indexOf(problem.leader());
+          int hinted = indexOf(problem.leader(), answer.response());
           // A hint that names a dead leader must not keep the others from being asked.
           if (hinted >= 0 && !open.containsKey(hinted) && refusals < 2) {
             next = hinted;
@@ -120,7 +127,7 @@ public final class Transport implements AutoCloseable {
       Duration timeout)
       throws IOException {
     try {
-      return http.send(build(scheduler, path, request, timeout), BodyHandlers.ofByteArray());
+      return http.send(build(scheduler.api(), path, request, timeout), BodyHandlers.ofByteArray());
     } catch (IOException e) {
       throw new IOException(scheduler.id() + " at " + scheduler.api() + ": " + describe(e), e);
     } catch (InterruptedException e) {
@@ -142,14 +149,14 @@ public final class Transport implements AutoCloseable {
   }
 
   private CompletableFuture<HttpResponse<byte[]>> send(
-      Scheduler to, String path, UnaryOperator<HttpRequest.Builder> request, Duration timeout) {
-    return http.sendAsync(build(to, path, request, timeout), BodyHandlers.ofByteArray());
+      Target to, String path, UnaryOperator<HttpRequest.Builder> request, Duration timeout) {
+    return http.sendAsync(build(to.api(), path, request, timeout), BodyHandlers.ofByteArray());
   }
 
   private static HttpRequest build(
-      Scheduler to, String path, UnaryOperator<HttpRequest.Builder> request, Duration timeout) {
+      Address to, String path, UnaryOperator<HttpRequest.Builder> request, Duration timeout) {
     return request
-        .apply(HttpRequest.newBuilder(URI.create("https://" + to.api() + path)))
+        .apply(HttpRequest.newBuilder(URI.create("https://" + to + path)))
         .header(DIRECT_HEADER, "true")
         .timeout(timeout)
         .build();
@@ -160,8 +167,16 @@ public final class Transport implements AutoCloseable {
     return status != 307 && status != 429 && status != 503;
   }
 
-  private int indexOf(@Nullable String id) {
-    return schedulers.stream().map(Scheduler::id).toList().indexOf(id);
+  private int indexOf(@Nullable String id, HttpResponse<?> redirect) {
+    Optional<String> location = redirect.headers().firstValue("Location");
+    if (id != null && location.isPresent() && !ids().contains(id)) {
+      schedulers.addIfAbsent(new Target(id, Address.parse(location.get().split("/", 4)[2])));
+    }
+    return id == null ? -1 : ids().indexOf(id);
+  }
+
+  private List<String> ids() {
+    return schedulers.stream().map(Target::id).toList();
   }
 
   private static String describe(@Nullable Throwable error) {

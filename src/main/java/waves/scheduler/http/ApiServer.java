@@ -46,7 +46,6 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FORWARD_PATIENCE = Duration.ofSeconds(10);
 
-  private final ClusterFile cluster;
   private final Credentials credentials;
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
@@ -63,11 +62,10 @@ public final class ApiServer implements AutoCloseable {
       Backend backend,
       PrometheusMeterRegistry meters)
       throws IOException {
-    this.cluster = cluster;
     this.credentials = credentials;
     this.backend = backend;
     this.meters = meters;
-    gate = new Gate(credentials);
+    gate = new Gate(credentials, backend::revocations);
     page = new WebPage(cluster);
     forwarder = new Transport(cluster, credentials, FORWARD_PATIENCE);
     try {
@@ -179,7 +177,7 @@ public final class ApiServer implements AutoCloseable {
     String own = credentials.identity().name();
     Optional<String> hint = backend.log().leaderHint().filter(id -> !id.equals(own));
     Optional<ClusterFile.Scheduler> leader =
-        cluster.schedulers().stream()
+        backend.log().members().stream()
             .filter(other -> hint.equals(Optional.of(other.id())))
             .findAny();
     if (leader.isPresent()) {

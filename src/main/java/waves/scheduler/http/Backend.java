@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
+import waves.net.Revocations;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -30,6 +31,9 @@ public interface Backend {
   CompletableFuture<Optional<Paths>> paths();
 
   Replica replica();
+
+  /** As far as this scheduler has applied the log. */
+  Revocations revocations();
 
   ReplicatedLog log();
 

@@ -6,8 +6,10 @@ import io.javalin.http.HttpStatus;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.function.Supplier;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.Revocations;
 import waves.net.Role;
 import waves.scheduler.api.ReadToken;
 
@@ -18,8 +20,10 @@ final class Gate {
   private static final String BEARER = "Bearer ";
 
   private final Credentials own;
+  private final Supplier<Revocations> revoked;
 
-  Gate(Credentials own) {
+  Gate(Credentials own, Supplier<Revocations> revoked) {
+    this.revoked = revoked;
     this.own = own;
   }
 
@@ -36,9 +40,11 @@ final class Gate {
     boolean certified = verified != null && verified.length > 0;
     Identity caller;
     try {
-      caller = verified != null && certified ? Identity.of(verified[0]) : bearer(context);
+      caller = verified != null && certified ? holder(verified[0]) : bearer(context);
     } catch (GeneralSecurityException e) {
-      throw new Refusal(HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
+      throw new Refusal(
+          HttpStatus.UNAUTHORIZED,
+          (certified ? "Refused: " : "The token is refused: ") + e.getMessage() + ".");
     }
     if (access == Route.Access.STEER && !(certified && caller.role() == Role.OPERATOR)) {
       throw new Refusal(
@@ -49,6 +55,11 @@ final class Gate {
     context.attribute(CALLER, caller);
   }
 
+  private Identity holder(X509Certificate certificate) throws GeneralSecurityException {
+    revoked.get().check(certificate);
+    return Identity.of(certificate);
+  }
+
   private Identity bearer(Context context) throws GeneralSecurityException {
     String header = context.header(Header.AUTHORIZATION);
     if (header == null || !header.startsWith(BEARER)) {
@@ -56,6 +67,7 @@ final class Gate {
           HttpStatus.UNAUTHORIZED,
           "Show a client certificate from `waves certs`, or a bearer token from `waves token`.");
     }
-    return ReadToken.check(header.substring(BEARER.length()), own, System.currentTimeMillis());
+    return ReadToken.check(
+        header.substring(BEARER.length()), own, revoked.get(), System.currentTimeMillis());
   }
 }

@@ -3,6 +3,8 @@ package waves.scheduler.raft;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
+import waves.net.ClusterFile;
 
 /**
  * The state that a log replicates. Calls come one at a time and in log order, from the log's own
@@ -24,6 +26,9 @@ public interface LogListener {
 
   /** Replaces the whole state with a snapshot, taken here or on another replica. */
   void restore(InputStream snapshot) throws IOException;
+
+  /** {@link ReplicatedLog#members} has changed. This alone may come beside another call. */
+  default void membersAre(List<ClusterFile.Scheduler> members) {}
 
   /** The replica has stopped for good, on a full disk for instance. The process should exit. */
   void failed(Throwable cause);

@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Monitor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -39,6 +41,7 @@ final class Peers implements AutoCloseable {
   private final Monitor pace = new Monitor();
   private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
+  private final Map<String, ClusterFile.Scheduler> known = new ConcurrentHashMap<>();
   private volatile Consumer<String> onReturn = _ -> {};
   private volatile long refusedTerm;
   private boolean hurry;
@@ -48,6 +51,7 @@ final class Peers implements AutoCloseable {
     this.elections = elections;
     this.soundings = soundings;
     this.config = config;
+    config.cluster().schedulers().forEach(each -> known.put(each.id(), each));
     this.guard = guard;
   }
 
@@ -58,6 +62,11 @@ final class Peers implements AutoCloseable {
         .map(ClusterFile.Scheduler::raft)
         .findFirst()
         .orElseGet(() -> Address.parse(logged));
+  }
+
+  /** The addresses of those of these replicas that are in the cluster file or have answered. */
+  List<ClusterFile.Scheduler> directory(Collection<String> ids) {
+    return ids.stream().filter(known::containsKey).map(known::get).toList();
   }
 
   /** Sets what to do when a peer answers after a long outage. */
@@ -74,9 +83,10 @@ final class Peers implements AutoCloseable {
     }
     members.forEach((id, logged) -> {
       if (!closed && !id.equals(config.id()) && !links.containsKey(id)) {
-        PeerLink link = new PeerLink(id, addressOf(id, logged), config.credentials());
+        Address address = addressOf(id, logged);
+        PeerLink link = new PeerLink(id, address, config.credentials());
         links.put(id, link);
-        Thread.ofPlatform().daemon().name("poll-" + id).start(() -> poll(id, link));
+        Thread.ofPlatform().daemon().name("poll-" + id).start(() -> poll(id, address, link));
       }
     });
   }
@@ -121,7 +131,12 @@ final class Peers implements AutoCloseable {
         .answer()
         .ifPresentOrElse(
             report -> {
-              reply.onNext(report);
+              ClusterFile.Scheduler own = config.cluster().scheduler(config.id());
+              reply.onNext(
+                  report.toBuilder()
+                      .setAgentAddress(own.agent().toString())
+                      .setApiAddress(own.api().toString())
+                      .build());
               reply.onCompleted();
             },
             () -> reply.onError(Status.UNAVAILABLE.asException()));
@@ -131,7 +146,7 @@ final class Peers implements AutoCloseable {
     return hurry;
   }
 
-  private void poll(String id, PeerLink link) {
+  private void poll(String id, Address address, PeerLink link) {
     long heardNanos = System.nanoTime();
     boolean lost = false;
     try {
@@ -143,6 +158,16 @@ final class Peers implements AutoCloseable {
           soundings.answered(id, report, askedMs, Soundings.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);
+          if (!report.getApiAddress().isEmpty()) {
+            known.computeIfAbsent(
+                id,
+                _ ->
+                    new ClusterFile.Scheduler(
+                        id,
+                        address,
+                        Address.parse(report.getAgentAddress()),
+                        Address.parse(report.getApiAddress())));
+          }
           if (lost) {
             LOG.info("scheduler {} answers again", id);
             onReturn.accept(id);

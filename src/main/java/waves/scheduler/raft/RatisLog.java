@@ -28,6 +28,7 @@ import org.apache.ratis.util.ExitUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.net.Address;
+import waves.net.ClusterFile;
 import waves.net.Role;
 import waves.scheduler.raft.ReplicaHealth.State;
 
@@ -55,6 +56,8 @@ public final class RatisLog implements ReplicatedLog {
           Thread.ofPlatform().daemon().name("log-tick").factory());
   private final AtomicReference<String> stoppedBecause = new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final LogListener listener;
+  private List<ClusterFile.Scheduler> announced = List.of();
   private String lastDetail = "";
 
   private RatisLog(ReplicaConfig config, LogListener listener) throws IOException {
@@ -64,6 +67,7 @@ public final class RatisLog implements ReplicatedLog {
     mendTermFile(folder);
     mark = new MarkFile(config.runtimeFolder(), id);
     guard = new Guard(id, raft, mark, this::fail);
+    this.listener = listener;
     delivery = new Delivery(listener, raft);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
@@ -124,6 +128,11 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public Optional<String> leaderHint() {
     return stoppedBecause.get() == null ? elections.leader() : Optional.empty();
+  }
+
+  @Override
+  public List<ClusterFile.Scheduler> members() {
+    return peers.directory(raft.members().keySet());
   }
 
   @Override
@@ -258,6 +267,11 @@ public final class RatisLog implements ReplicatedLog {
       peers.hurry(elections.doubts() || tenure.doubts());
       if (machine.hasDraft()) {
         raft.compact();
+      }
+      List<ClusterFile.Scheduler> members = members();
+      if (guard.caughtUp() && !members.equals(announced)) {
+        announced = members;
+        listener.membersAre(members);
       }
       String detail = health().detail();
       if (!detail.equals(lastDetail)) {

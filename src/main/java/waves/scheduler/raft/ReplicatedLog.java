@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.net.Address;
+import waves.net.ClusterFile;
 
 /**
  * One replica of the schedulers' log. Its methods are thread-safe and do not block, but for close.
@@ -25,6 +26,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** The scheduler last known to lead. A hint for clients, which proves nothing. */
   Optional<String> leaderHint();
+
+  /** The members whose addresses are known, from the cluster file or from themselves. */
+  List<ClusterFile.Scheduler> members();
 
   /** What this replica is doing, and what it waits for. */
   ReplicaHealth health();
