@@ -1,6 +1,7 @@
 """The operators and viewers. They follow the manual: a command is repeated with its id until it is answered."""
 import itertools
 import time
+from datetime import datetime, timezone
 
 from . import hall
 
@@ -8,8 +9,54 @@ PATIENCE_S = 120
 READS = ["/v1/vms", "/v1/vms", "/v1/status", "/v1/status", "/v1/hosts", "/v1/actions", "/v1/replica"]
 
 
-def move(vms, back=False):
-    return {"move": {"vms": vms, "back": back}}, ["move", *vms] + ["--back"] * back
+def when(at):
+    """A whole second since 1970, as the command line takes it."""
+    return datetime.fromtimestamp(at, timezone.utc).isoformat()
+
+
+def inventory(believed):
+    """As much of an inventory as the checker's model needs. The command line sends it whole."""
+    return {"limits": {"migration_share": believed.share}, "vms": sorted(set(believed.vms) - set(believed.unborn))}
+
+
+def survey(site, believed):
+    return {"survey": inventory(believed)}, ["survey", site, "--for", "1s"]
+
+
+def evacuate(site, believed, rack=None, start=None):
+    body, words = {"inventory": inventory(believed)}, ["evacuate", site, "--anyway"]
+    if rack:
+        body, words = body | {"racks": [rack]}, words + ["--rack", rack]
+    if start:
+        body, words = body | {"start_epoch_ms": start * 1000}, words + ["--start", when(start)]
+    return {"evacuate": body}, words
+
+
+def move(vms, back=False, first=False):
+    return ({"move": {"vms": vms, "back": back, "first": first}},
+            ["move", *vms] + ["--back"] * back + ["--first"] * first)
+
+
+def schedule(start, deadline):
+    return ({"set_schedule": {"start_epoch_ms": start * 1000, "deadline_epoch_ms": deadline * 1000}},
+            ["schedule", "--start", when(start), "--deadline", when(deadline)])
+
+
+def limits(vm, pause_ms, throttle_pct):
+    return ({"set_vm_limits": {"vm": vm, "max_downtime_s": pause_ms / 1000, "max_throttle": throttle_pct / 100}},
+            ["limits", vm, "--max-downtime-ms", pause_ms, "--max-throttle-pct", throttle_pct])
+
+
+def staging(group, on):
+    return {"allow_staging": {"group": group, "allowed": on}}, ["staging", group] + ["--undo"] * (not on)
+
+
+def resolve(vm):
+    return {"resolve_vm": vm}, ["resolve", vm]
+
+
+def host_off(host):
+    return {"resolve_host_off": host}, ["resolve", "--host-off", host]
 
 
 def pause(on):
@@ -34,11 +81,15 @@ def cancel(vms):
     return {"cancel": {"vms": vms}}, ["cancel", *vms]
 
 
+def cancel_all():
+    return {"cancel": {"everything": True}}, ["cancel", "--all"]
+
+
 class Client:
     def __init__(self, cluster, name, random, over, use_cli=False):
         self.cluster, self.random, self.over, self.use_cli = cluster, random, over, use_cli
         self.ids = (f"{name}-{n}" for n in itertools.count())
-        self.asked = []
+        self.vms, self.asked = list(cluster.hall.vms), []
 
     def replica(self):
         return self.random.choice(list(self.cluster.apis))
@@ -63,7 +114,8 @@ class Client:
         return self.send(request, words, **notes)
 
     def evacuate(self):
-        return self.command(({"evacuate": {"anyway": True}}, ["evacuate", self.cluster.site, "--anyway"]))
+        return self.command(evacuate(self.cluster.site, self.cluster.hall) if self.use_cli
+                            else ({"evacuate": {"anyway": True}}, []))
 
     def read(self, path, **notes):
         deadline = time.time() + PATIENCE_S
@@ -73,9 +125,12 @@ class Client:
             time.sleep(0.1)
         return call["body"]
 
+    def vm(self, name):
+        return self.read(f"/v1/vm?name={name}")
+
     def ask_for_moves(self):
         while not self.over.wait(self.random.uniform(0.2, 1.2)):
-            vms, draw = self.random.sample(list(hall.VMS), self.random.choice([1, 1, 2])), self.random.random()
+            vms, draw = self.random.sample(self.vms, self.random.choice([1, 1, 2])), self.random.random()
             if draw < 0.15 and self.asked:
                 self.send(*self.random.choice(self.asked))
             elif draw < 0.22:
@@ -94,7 +149,7 @@ class Client:
 
     def steer(self):
         while not self.over.wait(self.random.uniform(0.2, 1)):
-            host, vm = self.random.choice(list(hall.HALL_OF)), self.random.choice(list(hall.VMS))
+            host, vm = self.random.choice(list(hall.HALL_OF)), self.random.choice(self.vms)
             self.hold(*self.random.choice([(cordon(host, True), cordon(host, False), 4),
                                            (exclude([vm], True), exclude([vm], False), 4),
                                            (pause(True), pause(False), 1.5)]))
@@ -106,7 +161,7 @@ class Client:
 
     def watch(self, replica):
         while not self.over.wait(0.08):
-            path = self.random.choice(READS + [f"/v1/vm?name={self.random.choice(list(hall.VMS))}"])
+            path = self.random.choice(READS + [f"/v1/vm?name={self.random.choice(self.vms)}"])
             self.cluster.http(replica, path, who="viewer:eve")
 
     def chase(self, replica):

@@ -10,6 +10,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from .history import lines
+
 CALL_LIMIT_S = 3
 START_S = 4
 
@@ -33,8 +35,8 @@ class Recorder:
 
 
 class Cluster:
-    def __init__(self, waves, out, recorder):
-        self.waves, self.out, self.recorder = waves, out, recorder
+    def __init__(self, waves, out, recorder, hall):
+        self.waves, self.out, self.recorder, self.hall = waves, out, recorder, hall
         self.lab, self.site = out / "lab", out / "site"
         self.file = self.lab / "cluster.json"
         self.children = {}
@@ -47,10 +49,11 @@ class Cluster:
         if done.returncode:
             raise RuntimeError(f"waves {' '.join(map(str, words))}: {done.stderr}")
 
-    def up(self):
-        self.must("lab", "up", self.site, "--out", self.lab, "--faults")
+    def up(self, replicas):
+        self.must("lab", "up", self.site, "--out", self.lab, "--faults", "--schedulers", replicas)
         listed = json.loads(self.file.read_text())
         self.apis = {each["id"]: each["api"] for each in listed["schedulers"]}
+        self.members = list(self.apis)
         self.processes = {each["name"]: each for each in listed["processes"]}
         self.must("certs", "--cluster", self.file, "operator:ana", "viewer:eve")
         stranger = self.out / "stranger.json"
@@ -76,13 +79,17 @@ class Cluster:
             context.load_cert_chain(certificate)
         return context
 
-    def http(self, replica, path, request=None, who="operator:lab", token=None, **notes):
-        """One request to one scheduler. The status is None if nothing came back."""
+    def http(self, replica, path, request=None, who="operator:lab", token=None, wire=None, **notes):
+        """One request to one scheduler. The status is None if nothing came back.
+
+        `wire` is sent in place of a request that would be too long to record whole.
+        """
         headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
         connection = http.client.HTTPSConnection(self.apis[replica], timeout=CALL_LIMIT_S, context=self.contexts[who])
         sent, leader = time.time(), None
         try:
-            connection.request("POST" if request else "GET", path, json.dumps(request) if request else None, headers)
+            text = json.dumps(wire or request) if request else None
+            connection.request("POST" if request else "GET", path, text, headers)
             answer = connection.getresponse()
             status, body = answer.status, parsed(answer.read().decode())
             leader = next((name for name, api in self.apis.items() if api in answer.getheader("Location", "")), None)
@@ -100,9 +107,12 @@ class Cluster:
         return self.recorder.add("cli", sent=sent, done=time.time(), words=list(map(str, words)), request=request,
                                  who=who, status=done.returncode, body=parsed(done.stdout), error=done.stderr, **notes)
 
+    def guests_file(self):
+        return next((self.lab / "evidence").glob("hypervisor-*"))
+
     def follow_guests(self, done):
         """Yields the hypervisor's events as it writes them, and for each whether it came after this call."""
-        with next((self.lab / "evidence").glob("hypervisor-*")).open() as file:
+        with self.guests_file().open() as file:
             line, new = "", False
             while not done():
                 line += file.readline()
@@ -114,11 +124,23 @@ class Cluster:
                     time.sleep(0.002)
 
     def states(self):
-        answers = {name: self.http(name, "/v1/replica") for name in self.apis}
+        answers = {name: self.http(name, "/v1/replica") for name in self.members}
         return {name: call["body"]["state"] if call["status"] == 200 else None for name, call in answers.items()}
 
     def ready(self):
-        return sorted(map(str, self.states().values())) == ["FOLLOWER"] * (len(self.apis) - 1) + ["LEADER"]
+        return sorted(map(str, self.states().values())) == ["FOLLOWER"] * (len(self.members) - 1) + ["LEADER"]
+
+    def leader_first(self):
+        states = self.states()
+        return sorted(states, key=lambda name: states[name] != "LEADER")
+
+    def running_on(self):
+        """Where each guest last began to run."""
+        found = {}
+        for event in lines(self.guests_file()):
+            if event["event"] == "Running":
+                found[event["vm"]] = event["host"]
+        return found
 
     def signal(self, name, number):
         os.kill(self.processes[name]["pid"], number)

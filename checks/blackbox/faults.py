@@ -1,10 +1,14 @@
 """Faults drawn from a seed. Schedulers, agents and the network suffer theirs independently."""
+import resource
 import shutil
 import signal
+import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from . import hall
+
+FULL_DISK_S = 10
 
 
 def cuts(random, for_s):
@@ -13,7 +17,7 @@ def cuts(random, for_s):
     while at_s < for_s - 5:
         target = random.choice(["leader", "leader", "follower", "halls", f"agent:{random.choice(list(hall.HALL_OF))}"])
         action = "cut-halls" if target == "halls" else random.choice(["cut", "cut", "cut-in", "cut-out"])
-        rows.append((round(at_s, 1), action, target, round(random.uniform(1, 5), 1)))
+        rows.append(hall.LabFault(round(at_s, 1), action, target, round(random.uniform(1, 5), 1)))
         at_s += random.uniform(12, 22)
     return rows
 
@@ -28,13 +32,18 @@ class Faults:
         yield
         self.cluster.recorder.add("fault", action=action, names=names, began=began, ended=time.time())
 
-    def freeze(self, names, for_s):
+    @contextmanager
+    def frozen(self, names):
         for name in names:
             self.cluster.signal(name, signal.SIGSTOP)
         with self.recorded("freeze", names):
-            time.sleep(for_s)
+            yield
         for name in names:
             self.cluster.signal(name, signal.SIGCONT)
+
+    def freeze(self, names, for_s):
+        with self.frozen(names):
+            time.sleep(for_s)
 
     def kill(self, names, for_s, action="kill"):
         for name in names:
@@ -48,6 +57,40 @@ class Faults:
             for name in names:
                 self.cluster.start(name)
 
+    def fill_disk(self, name, for_s):
+        """Only for a process that the checker started, so that its exit status can be seen."""
+        child = self.cluster.children[name]
+        with self.recorded("full-disk", [name]):
+            resource.prlimit(child.pid, resource.RLIMIT_FSIZE, (0, 0))
+            with suppress(subprocess.TimeoutExpired):
+                child.wait(FULL_DISK_S)
+            self.cluster.recorder.add("full-disk", name=name, at=time.time(), status=child.poll())
+            child.kill()
+            child.wait()
+            time.sleep(for_s)
+            self.cluster.start(name)
+
+    def fail_over(self, random):
+        """Takes the leader away in one of several ways, once all the replicas are ready."""
+        action, for_s = random.choice(["kill", "freeze", "wipe"]), random.uniform(1, 2)
+        if self.await_ready():
+            self.hit(action, self.cluster.leader_first()[0], for_s)
+
+    def hit(self, action, name, for_s):
+        if action == "freeze":
+            self.freeze([name], for_s)
+        elif action == "full-disk":
+            self.fill_disk(name, for_s)
+        else:
+            self.kill([name], for_s, action)
+
+    def await_ready(self):
+        """The promises assume that only a minority has lost its disk at a time. False if the faults are over."""
+        while not self.cluster.ready():
+            if self.over.wait(0.3):
+                return False
+        return True
+
     def damage_disk(self, name, action):
         data = self.cluster.processes[name]["data"]
         if action in ("wipe", "rewind", "reboot-rewind"):
@@ -58,7 +101,8 @@ class Faults:
             shutil.rmtree(self.cluster.lab / "runtime" / name)
 
     def copy_disks(self):
-        for name in self.cluster.apis:
+        for name in self.cluster.members:
+            shutil.rmtree(self.cluster.out / "old-disks" / name, ignore_errors=True)
             self.cluster.signal(name, signal.SIGSTOP)
             shutil.copytree(self.cluster.processes[name]["data"], self.cluster.out / "old-disks" / name)
             self.cluster.signal(name, signal.SIGCONT)
@@ -78,10 +122,8 @@ class Faults:
         while not self.over.wait(random.uniform(2, 5)):
             action, aimed = random.choice(actions), random.random() < 0.5
             for_s, at_leader = random.uniform(0.2, 4), random.random() < 0.7
-            # The promises assume that only a minority has lost its disk at a time.
-            while not self.cluster.ready():
-                if self.over.wait(0.3):
-                    return
+            if not self.await_ready():
+                return
             states = self.cluster.states()
             names = sorted(states, key=lambda name: (states[name] == "LEADER") != at_leader)
             if aimed:

@@ -1,10 +1,9 @@
-"""The small hall that is emptied: its figures, and the site folder that states them."""
+"""The small halls that are emptied: their figures, and the site folders that state them."""
 from typing import NamedTuple
 
 SOURCE, TARGET = "hall-a", "hall-b"
 SHARE = 0.7
 PAUSE_LIMIT_S = 1.0
-SPLIT_LIMIT_S = 600
 HOST_GIB = 8
 GBPS = 1e9 / 8
 LINK_GBPS = {"north": 10, "south": 5}
@@ -22,6 +21,16 @@ class Vm(NamedTuple):
     hot_gib: float = 0.25
 
 
+class LabFault(NamedTuple):
+    """A row of lab/faults.csv."""
+    at_s: float
+    action: str
+    target: str
+    for_s: float = 0
+    step: str = ""
+    amount: float | str = ""
+
+
 VMS = {
     **{f"shop-{n}": Vm(f"a-{n}", 0.5, group="shop") for n in (1, 2, 3)},
     **{f"billing-{n}": Vm(f"a-{n}", 1, group="billing", throttle_pct=0) for n in (1, 2)},
@@ -33,28 +42,39 @@ VMS = {
 }
 
 
-def unit(vm):
-    """The VMs that a command on this one acts on."""
-    group = VMS[vm].group
-    return [name for name, other in VMS.items() if other.group == group] if group else [vm]
+class Hall(NamedTuple):
+    """What differs between scenarios, or between the world and what an operator believes of it."""
+    vms: dict = VMS
+    hosts: tuple = tuple(HALL_OF)
+    share: float = SHARE
+    split_limit_s: float = 600
+    unborn: tuple = ()
 
+    def unit(self, vm):
+        """The VMs that a command on this one acts on."""
+        group = self.vms[vm].group
+        return [name for name, other in self.vms.items() if other.group == group] if group else [vm]
 
-def write(folder, cuts):
-    """Writes the site. `cuts` are rows of lab/faults.csv."""
-    def table(name, header, rows):
-        (folder / name).write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
+    def without(self, *names):
+        return self._replace(vms={name: vm for name, vm in self.vms.items() if name not in names},
+                             hosts=tuple(host for host in self.hosts if host not in names))
 
-    (folder / "lab").mkdir(parents=True)
-    links = "".join(f"  - {{name: {name}, between: [{SOURCE}, {TARGET}], gbps: {gbps}}}\n"
-                    for name, gbps in LINK_GBPS.items())
-    (folder / "site.yaml").write_text(
-        f"links:\n{links}migration_share: {SHARE}\nrack_uplink_gbps: 100\nstream_gbps: 10\n"
-        f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {SPLIT_LIMIT_S}\n"
-        f"vcpus_per_core: 4\nevacuate: {{from: {SOURCE}, to: {TARGET}, within: 30m}}\n")
-    table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps",
-          [(host, hall, RACK_OF[host], HOST_GIB, 16, 25) for host, hall in HALL_OF.items()])
-    table("vms.csv", "vm,vcpus,host,memory_gib,affinity_group,spread_group,max_throttle_pct,dirty_mb_s,hot_gib",
-          [(name, 1, *vm) for name, vm in VMS.items()])
-    table("lab/links.csv", "link,at_s,gbps,tenant_gbps",
-          [("north", 0, 10, 2), ("north", 15, 10, 7), ("north", 40, 10, 2), ("south", 0, 5, 2)])
-    table("lab/faults.csv", "at_s,action,target,for_s", cuts)
+    def write(self, folder, faults=()):
+        """Writes the site, with these rows in lab/faults.csv."""
+        def table(name, header, rows):
+            (folder / name).write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
+
+        (folder / "lab").mkdir(parents=True)
+        links = "".join(f"  - {{name: {name}, between: [{SOURCE}, {TARGET}], gbps: {gbps}}}\n"
+                        for name, gbps in LINK_GBPS.items())
+        (folder / "site.yaml").write_text(
+            f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: 10\n"
+            f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
+            f"vcpus_per_core: 4\nevacuate: {{from: {SOURCE}, to: {TARGET}, within: 30m}}\n")
+        table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps",
+              [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25) for host in self.hosts])
+        table("vms.csv", "vm,vcpus,host,memory_gib,affinity_group,spread_group,max_throttle_pct,dirty_mb_s,hot_gib",
+              [(name, 1, *vm) for name, vm in self.vms.items() if name not in self.unborn])
+        table("lab/links.csv", "link,at_s,gbps,tenant_gbps",
+              [("north", 0, 10, 2), ("north", 15, 10, 7), ("north", 40, 10, 2), ("south", 0, 5, 2)])
+        table("lab/faults.csv", "at_s,action,target,for_s,step,amount", faults)

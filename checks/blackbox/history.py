@@ -1,6 +1,5 @@
 """What a run left behind, and what follows from it: who owned each VM, and what had been asked, at any time."""
 import bisect
-import copy
 import itertools
 import json
 import math
@@ -8,9 +7,9 @@ from collections import defaultdict
 from functools import cached_property
 from typing import NamedTuple
 
-from . import hall
+from . import hall, model
 
-ANSWERED = (0, 2, 200, 409)
+ANSWERED = (0, 2, 3, 200, 409)
 
 
 class Unknown(Exception):
@@ -26,21 +25,32 @@ class Pause(NamedTuple):
     receiver: str
 
 
+class Split(NamedTuple):
+    """From the first member's stop, through its resume, until the last member runs in the same hall."""
+    group: str
+    first: Pause
+    ended: float
+
+
 def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
 
 
 def load(out):
     """The raw record, as a dictionary of lists."""
-    raw = {"record": lines(out / "record.jsonl"), "hypervisor": [], "link": [], "launcher": []}
-    for path in sorted((out / "lab/evidence").iterdir()):
-        raw[path.name.split("-")[0]] += lines(path)
+    raw = {"record": lines(out / "record.jsonl"), "hypervisor": [], "link": [], "launcher": [],
+           "scale": json.loads((out / "lab/cluster.json").read_text())["scale"]}
+    for witness in ("hypervisor", "link", "launcher"):
+        for path in sorted((out / "lab/evidence").glob(f"{witness}-*")):
+            raw[witness] += lines(path)
     return raw
 
 
 class History:
-    def __init__(self, raw):
-        self.raw = raw
+    ENDINGS = ("Destroyed", "Deleted", "Crashed")
+
+    def __init__(self, raw, scenario):
+        self.raw, self.scenario, self.hall, self.vms = raw, scenario, scenario.hall, scenario.hall.vms
         self.zero = min(line["sent"] for line in raw["record"] if "sent" in line)
 
     def when(self, at):
@@ -79,15 +89,18 @@ class History:
 
     @cached_property
     def faults(self):
+        """The checker's own, and the rows of lab/faults.csv. What the lab noticed of the former is left out."""
+        rows = dict(enumerate(self.scenario.lab_faults(self.of("scenario")[0]["seed"])))
         ended = {event["id"]: event["atS"] for event in self.raw["launcher"] if event["event"] == "FaultEnded"}
         return self.of("fault") + [
-            {"action": event["action"], "names": event["names"], "began": event["atS"],
+            {"action": event["action"], "names": event["names"], "began": event["atS"], "row": rows[event["id"]],
              "ended": ended.get(event["id"], event["atS"])}
-            for event in self.raw["launcher"] if event["event"] == "FaultBegan"]
+            for event in self.raw["launcher"] if event["event"] == "FaultBegan" and event["id"] in rows]
 
     def faults_between(self, began, ended, hosts=()):
-        """Those that hit the schedulers, the network or one of these hosts."""
+        """Those that hit the schedulers, the network or one of these hosts. A wrong clock excuses nothing."""
         return [fault for fault in self.faults if fault["began"] <= ended and fault["ended"] >= began
+                and not fault["action"].startswith("clock")
                 and (not set(fault["names"]) & set(hall.HALL_OF) or set(fault["names"]) & set(hosts))]
 
     @cached_property
@@ -108,17 +121,95 @@ class History:
     def switchovers(self):
         return [pause for pause in self.pauses if pause.host != pause.source]
 
+    def crash(self, pause):
+        """When the destination lost the guest during this pause, if it did."""
+        return next((event["atS"] for event in self.crashes if pause.began <= event["atS"] <= pause.ended
+                     and (event["vm"], event["host"]) == (pause.vm, pause.receiver)), None)
+
+    @cached_property
+    def crashes(self):
+        return self.events("hypervisor", "Crashed")
+
+    @cached_property
+    def births(self):
+        return {event["vm"]: event["atS"] for event in self.events("hypervisor", "Created")}
+
+    @cached_property
+    def deaths(self):
+        """When a tenant or a power cut ended a guest on the host that it had last run on."""
+        found, hosts = {}, {}
+        outages = [fault for fault in self.of("fault") if fault["action"] == "power-off"]
+        for event in self.events("hypervisor", "Running", "Deleted", "Crashed"):
+            if event["event"] == "Running":
+                hosts[event["vm"]] = event["host"]
+            elif hosts[event["vm"]] == event["host"] and (event["event"] == "Deleted" or any(
+                    event["host"] in fault["names"] and fault["began"] <= event["atS"] <= fault["ended"]
+                    for fault in outages)):
+                found.setdefault(event["vm"], event["atS"])
+        return found
+
+    def ended_by(self, vm, at):
+        return self.deaths.get(vm, math.inf) <= at
+
+    def lost_between(self, vm, began, ended):
+        """The pauses of this guest in which its destination had lost it, at some moment of this span."""
+        return [pause for pause in self.pauses if pause.vm == vm and pause.ended >= began
+                and (self.crash(pause) or math.inf) <= ended]
+
+    def surely_listed(self, vm, call):
+        """Whether the cluster had an inventory, and every one that was sent until then names this VM."""
+        given = [command for command in self.sent("survey", "evacuate") if command["sent"] <= call["done"]]
+        bodies = [command["request"].get("survey") or command["request"]["evacuate"].get("inventory") for command in given]
+        return (any(command["done"] <= call["sent"] for command in given)
+                and all(vm in body["vms"] for body in bodies if body))
+
+    def resolves(self, pause):
+        """The operator's accepted words on this guest or its destination, during this pause."""
+        return [command for command in self.sent("resolve_vm", "resolve_host_off")
+                if model.parts(command["request"])[1] in (pause.vm, pause.receiver)
+                and command["sent"] <= pause.ended and command["done"] >= pause.began]
+
+    def sent(self, *kinds):
+        """The commands of these kinds that were acknowledged."""
+        return [command for command in self.commands.values() if model.parts(command["request"])[0] in kinds
+                and any(call["status"] in (0, 3, 200) for call in command["answers"])]
+
     @cached_property
     def tenures(self):
         """For each VM, (host, earliest start, latest end). A commit lies between the stop and the resume."""
-        found = {name: [[vm.host, -math.inf, math.inf]] for name, vm in hall.VMS.items()}
-        for pause in self.switchovers:
-            found[pause.vm][-1][2] = pause.ended
-            found[pause.vm].append([pause.host, pause.began, math.inf])
+        found = {name: [[vm.host, -math.inf, math.inf]] for name, vm in self.vms.items()}
+        for pause in self.pauses:
+            # Only a lost guest, or the operator's word, takes a commit back.
+            reverted = pause.host == pause.source and (self.crash(pause) or self.resolves(pause))
+            for host in [pause.receiver, pause.source] if reverted else {pause.host} - {pause.source}:
+                found[pause.vm][-1][2] = pause.ended
+                found[pause.vm].append([host, pause.began, math.inf])
         return found
 
+    def hosts(self, vm, began, ended):
+        return {host for host, start, end in self.tenures[vm] if start <= ended and end >= began}
+
     def halls(self, vm, began, ended):
-        return {hall.HALL_OF[host] for host, start, end in self.tenures[vm] if start <= ended and end >= began}
+        return {hall.HALL_OF[host] for host in self.hosts(vm, began, ended)}
+
+    @cached_property
+    def splits(self):
+        """The crossings of declared groups that took more than one commit."""
+        found, under_way = [], defaultdict(list)
+        where = {name: hall.HALL_OF[vm.host] for name, vm in self.vms.items()}
+        for pause in self.switchovers:
+            where[pause.vm], group = hall.HALL_OF[pause.host], self.vms[pause.vm].group
+            if group:
+                under_way[group].append(pause)
+                if len({where[mate] for mate in self.hall.unit(pause.vm) if not self.ended_by(mate, pause.ended)}) == 1:
+                    crossing = under_way.pop(group)
+                    if max(each.began for each in crossing) > crossing[0].ended:
+                        found.append(Split(group, crossing[0], pause.ended))
+        return found + [Split(group, crossing[0], math.inf) for group, crossing in under_way.items()]
+
+    def splits_between(self, vm, began, ended):
+        return [split for split in self.splits
+                if split.group == self.vms[vm].group and split.first.began <= ended and split.ended >= began]
 
     @cached_property
     def commands(self):
@@ -145,41 +236,7 @@ class History:
     @cached_property
     def settings(self):
         """What the manual says must hold after each prefix of the log."""
-        now = {"paused": False, "cordoned": set(), "excluded": set(), "due": {vm: {None} for vm in hall.VMS},
-               "budget": {link: hall.SHARE * gbps * hall.GBPS for link, gbps in hall.LINK_GBPS.items()}}
-        found = [now]
-        for action in self.log:
-            now = copy.deepcopy(now)
-            if action["accepted"] and action["id"] in self.commands:
-                self.apply(now, self.commands[action["id"]])
-            found.append(now)
-        return found
-
-    def apply(self, now, command):
-        """`due` holds every hall that a VM may be due in, since some commands depend on where it is just then."""
-        (kind, body), = ((key, value) for key, value in command["request"].items() if key != "id")
-        vms = [vm for name in body.get("vms", []) if name in hall.VMS for vm in hall.unit(name)] \
-            if isinstance(body, dict) else []
-        if kind == "set_paused":
-            now["paused"] = body
-        elif kind == "set_budget":
-            now["budget"][body["link"]] = body.get("bytes_per_s", hall.SHARE * hall.LINK_GBPS[body["link"]] * hall.GBPS)
-        elif kind == "cordon":
-            (now["cordoned"].add if body["cordoned"] else now["cordoned"].discard)(body["host"])
-        elif kind == "move":
-            now["due"].update({vm: {hall.SOURCE if body["back"] else hall.TARGET} for vm in vms})
-        elif kind == "exclude":
-            (now["excluded"].update if body["excluded"] else now["excluded"].difference_update)(vms)
-            for vm in vms:
-                now["due"][vm] |= {None} if body["excluded"] else {None, hall.TARGET}
-        elif kind == "cancel":
-            for vm in vms:
-                halls = self.halls(vm, command["sent"], command["done"])
-                now["due"][vm] = (now["due"][vm] & halls) | {None}
-        elif kind == "evacuate":
-            for vm in set(hall.VMS) - now["excluded"]:
-                surely_inside = self.halls(vm, command["sent"], command["done"]) == {hall.SOURCE}
-                now["due"][vm] = {hall.TARGET} | (set() if surely_inside else now["due"][vm])
+        return model.replay(self)
 
     @cached_property
     def bounds(self):

@@ -1,5 +1,5 @@
-"""An item is one promise: a check of the history, and a way to doctor the record so that the check must fail."""
-import json
+"""An item is one promise: a check of the history, and ways to doctor the record so that the check must fail."""
+import pickle
 from typing import Callable, NamedTuple
 
 from .history import History, Unknown
@@ -8,9 +8,11 @@ ITEMS = []
 
 
 class Item(NamedTuple):
+    """`scenarios` names those that are meant to have cases of it, or is empty for all."""
     name: str
     check: Callable
-    doctor: Callable
+    doctors: tuple
+    scenarios: tuple
 
     def judge(self, history):
         """A check yields one value for each case that it examined: None, or what was wrong."""
@@ -26,20 +28,23 @@ class Item(NamedTuple):
             return "unknown", 0, ["the run had no such case"]
         return "fail" if wrong else "pass", len(cases), wrong
 
-    def notices_doctoring(self, history):
-        """Whether a spoiled copy gives a finding that the true record does not. None if there is nothing to spoil."""
-        spoiled = json.loads(json.dumps(history.raw))
-        try:
-            self.doctor(History(spoiled))
-        except (IndexError, StopIteration, Unknown):
-            return None
-        verdict, _, wrong = self.judge(History(spoiled))
-        return verdict == "fail" and bool(set(wrong) - set(self.judge(history)[2]))
+    def notices_doctoring(self, history, findings):
+        """Whether each spoiled copy gives a finding that the true record does not. None if none could be made."""
+        noticed = []
+        for doctor in self.doctors:
+            spoiled = pickle.loads(pickle.dumps(history.raw))
+            try:
+                doctor(History(spoiled, history.scenario))
+            except (IndexError, StopIteration, Unknown):
+                continue
+            verdict, _, wrong = self.judge(History(spoiled, history.scenario))
+            noticed.append(verdict == "fail" and bool(set(wrong) - set(findings)))
+        return all(noticed) if noticed else None
 
 
-def item(name, doctor):
+def item(name, *doctors, only=()):
     def register(check):
-        ITEMS.append(Item(name, check, doctor))
+        ITEMS.append(Item(name, check, doctors, only))
         return check
     return register
 

@@ -1,16 +1,29 @@
-"""One run: start a lab, steer it through faults, let it settle, empty the hall, and restart every scheduler."""
+"""What every scenario does: start a lab, run clients beside faults, settle, empty the hall, restart the schedulers."""
+import csv
 import os
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Callable, NamedTuple
 
-from . import clients, faults, hall
+from . import clients, faults
 from .cluster import Cluster, Recorder
+from .hall import Hall
 
 FAULTS_S = 60
 SETTLE_LIMIT_S = 120
 TICK_S = 0.02
+
+
+class Scenario(NamedTuple):
+    """`lab_faults` draws the rows of lab/faults.csv from the seed, in the order of their times."""
+    name: str
+    play: Callable
+    lab_faults: Callable = lambda seed: []
+    hall: Hall = Hall()
+    replicas: int = 3
 
 
 def watch_machine(recorder, over):
@@ -24,79 +37,105 @@ def watch_machine(recorder, over):
         recorder.add("machine", began=began, ended=time.time(), late_s=late_s, load=os.getloadavg()[0])
 
 
-def wait_until(condition, limit_s):
+def wait_until(condition, limit_s, every_s=0.5):
     deadline = time.time() + limit_s
-    while not condition() and time.time() < deadline:
-        time.sleep(0.5)
+    while not (met := condition()) and time.time() < deadline:
+        time.sleep(every_s)
+    return met
 
 
-def storm(cluster, seed, damage, over):
-    def client(name, use_cli=False):
-        return clients.Client(cluster, name, random.Random(f"{seed}/{name}"), over, use_cli)
-
-    with ThreadPoolExecutor(16) as pool:
-        tasks = [pool.submit(client("api-a").ask_for_moves), pool.submit(client("api-b").ask_for_moves),
-                 pool.submit(client("cli-a", True).ask_for_moves),
-                 pool.submit(client("steer", seed % 2 == 0).steer),
-                 pool.submit(client("budget", seed % 2 == 1).set_budgets),
-                 pool.submit(damage.on_schedulers, random.Random(f"{seed}/schedulers")),
-                 pool.submit(damage.on_agents, random.Random(f"{seed}/agents")),
-                 *(pool.submit(client(name).watch, name) for name in cluster.apis),
-                 *(pool.submit(client(name).chase, name) for name in cluster.apis)]
+@contextmanager
+def meanwhile(over, *tasks):
+    """Runs the tasks beside the block, then sets `over` and waits for them."""
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        running = [pool.submit(task) for task in tasks]
         try:
-            time.sleep(FAULTS_S)
+            yield
         finally:
             over.set()
-    for task in tasks:
+    for task in running:
         task.result()
 
 
-def play(cluster, seed):
-    over = threading.Event()
-    operator = clients.Client(cluster, "operator", random.Random(seed), over, use_cli=True)
-    caller = clients.Client(cluster, "caller", random.Random(seed), over)
-    damage = faults.Faults(cluster, over)
+class Night:
+    def __init__(self, cluster, seed):
+        self.cluster, self.seed, self.over = cluster, seed, threading.Event()
+        self.operator = clients.Client(cluster, "operator", random.Random(seed), self.over, use_cli=True)
+        self.caller = clients.Client(cluster, "caller", random.Random(seed), self.over)
+        self.damage = faults.Faults(cluster, self.over)
 
-    def idle():
-        status = caller.read("/v1/status")
+    def random(self, name):
+        return random.Random(f"{self.seed}/{name}")
+
+    def client(self, name, use_cli=False):
+        return clients.Client(self.cluster, name, self.random(name), self.over, use_cli)
+
+    def operators(self):
+        return [self.client("api-a").ask_for_moves, self.client("api-b").ask_for_moves,
+                self.client("cli-a", True).ask_for_moves, self.client("steer", self.seed % 2 == 0).steer,
+                self.client("budget", self.seed % 2 == 1).set_budgets]
+
+    def viewers(self):
+        return [lambda name=name, task=task: task(self.client(name), name)
+                for name in self.cluster.apis for task in (clients.Client.watch, clients.Client.chase)]
+
+    def status(self):
+        return self.caller.read("/v1/status")
+
+    def idle(self):
+        status = self.status()
         return not (status["stopped"] or any(status["vms"][state] for state in ("moving", "waiting", "blocked")))
 
-    def look(stage):
+    def look(self, stage):
+        cluster = self.cluster
         for path in ("/v1/vms", "/v1/status", "/v1/actions"):
-            caller.read(path, stage=stage)
+            self.caller.read(path, stage=stage)
         cluster.recorder.add("stage", stage=stage, at=time.time(), states=cluster.states(),
                              dead=[name for name in cluster.processes if not cluster.running(name)])
 
-    caller.try_doors()
-    damage.copy_disks()
-    operator.evacuate()
-    wait_until(lambda: any(link["migration_bytes_per_s"] for link in caller.read("/v1/status")["links"]), 10)
-    damage.freeze(list(cluster.apis)[1:], 3.5)
-    storm(cluster, seed, damage, over)
-    wait_until(lambda: idle() and cluster.ready(), SETTLE_LIMIT_S)
-    look("settled")
-    taken = caller.command(clients.pause(False))["request"]["id"]
-    caller.send({"id": taken, "cordon": {"host": "a-1", "cordoned": True}}, [], reused=True)
-    operator.evacuate()
-    wait_until(lambda: idle() and len(caller.read("/v1/status")["racks"]["safe"]) == 2, SETTLE_LIMIT_S)
-    look("emptied")
-    if idle():
-        cluster.cli(["status", "--watch"], expect=0)
-    damage.kill(list(cluster.apis), 0, "kill-all")
-    wait_until(cluster.ready, SETTLE_LIMIT_S)
-    caller.send(*caller.asked[0])
-    look("restarted")
+    def report(self, stage):
+        folder = self.cluster.out / f"report-{stage}"
+        if self.cluster.cli(["report", "--out", folder], expect=0)["status"] == 0:
+            with (folder / "report.csv").open(encoding="utf-8-sig") as file:
+                self.cluster.recorder.add("report", stage=stage, rows=list(csv.DictReader(file)))
+
+    def begin(self):
+        """Starts the evacuation, and takes the majority away while bytes flow."""
+        self.operator.evacuate()
+        wait_until(lambda: any(link["migration_bytes_per_s"] for link in self.status()["links"]), 10)
+        self.damage.freeze(self.cluster.members[1:], 3.5)
+
+    def settle(self):
+        wait_until(lambda: self.idle() and self.cluster.ready(), SETTLE_LIMIT_S)
+        self.look("settled")
+
+    def end(self):
+        cluster, caller = self.cluster, self.caller
+        request = caller.command(clients.pause(False))["request"]
+        caller.send({"id": request["id"], "cordon": {"host": "a-1", "cordoned": True}}, [], reused=True)
+        self.operator.evacuate()
+        wait_until(lambda: self.idle() and len(self.status()["racks"]["safe"]) == 2, SETTLE_LIMIT_S)
+        self.look("emptied")
+        if self.idle():
+            cluster.cli(["status", "--watch"], expect=0)
+        self.report("emptied")
+        self.damage.kill(cluster.members, 0, "kill-all")
+        wait_until(cluster.ready, SETTLE_LIMIT_S)
+        caller.send(request, [])
+        self.look("restarted")
+        self.report("restarted")
 
 
-def run(waves, out, seed):
+def run(waves, out, scenario, seed):
     """Leaves the site, the lab's folder and record.jsonl in `out`."""
-    hall.write(out / "site", faults.cuts(random.Random(f"{seed}/cuts"), FAULTS_S))
+    scenario.hall.write(out / "site", scenario.lab_faults(seed))
     recorder = Recorder(out / "record.jsonl")
-    cluster, over = Cluster(waves, out, recorder), threading.Event()
+    recorder.add("scenario", name=scenario.name, seed=seed)
+    cluster, over = Cluster(waves, out, recorder, scenario.hall), threading.Event()
     threading.Thread(target=watch_machine, args=(recorder, over), daemon=True).start()
     try:
-        cluster.up()
-        play(cluster, seed)
+        cluster.up(scenario.replicas)
+        scenario.play(Night(cluster, seed))
     except (TimeoutError, ProcessLookupError) as error:
         recorder.add("gave-up", why=repr(error))
     finally:

@@ -1,14 +1,17 @@
 """Items that are judged from what the hypervisors saw."""
 import math
 
-from . import hall
-from .item import item, unless
+from .. import hall
+from ..item import item, unless
 
 RECOVERY_S = 5
+# Agents list their guests every 20 s.
+LISTED_S = 20 + RECOVERY_S
+OBEY_S, OBEY_IN_FAILOVER_S = 3, 10
 
 
 def first_arrival(h):
-    return next(event for event in h.events("hypervisor", "Running") if event["host"] != hall.VMS[event["vm"]].host)
+    return next(event for event in h.events("hypervisor", "Running") if event["host"] != h.vms[event["vm"]].host)
 
 
 def forge(h, event, vm, host, at, **fields):
@@ -17,22 +20,23 @@ def forge(h, event, vm, host, at, **fields):
 
 def run_twice(h):
     arrival = first_arrival(h)
-    forge(h, "Running", arrival["vm"], hall.VMS[arrival["vm"]].host, arrival["atS"] + 1e-4)
+    forge(h, "Running", arrival["vm"], h.vms[arrival["vm"]].host, arrival["atS"] + 1e-4)
 
 
 @item("one-copy", run_twice)
 def one_copy(h):
     running = {}
-    for event in h.events("hypervisor", "Running", "Stopped", "Destroyed", "Crashed"):
+    for event in h.events("hypervisor", "Running", "Stopped", *h.ENDINGS):
         vm, host, name = event["vm"], event["host"], event["event"]
         if name == "Running":
             yield unless(vm not in running, lambda: f"{vm} ran on {running[vm]} and {host} {h.when(event['atS'])}")
             running[vm] = host
         elif running.get(vm) == host:
-            yield unless(name == "Stopped", lambda: f"{vm} was lost while it ran {h.when(event['atS'])}")
+            yield unless(name == "Stopped" or h.ended_by(vm, event["atS"]),
+                         lambda: f"{vm} was lost while it ran {h.when(event['atS'])}")
             del running[vm]
-    for vm in hall.VMS:
-        yield unless(vm in running, lambda: f"{vm} was left running nowhere")
+    for vm in h.vms:
+        yield unless(vm in running or vm in h.deaths, lambda: f"{vm} was left running nowhere")
 
 
 @item("full-state", lambda h: first_arrival(h).update(state=1))
@@ -66,6 +70,11 @@ def pause_long(h):
     forge(h, "Running", "resident", "b-1", h.zero - 20 + hall.PAUSE_LIMIT_S + 0.01)
 
 
+def grace(h, at):
+    """How long a changed limit may take to hold."""
+    return OBEY_IN_FAILOVER_S if h.faults_between(at - OBEY_IN_FAILOVER_S, at) else OBEY_S
+
+
 def circumstances(h, pause, faults):
     for fault in faults:
         yield f"; {fault['action']} {fault['names']} ended {pause.ended - fault['ended']:.1f} s before it ran"
@@ -77,25 +86,46 @@ def circumstances(h, pause, faults):
 @item("pause", pause_long)
 def pause_limit(h):
     for pause in h.pauses:
-        mates = [each for each in h.pauses if each.vm in hall.unit(pause.vm)
+        mates = [each for each in h.pauses if each.vm in h.hall.unit(pause.vm)
                  and each.began <= pause.ended and each.ended >= pause.began]
         hosts = [host for each in mates for host in (each.source, each.receiver)]
         faults = h.faults_between(pause.began - RECOVERY_S, pause.ended, hosts)
-        excused = any(pause.ended <= fault["ended"] + RECOVERY_S for fault in faults)
-        yield unless(pause.ended - pause.began <= hall.PAUSE_LIMIT_S or excused,
+        ends = [fault["ended"] for fault in faults] + [command["done"] for command in h.resolves(pause)]
+        limit_s = max(now["limits"][pause.vm][0] for now in h.settings_between(pause.began - grace(h, pause.began),
+                                                                               pause.ended))
+        yield unless(pause.ended - pause.began <= limit_s or any(pause.ended <= end + RECOVERY_S for end in ends),
                      lambda: f"{pause.vm} stood for {pause.ended - pause.began:.2f} s {h.when(pause.began)}"
                      + "".join(circumstances(h, pause, faults)))
 
 
-@item("throttle", lambda h: forge(h, "Throttled", "billing-1", "a-1", h.zero, throttle=0.01))
+def throttles(h):
+    """(vm, share, from, until) for each spell under one throttle."""
+    since = {}
+    for event in h.events("hypervisor", "Throttled", *h.ENDINGS):
+        key = event["vm"], event["host"]
+        if key in since:
+            yield event["vm"], *since.pop(key), event["atS"]
+        if event.get("throttle"):
+            since[key] = event["throttle"], event["atS"]
+    for (vm, _), spell in since.items():
+        yield vm, *spell, math.inf
+
+
+def throttle_briefly(h):
+    forge(h, "Throttled", "billing-1", "a-1", h.zero - 20, throttle=0.01)
+    forge(h, "Throttled", "billing-1", "a-1", h.zero - 19, throttle=0)
+
+
+@item("throttle", throttle_briefly, lambda h: forge(h, "Throttled", "resident", "elsewhere", h.zero, throttle=0.01))
 def throttle(h):
-    left = {}
-    for event in h.events("hypervisor", "Throttled", "Destroyed"):
-        left[event["vm"], event["host"]] = share = event.get("throttle", 0)
-        yield unless(share <= hall.VMS[event["vm"]].throttle_pct / 100 + 1e-9,
-                     lambda: f"{event['vm']} was throttled by {share:.0%} {h.when(event['atS'])}")
-    for (vm, host), share in left.items():
-        yield unless(share == 0, lambda: f"{vm} was left throttled on {host}")
+    spells = list(throttles(h))
+    for vm in h.vms:
+        yield unless(not any(name == vm and ended == math.inf for name, _, _, ended in spells),
+                     lambda: f"{vm} was left throttled")
+    for vm, share, began, ended in spells:
+        for at in {began, ended} - {math.inf}:
+            limit = max(now["limits"][vm][1] for now in h.settings_between(at - grace(h, at), at))
+            yield unless(share <= limit + 1e-9, lambda: f"{vm} was throttled by {share:.0%} {h.when(at)}")
 
 
 def leave_one_behind(h):
@@ -103,30 +133,45 @@ def leave_one_behind(h):
     forge(h, "Running", "shop-1", "b-1", h.zero - 19.9)
 
 
+def may_split(h, split):
+    """Staging was allowed as the first member crossed, or a destination lost a member of that commit."""
+    first = split.first
+    return (any(split.group in now["staging"] for now in h.settings_between(first.began, first.ended))
+            or any(h.crash(pause) for pause in h.pauses if pause.vm in h.hall.unit(first.vm)
+                   and pause.began <= first.ended and pause.ended >= first.began))
+
+
+def rightly_split(h, vm, began, ended):
+    return any(may_split(h, split) for split in h.splits_between(vm, began, ended))
+
+
 @item("groups", leave_one_behind)
 def groups(h):
     """One commit for all: there is a moment at which every member is stopped for the same crossing."""
     for pause in h.switchovers:
-        if hall.VMS[pause.vm].group:
+        if h.vms[pause.vm].group and not rightly_split(h, pause.vm, pause.ended, pause.ended):
             mates = {each.vm for each in h.switchovers if each.began <= pause.ended and each.ended >= pause.began
                      and hall.HALL_OF[each.host] == hall.HALL_OF[pause.host]}
-            yield unless(mates >= set(hall.unit(pause.vm)) and pause.ended - pause.began < hall.SPLIT_LIMIT_S,
+            alive = {vm for vm in h.hall.unit(pause.vm) if not h.ended_by(vm, pause.ended)}
+            yield unless(mates >= alive and pause.ended - pause.began < h.hall.split_limit_s,
                          lambda: f"{pause.vm} crossed without its group {h.when(pause.began)}")
     for call in h.reads("/v1/vms"):
-        halls = {(vm["group"], vm["hall"]) for vm in call["body"] if vm["group"]}
+        halls = {(vm["group"], vm["hall"]) for vm in call["body"]
+                 if vm["group"] and not h.ended_by(vm["vm"], call["done"])
+                 and not rightly_split(h, vm["vm"], call["sent"], call["done"])}
         yield unless(len(halls) == len(dict(halls)), lambda: f"status showed a split group {h.when(call['sent'])}")
 
 
 @item("placement", lambda h: forge(h, "Running", "search-1", "a-2", h.zero))
 def placement(h):
     held, running = {host: set() for host in hall.HALL_OF}, {}
-    for event in h.events("hypervisor", "Running", "Receiving", "Destroyed"):
+    for event in h.events("hypervisor", "Running", "Receiving", *h.ENDINGS):
         vm, host = event["vm"], event["host"]
-        (held[host].discard if event["event"] == "Destroyed" else held[host].add)(vm)
-        yield unless(sum(hall.VMS[each].gib for each in held[host]) <= hall.HOST_GIB,
+        (held[host].discard if event["event"] in h.ENDINGS else held[host].add)(vm)
+        yield unless(sum(h.vms[each].gib for each in held[host]) <= hall.HOST_GIB,
                      lambda: f"{host} was overcommitted {h.when(event['atS'])}")
-        if event["event"] == "Running" and hall.VMS[vm].spread:
-            running[vm] = host
+        if event["event"] == "Running" and h.vms[vm].spread:
+            running = {each: where for each, where in running.items() if not h.ended_by(each, event["atS"])} | {vm: host}
             yield unless(list(running.values()).count(host) == 1,
                          lambda: f"{vm} shared {host} with its spread group {h.when(event['atS'])}")
 
@@ -139,20 +184,26 @@ def move_unasked(h):
 @item("obeyed", move_unasked)
 def obeyed(h):
     """The commit lies between the stop and the resume, so the settings must have allowed it at one such moment."""
+    def asked(pause, now):
+        return (not now["paused"] and pause.vm not in now["excluded"]
+                and hall.HALL_OF[pause.host] in now["due"][pause.vm])
+
     for pause in h.switchovers:
-        yield unless(any(not now["paused"] and pause.host not in now["cordoned"] and pause.vm not in now["excluded"]
-                         and hall.HALL_OF[pause.host] in now["due"][pause.vm]
-                         for now in h.settings_between(pause.began, pause.ended)),
+        mends = any(split.first.ended < pause.began for split in h.splits_between(pause.vm, pause.ended, pause.ended))
+        yield unless(hall.HALL_OF[pause.host] != hall.HALL_OF[pause.source]
+                     and any(pause.host not in now["cordoned"] and (mends or asked(pause, now))
+                             for now in h.settings_between(pause.began, pause.ended)),
                      lambda: f"{pause.vm} went to {pause.host} against the operator's word {h.when(pause.began)}")
 
 
 @item("arrives", lambda h: h.staged("settled", "/v1/vms")["body"][0].update(state="WAITING"))
 def arrives(h):
     call = h.staged("settled", "/v1/vms")
-    due = h.settings_between(call["sent"], call["done"])[-1]["due"]
-    for vm in call["body"]:
+    now = h.settings_between(call["sent"], call["done"])[-1]
+    due = now["due"]
+    for vm in (vm for vm in call["body"] if not h.ended_by(vm["vm"], call["done"])):
         name = vm["vm"]
-        yield unless(vm["state"] in ("MOVED", "STAYING", "CANCELLED")
+        yield unless(vm["state"] in ("MOVED", "STAYING", "CANCELLED") + ("EXCLUDED",) * (name in now["excluded"])
                      and due[name] & (h.halls(name, call["sent"], call["done"]) | {None}),
                      lambda: f"{name}, due in {due[name]}, stayed {vm['state']} on {vm['host']}: {vm['reason']}")
 
@@ -160,7 +211,7 @@ def arrives(h):
 def copies(h):
     """(host, from, until) for every guest that a hypervisor held, running or stopped."""
     since = {}
-    for event in h.events("hypervisor", "Running", "Destroyed"):
+    for event in h.events("hypervisor", "Running", *h.ENDINGS):
         key = event["vm"], event["host"]
         if event["event"] == "Running":
             since.setdefault(key, event["atS"])
@@ -188,5 +239,6 @@ def safe_racks(h):
                if each["state"] == "EMPTY"]
     for call, host in claims:
         inside = [vm for vm, where, began, ended in held
-                  if where == host and began < call["sent"] and ended > call["done"]]
+                  if where == host and began < call["sent"] and ended > call["done"]
+                  and call["sent"] > h.births.get(vm, -math.inf) + LISTED_S]
         yield unless(not inside, lambda: f"{host} was called empty with {inside} on it {h.when(call['sent'])}")

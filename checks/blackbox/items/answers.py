@@ -2,9 +2,9 @@
 import heapq
 import math
 
-from . import hall
-from .history import Unknown
-from .item import item, unless
+from .. import hall, model
+from ..history import Unknown
+from ..item import item, unless
 
 DOORS = {"viewer:eve": ({200}, {403}), "token": ({200}, {403}), "probe": ({200}, set()),
          "nobody": ({401}, {401}), "forged": ({401}, {401}), "agent:a-1": ({None, 401, 403}, {None, 401, 403}),
@@ -13,13 +13,13 @@ DOORS = {"viewer:eve": ({200}, {403}), "token": ({200}, {403}), "probe": ({200},
 
 def read_stale(h):
     vm = h.staged("emptied", "/v1/vms")["body"][0]
-    vm["host"] = hall.VMS[vm["vm"]].host
+    vm["host"] = h.vms[vm["vm"]].host
 
 
 @item("fresh-status", read_stale)
 def fresh_status(h):
     """A read names an owner of its own time, and none earlier than a read that had ended before it began."""
-    under_way, seen = [], dict.fromkeys(hall.VMS, 0)
+    under_way, seen = [], dict.fromkeys(h.vms, 0)
     for call, vm in sorted(h.vm_reads(), key=lambda read: read[0]["sent"]):
         while under_way and under_way[0][0] < call["sent"]:
             _, name, place = heapq.heappop(under_way)
@@ -65,11 +65,13 @@ def once(h):
     for key, command in acknowledged(h).items():
         logged = [action for action in h.log if action["id"] == key]
         yield unless(len(logged) <= 1, lambda: f"{key} took effect {len(logged)} times")
+        taken = {call["status"] in (0, 3, 200) for call in command["answers"]}
+        yield unless(len(taken) == 1, lambda: f"{command['request']} was both refused and taken")
         for call in command["answers"] if logged else []:
-            told = call["body"] if isinstance(call["body"], dict) else {}
+            told = call["body"].get("ack", call["body"]) if isinstance(call["body"], dict) else {}
             same = all(told.get(field, logged[0][field]) == logged[0][field]
                        for field in ("accepted", "message", "vms", "epoch_ms"))
-            yield unless(same and (call["status"] in (0, 200)) == logged[0]["accepted"],
+            yield unless(same and (call["status"] in (0, 3, 200)) == logged[0]["accepted"],
                          lambda: f"{key} was answered {call['status']} {told}, and logged as {logged[0]}")
 
 
@@ -87,14 +89,15 @@ def id_reuse(h):
 def settings(h):
     """Each read shows the settings after some prefix of the history that was possible during it."""
     def status_fits(status, now):
-        return (set(status["hosts"]["cordoned"]) == now["cordoned"]
+        return (set(status["hosts"]["cordoned"]) == now["cordoned"] and set(status["staging_groups"]) == now["staging"]
                 and (status["state"] == "PAUSED") <= now["paused"] <= (status["state"] != "MOVING")
-                and all(math.isclose(link["budget_bytes_per_s"], now["budget"][link["link"]])
+                and all(math.isclose(link["budget_bytes_per_s"], model.budget(now, link["link"]))
                         for link in status["links"]))
 
     def vms_fit(vms, now):
         return all(vm["due_in"] in now["due"][vm["vm"]] and (vm["state"] == "EXCLUDED") <= (vm["vm"] in now["excluded"])
-                   for vm in vms)
+                   and (vm["max_downtime_s"], vm["max_throttle"]) == now["limits"][vm["vm"]]
+                   for vm in vms if vm["state"] != "GONE")
 
     for path, fits in (("/v1/status", status_fits), ("/v1/vms", vms_fit)):
         for call in h.reads(path):
@@ -102,21 +105,30 @@ def settings(h):
                          lambda: f"{path} at {call['replica']} fits no state of the history {h.when(call['sent'])}")
 
 
+def calls_off_split(h, command):
+    """A cancel or an exclusion may be refused if all that it names is split."""
+    kind, body = model.parts(command["request"])
+    return (kind in ("cancel", "exclude") and not command["invalid"] and body.get("vms")
+            and all(h.splits_between(vm, command["sent"], command["done"]) for vm in body["vms"]))
+
+
 @item("refusals", lambda h: h.log[0].update(accepted=False, message=""))
 def refusals(h):
     for place, action in enumerate(h.log):
         command = h.commands.get(action["id"])
-        if command:
+        if command and "resolve_vm" not in command["request"]:
             named = command["request"].get("move", {}).get("vms", [])
             wrong = bool(command["invalid"] or set(named) & h.settings[place]["excluded"])
-            yield unless(action["accepted"] != wrong and (action["accepted"] or action["message"]),
+            yield unless((action["accepted"] != wrong or calls_off_split(h, command))
+                         and (action["accepted"] or action["message"]),
                          lambda: f"wrongly taken or refused: {action}")
 
 
-@item("reasons", lambda h: h.reads("/v1/vms")[0]["body"][0].update(state="BLOCKED", reason=""))
+@item("reasons", lambda h: h.staged("emptied", "/v1/vms")["body"][0].update(state="BLOCKED", reason=""))
 def reasons(h):
     for call, vm in h.vm_reads():
-        yield unless(vm["reason"] and vm["state"] not in ("GONE", "IN_DOUBT"),
+        yield unless(vm["reason"] and (vm["state"] != "GONE" or h.ended_by(vm["vm"], call["done"]))
+                     and (vm["state"] != "IN_DOUBT" or h.lost_between(vm["vm"], call["sent"], call["done"])),
                      lambda: f"{vm['vm']} was {vm['state']}: '{vm['reason']}' {h.when(call['sent'])}")
     for call in h.reads("/v1/status"):
         counts = call["body"]["vms"]
@@ -129,7 +141,10 @@ def clock_kept(h):
     clocks = [(call, [call["body"][f"{name}_epoch_ms"] for name in ("acknowledged", "start", "deadline")])
               for call in h.reads("/v1/status") if call["body"]["acknowledged_epoch_ms"]]
     for call, clock in clocks:
-        yield unless(clock == clocks[0][1], lambda: f"the night's clock changed to {clock} {h.when(call['sent'])}")
+        acknowledged_ms, start_ms, deadline_ms = clocks[0][1]
+        yield unless(any(clock == [acknowledged_ms, now["start"] or start_ms, now["deadline"] or deadline_ms]
+                         for now in h.settings_between(call["sent"], call["done"])),
+                     lambda: f"the night's clock changed to {clock} {h.when(call['sent'])}")
 
 
 def leaders(h):
@@ -149,7 +164,7 @@ def recovers(h):
     for line in h.of("gave-up"):
         yield line["why"]
     for stage in h.of("stage"):
-        yield unless(sorted(map(str, stage["states"].values())) == ["FOLLOWER", "FOLLOWER", "LEADER"]
+        yield unless(sorted(map(str, stage["states"].values())) == ["FOLLOWER"] * (h.scenario.replicas - 1) + ["LEADER"]
                      and not stage["dead"], lambda: f"once {stage['stage']}: {stage['states']}, dead {stage['dead']}")
     hosts = h.staged("emptied", "/v1/status")["body"]["hosts"]
     yield unless(hosts["connected"] == len(hall.HALL_OF), lambda: f"agents stayed silent: {hosts['silent']}")
@@ -159,10 +174,12 @@ def recovers(h):
 def status_codes(h):
     for call in h.of("http"):
         allowed = (None, 200, 307, 409, 429, 503) + ((400,) if "reused" in call else ())
+        if call["path"].startswith("/v1/vm?") and not h.surely_listed(call["path"].split("=")[1], call):
+            allowed += (404,)
         yield unless("door" in call or call["status"] in allowed,
                      lambda: f"{call['path']} gave {call['status']} {call['body']} {h.when(call['sent'])}")
     for call in h.of("cli"):
-        yield unless(call["status"] in ([call["expect"]] if "expect" in call else [0, 1, 2])
+        yield unless(call["status"] in ([call["expect"]] if "expect" in call else [0, 1, 2] + [3] * ("survey" in call["words"]))
                      and "\tat " not in call["error"],
                      lambda: f"waves {' '.join(call['words'])} exited with {call['status']}: {call['error']}")
 
@@ -171,7 +188,7 @@ def doors(h):
     return [call for call in h.of("http") if "door" in call]
 
 
-@item("access", lambda h: next(call for call in doors(h) if call["request"]).update(status=200))
+@item("access", lambda h: next(call for call in doors(h) if call["request"]).update(status=200), only=["storm"])
 def access(h):
     silent = None
     for call in doors(h):

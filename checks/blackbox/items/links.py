@@ -1,0 +1,192 @@
+"""Items that are judged from what the links saw."""
+import bisect
+import itertools
+
+from .. import hall, model
+from ..history import Unknown
+from ..item import item, unless
+
+LOWERED_S = 3
+GIVE_WAY_S, GIVE_WAY_IN_FAILOVER_S = 3, 10
+BURST_S = 0.02
+LEADERLESS_S = 2
+WAKING_S = 0.5
+# For one lane, in real bytes: a handshake, and a reply for each 50 ms of a lease.
+OWED_BYTES = 1024 + 30 * 50
+
+
+class Arrivals:
+    """The bytes of one direction of one link. Each arrival is known only to within an interval."""
+
+    def __init__(self, h, link, back):
+        entries = [(event["atS"] + earliest / 1e6, event["atS"] + latest / 1e6, size)
+                   for event in h.events("link", "Arrived") if (event["link"], event["back"]) == (link, back)
+                   for earliest, latest, size in zip(event["earliestUs"], event["latestUs"], event["bytes"])]
+        self.earliest, self.by_earliest = self.summed(entries, 0)
+        self.latest, self.by_latest = self.summed(entries, 1)
+
+    @staticmethod
+    def summed(entries, column):
+        ordered = sorted(entries, key=lambda entry: entry[column])
+        return [entry[column] for entry in ordered], [0, *itertools.accumulate(entry[2] for entry in ordered)]
+
+    def surely(self, began, ended):
+        return (self.by_latest[bisect.bisect_right(self.latest, ended)]
+                - self.by_earliest[bisect.bisect_left(self.earliest, began)])
+
+    def possibly(self, began, ended):
+        return (self.by_earliest[bisect.bisect_right(self.earliest, ended)]
+                - self.by_latest[bisect.bisect_left(self.latest, began)])
+
+
+def directions(h):
+    return [(link, Arrivals(h, link, back)) for link in hall.LINK_GBPS for back in (False, True)]
+
+
+def full_budget(link):
+    return hall.SHARE * hall.LINK_GBPS[link] * hall.GBPS
+
+
+def forge(h, link, at, size, back=False):
+    h.raw["link"].append({"event": "Arrived", "link": link, "back": back, "atS": at,
+                          "earliestUs": [0], "latestUs": [1], "bytes": [size]})
+
+
+def windows(h, budget_of):
+    """Judges every second that starts at an arrival, since the fullest is among them."""
+    doubt = None
+    for link, arrivals in directions(h):
+        reported = None
+        for began in sorted(arrivals.earliest + arrivals.latest):
+            budget = budget_of(link, began)
+            if budget is None or (reported and began < reported + 1):
+                continue
+            size = arrivals.surely(began, began + 1)
+            if size > budget:
+                reported = began
+            elif arrivals.possibly(began, began + 1) > budget:
+                doubt = f"{link} timed its arrivals too coarsely {h.when(began)}"
+            yield unless(size <= budget, lambda: f"{link} carried {size:.0f} of {budget:.0f} bytes {h.when(began)}")
+    if doubt:
+        raise Unknown(doubt)
+
+
+@item("budget", lambda h: forge(h, "south", h.zero - 9, full_budget("south") + 1))
+def budget(h):
+    return windows(h, lambda link, began: full_budget(link))
+
+
+def lowered(h, link, began):
+    most = max((model.budget(now, link) for now in h.settings_between(began - LOWERED_S, began + 1)), default=None)
+    return None if most == full_budget(link) else most
+
+
+def ignore_lowering(h):
+    link, at = next((link, h.zero + tenth / 10) for tenth in range(3000) for link in hall.LINK_GBPS
+                    if lowered(h, link, h.zero + tenth / 10) is not None)
+    forge(h, link, at, lowered(h, link, at) + 1)
+
+
+@item("lowered-budget", ignore_lowering, only=["storm", "five", "snapshots", "crashes", "steering", "churn"])
+def lowered_budget(h):
+    return windows(h, lambda link, began: lowered(h, link, began))
+
+
+def crowd(h):
+    surge = max(h.events("link", "LinkLoad"), key=lambda event: event["tenantBytesPerS"])
+    forge(h, surge["link"], surge["atS"] + GIVE_WAY_IN_FAILOVER_S + 1, 0.9 * full_budget(surge["link"]))
+
+
+def overlooked(h, loads, began):
+    """The tenants' bytes a second that a scheduler's fast clock hides, as the promise allows."""
+    gain = sum(fault["row"].amount for fault in h.faults if fault["action"] == "clock-drift"
+               and fault["row"].amount > 0 and fault["began"] <= began + 1 and began <= fault["ended"] + GIVE_WAY_S)
+    return gain and gain * max(event["tenantBytesPerS"] for event in loads
+                               if event["atS"] >= max(each["atS"] for each in loads if each["atS"] <= began))
+
+
+@item("room", crowd)
+def room(h):
+    for link in hall.LINK_GBPS:
+        loads = [event for event in h.events("link", "LinkLoad") if event["link"] == link]
+        times = [event["atS"] for event in loads]
+        rooms = [min(hall.SHARE * event["capacityBytesPerS"],
+                     event["capacityBytesPerS"] - event["tenantBytesPerS"] - event["chatterBytesPerS"])
+                 for event in loads]
+        arrivals, reported = Arrivals(h, link, False), None
+        for began in arrivals.earliest:
+            if reported and began < reported + 1:
+                continue
+            grace_s = GIVE_WAY_IN_FAILOVER_S if h.faults_between(began - GIVE_WAY_IN_FAILOVER_S, began) else GIVE_WAY_S
+            most = max(rooms[max(bisect.bisect(times, began - grace_s) - 1, 0):max(bisect.bisect(times, began + 1), 1)])
+            size = arrivals.surely(began, began + 1)
+            fits = size <= most + BURST_S * full_budget(link) + overlooked(h, loads, began)
+            reported = reported if fits else began
+            yield unless(fits, lambda: f"{link} carried {size / most:.1%} of its room {h.when(began)}")
+
+
+def near_wrong_clock(h, began):
+    return any(fault["action"].startswith("clock") and fault["began"] - 1 <= began <= fault["ended"] + GIVE_WAY_S
+               for fault in h.faults)
+
+
+def overrun_wrong_clock(h):
+    at = next(fault["began"] for fault in h.faults if fault["action"].startswith("clock"))
+    forge(h, "south", at, full_budget("south") + 1)
+
+
+@item("wrong-clocks", overrun_wrong_clock, only=["crashes"])
+def wrong_clocks(h):
+    return windows(h, lambda link, began: (lowered(h, link, began) if lowered(h, link, began) is not None
+                                           else full_budget(link)) if near_wrong_clock(h, began) else None)
+
+
+def leaderless(h):
+    return [fault for fault in h.of("fault") if fault["ended"] - fault["began"] > LEADERLESS_S + 0.1
+            and len(set(fault["names"]) - set(hall.HALL_OF)) > h.scenario.replicas / 2]
+
+
+def open_copies(h, opening, host, at):
+    """How many copies a host was `Receiving` or `Sending` at that time."""
+    last = {event["vm"]: event["event"] for event in h.events("hypervisor", opening, "Sent", "Running", "Destroyed")
+            if event["host"] == host and event["atS"] <= at}
+    return list(last.values()).count(opening)
+
+
+def wakings(h, outage, back):
+    """(host, time) for each agent that was frozen as leases lapsed, and woke in the hall that these bytes leave."""
+    return [(host, fault["ended"]) for fault in h.of("fault") if fault["action"] == "freeze"
+            and fault["began"] < outage["began"] + LEADERLESS_S < fault["ended"] + WAKING_S
+            for host in fault["names"] if hall.HALL_OF.get(host) == (hall.TARGET if back else hall.SOURCE)]
+
+
+def leak(back):
+    return lambda h: forge(h, "north", leaderless(h)[0]["ended"] - 0.01, 1, back)
+
+
+def reply_too_much(h):
+    outage = leaderless(h)[0]
+    woke = outage["ended"] - 0.05
+    h.raw["record"].append({"kind": "fault", "action": "freeze", "names": ["b-1"], "began": outage["began"], "ended": woke})
+    owed = OWED_BYTES * h.raw["scale"] * open_copies(h, "Receiving", "b-1", woke)
+    forge(h, "north", woke + 0.01, owed + 1, True)
+
+
+@item("leases-lapse", leak(False), leak(True), reply_too_much, only=["storm", "five", "snapshots", "crashes", "staged"])
+def leases_lapse(h):
+    """Not one byte, but for the replies that a destination owes as it wakes from a freeze: they need no lease."""
+    doubt = None
+    for link, back in itertools.product(hall.LINK_GBPS, (False, True)):
+        arrivals = Arrivals(h, link, back)
+        for outage in leaderless(h):
+            began, ended = outage["began"] + LEADERLESS_S, outage["ended"]
+            size = arrivals.surely(began, ended)
+            for host, woke in wakings(h, outage, back):
+                replies = min(max(arrivals.surely(max(woke, began), min(woke + WAKING_S, ended)), 0),
+                              OWED_BYTES * h.raw["scale"] * open_copies(h, "Receiving", host, woke))
+                size -= replies
+                if replies and open_copies(h, "Sending", host, woke):
+                    doubt = f"{host} was a source too, so its bytes may not be replies {h.when(woke)}"
+            yield unless(size <= 0, lambda: f"{size} bytes crossed {link} with no majority {h.when(outage['began'])}")
+    if doubt:
+        raise Unknown(doubt)

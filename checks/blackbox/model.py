@@ -1,0 +1,79 @@
+"""The checker's own model of the commands, written from the manual: the settings after each prefix of the history."""
+import copy
+
+from . import hall
+
+
+def parts(request):
+    """A command's kind and its body."""
+    (kind, body), = ((key, value) for key, value in request.items() if key != "id")
+    return kind, body
+
+
+def replay(h):
+    now = {"paused": False, "cordoned": set(), "excluded": set(), "staging": set(), "share": hall.SHARE, "budgets": {},
+           "due": {vm: {None} for vm in h.vms}, "evacuating": False, "start": None, "deadline": None,
+           "limits": {name: (hall.PAUSE_LIMIT_S, vm.throttle_pct / 100) for name, vm in h.vms.items()}}
+    found = [now]
+    for action in h.log:
+        now = copy.deepcopy(now)
+        if action["accepted"] and action["id"] in h.commands:
+            apply(h, now, h.commands[action["id"]])
+        found.append(now)
+    return found
+
+
+def budget(now, link):
+    return now["budgets"].get(link) if link in now["budgets"] else now["share"] * hall.LINK_GBPS[link] * hall.GBPS
+
+
+def switch(members, names, on):
+    (members.update if on else members.difference_update)(names)
+
+
+def apply(h, now, command):
+    """`due` holds every hall that a VM may be due in, since some commands depend on where it is just then."""
+    kind, body = parts(command["request"])
+    span = command["sent"], command["done"]
+    if kind == "set_paused":
+        now["paused"] = body
+    elif kind == "set_budget":
+        now["budgets"].pop(body["link"], None)
+        if "bytes_per_s" in body:
+            now["budgets"][body["link"]] = body["bytes_per_s"]
+    elif kind == "cordon":
+        switch(now["cordoned"], [body["host"]], body["cordoned"])
+    elif kind == "allow_staging":
+        switch(now["staging"], [body["group"]], body["allowed"])
+    elif kind == "set_vm_limits":
+        now["limits"][body["vm"]] = body["max_downtime_s"], body["max_throttle"]
+    elif kind == "set_schedule":
+        now.update(start=body["start_epoch_ms"], deadline=body["deadline_epoch_ms"])
+    elif kind == "survey":
+        now["share"] = body["limits"]["migration_share"]
+    elif kind == "evacuate":
+        evacuate(h, now, body, span)
+    elif kind in ("move", "exclude", "cancel"):
+        named = h.vms if body.get("everything") else [name for name in body["vms"] if name in h.vms]
+        for vm in (vm for name in named for vm in h.hall.unit(name)):
+            if kind == "move":
+                now["due"][vm] = {hall.SOURCE if body["back"] else hall.TARGET}
+            elif kind == "exclude":
+                switch(now["excluded"], [vm], body["excluded"])
+                now["due"][vm] |= {None} if body["excluded"] else {None, hall.TARGET}
+            elif h.splits_between(vm, *span):
+                now["due"][vm] |= {None}
+            else:
+                now["due"][vm] = (now["due"][vm] & h.halls(vm, *span)) | {None}
+
+
+def evacuate(h, now, body, span):
+    if "inventory" in body:
+        now["share"] = body["inventory"]["limits"]["migration_share"]
+    if not now["evacuating"]:
+        now.update(evacuating=True, start=body.get("start_epoch_ms"))
+    for vm in set(h.vms) - now["excluded"]:
+        racks = {hall.RACK_OF[host] for mate in h.hall.unit(vm) for host in h.hosts(mate, *span)}
+        if "racks" not in body or racks & set(body["racks"]):
+            surely_inside = h.halls(vm, *span) == {hall.SOURCE}
+            now["due"][vm] = {hall.TARGET} | (set() if surely_inside else now["due"][vm])

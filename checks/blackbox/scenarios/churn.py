@@ -1,0 +1,70 @@
+"""The hall changes under a slow evacuation: guests are created, shut down and deleted, and hosts lose power."""
+import json
+import time
+
+from .. import clients, hall
+from ..night import SETTLE_LIMIT_S, Scenario, meanwhile, wait_until
+
+UNBORN = {"early": hall.Vm("a-1", 0.5), "late": hall.Vm("a-2", 0.5)}
+HALL = hall.Hall(hall.VMS | UNBORN, unborn=tuple(UNBORN))
+SOURCE_OFF = "a-3"
+
+
+def change(night, *words):
+    night.cluster.must("lab", "hall", words[0], night.cluster.lab, *words[1:])
+
+
+def create(night, name):
+    vm = UNBORN[name]
+    change(night, "create", name, vm.host, "--memory-gib", vm.gib, "--vcpus", 1, "--dirty-mb-s", vm.dirty_mb_s)
+
+
+def least_copied(night, state):
+    """A VM in this state with the most left to copy, so that it is likely to be in it still when it is hit."""
+    def candidates():
+        return [vm for vm in night.caller.read("/v1/vms") if vm["state"] == state and vm["vm"] not in UNBORN]
+
+    found = wait_until(candidates, SETTLE_LIMIT_S)
+    if not found:
+        raise TimeoutError(f"no VM was {state}")
+    return max(found, key=lambda vm: (bool((vm["copy"] or {}).get("sent_bytes")), vm["memory_bytes"]))
+
+
+def lose_power(night, host, random):
+    cluster = night.cluster
+    with night.damage.recorded("power-off", [host]):
+        change(night, "power-off", host)
+        night.damage.fail_over(random)
+        time.sleep(4)
+        night.operator.command(clients.host_off(host))
+        time.sleep(3)
+        change(night, "power-on", host)
+    listed = json.loads(cluster.file.read_text())["processes"]
+    cluster.processes[host] = next(each for each in listed if each["name"] == host)
+
+
+def play(night):
+    random, operator = night.random("churn"), night.operator
+    operator.command(clients.survey(night.cluster.site, HALL))
+    for link in hall.LINK_GBPS:
+        night.caller.command(clients.budget(link, 0.6))
+    with meanwhile(night.over, *night.viewers()):
+        operator.evacuate()
+        create(night, "early")
+        for how, state in random.sample([("delete", "MOVING"), ("shutdown", "MOVING"), ("shutdown", "WAITING")], 3):
+            change(night, how, least_copied(night, state)["vm"])
+            if random.random() < 0.5:
+                night.damage.fail_over(random)
+        lose_power(night, least_copied(night, "MOVING")["copy"]["destination"], random)
+        lose_power(night, SOURCE_OFF, random)
+        for link in hall.LINK_GBPS:
+            night.caller.command(clients.budget(link))
+        wait_until(night.idle, SETTLE_LIMIT_S)
+        create(night, "late")
+        night.damage.fail_over(random)
+        wait_until(lambda: hall.HALL_OF[night.cluster.running_on()["late"]] == hall.TARGET, SETTLE_LIMIT_S)
+        night.settle()
+        night.end()
+
+
+SCENARIO = Scenario("churn", play, hall=HALL)
