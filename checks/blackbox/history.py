@@ -159,7 +159,8 @@ class History:
     def surely_listed(self, vm, call):
         """Whether the cluster had an inventory, and every one that was sent until then names this VM."""
         given = [command for command in self.sent("survey", "evacuate") if command["sent"] <= call["done"]]
-        bodies = [command["request"].get("survey") or command["request"]["evacuate"].get("inventory") for command in given]
+        bodies = [command["request"].get("survey") or command["request"]["evacuate"].get("inventory")
+                  for command in given]
         return (any(command["done"] <= call["sent"] for command in given)
                 and all(vm in body["vms"] for body in bodies if body))
 

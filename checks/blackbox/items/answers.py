@@ -161,11 +161,12 @@ def one_leader(h):
 
 @item("recovers", lambda h: h.of("stage")[0]["states"].update({"scheduler-0": "WAITING"}))
 def recovers(h):
+    ready = ["FOLLOWER"] * (h.scenario.replicas - 1) + ["LEADER"]
     for line in h.of("gave-up"):
         yield line["why"]
     for stage in h.of("stage"):
-        yield unless(sorted(map(str, stage["states"].values())) == ["FOLLOWER"] * (h.scenario.replicas - 1) + ["LEADER"]
-                     and not stage["dead"], lambda: f"once {stage['stage']}: {stage['states']}, dead {stage['dead']}")
+        yield unless(sorted(map(str, stage["states"].values())) == ready and not stage["dead"],
+                     lambda: f"once {stage['stage']}: {stage['states']}, dead {stage['dead']}")
     hosts = h.staged("emptied", "/v1/status")["body"]["hosts"]
     yield unless(hosts["connected"] == len(hall.HALL_OF), lambda: f"agents stayed silent: {hosts['silent']}")
 

@@ -38,7 +38,8 @@ def gone(h):
         last = {event["host"]: event for event in h.events("hypervisor", "Receiving", "Running", *h.ENDINGS)
                 if event["vm"] == vm}
         left = [host for host, event in last.items() if event["event"] not in h.ENDINGS]
-        ran = [event["host"] for event in h.events("hypervisor", "Running") if event["vm"] == vm and event["atS"] > died]
+        ran = [event["host"] for event in h.events("hypervisor", "Running")
+               if event["vm"] == vm and event["atS"] > died]
         yield unless(not left and not ran, lambda: f"{vm} ended {h.when(died)}, ran on {ran} and was left on {left}")
     for call, vm in h.vm_reads():
         if call["sent"] > h.deaths.get(vm["vm"], call["sent"]) + LISTED_S:
@@ -56,7 +57,12 @@ def unanswered(h):
                         if fault["began"] < call["sent"] and call["done"] < said)
 
 
-@item("silent-host", lambda h: next(unanswered(h))[0]["body"]["racks"].update(safe=[next(unanswered(h))[1]]), only=CHURN)
+def call_safe(h):
+    call, rack = next(unanswered(h))
+    call["body"]["racks"]["safe"].append(rack)
+
+
+@item("silent-host", call_safe, only=CHURN)
 def silent_host(h):
     for call, rack in unanswered(h):
         yield unless(rack not in call["body"]["racks"]["safe"],

@@ -171,7 +171,8 @@ def placement(h):
         yield unless(sum(h.vms[each].gib for each in held[host]) <= hall.HOST_GIB,
                      lambda: f"{host} was overcommitted {h.when(event['atS'])}")
         if event["event"] == "Running" and h.vms[vm].spread:
-            running = {each: where for each, where in running.items() if not h.ended_by(each, event["atS"])} | {vm: host}
+            running = {each: where for each, where in running.items() if not h.ended_by(each, event["atS"])}
+            running[vm] = host
             yield unless(list(running.values()).count(host) == 1,
                          lambda: f"{vm} shared {host} with its spread group {h.when(event['atS'])}")
 

@@ -167,7 +167,8 @@ def leak(back):
 def reply_too_much(h):
     outage = leaderless(h)[0]
     woke = outage["ended"] - 0.05
-    h.raw["record"].append({"kind": "fault", "action": "freeze", "names": ["b-1"], "began": outage["began"], "ended": woke})
+    h.raw["record"].append({"kind": "fault", "action": "freeze", "names": ["b-1"],
+                            "began": outage["began"], "ended": woke})
     owed = OWED_BYTES * h.raw["scale"] * open_copies(h, "Receiving", "b-1", woke)
     forge(h, "north", woke + 0.01, owed + 1, True)
 

@@ -58,8 +58,9 @@ def report_moves(h):
 def report_costs(h):
     """Each figure may be off by a tenth, or by 0.1 GiB, 0.25 s or 0.5 throttle seconds."""
     for vm, row in rows(h).items():
+        pauses = [each.ended - each.began for each in h.pauses if each.vm == vm]
         true = {"sent_gib": (sum(event["bytes"] for event in seen(h, "Sent", vm)) / GIB, 0.1),
-                "pause_ms": (max((each.ended - each.began for each in h.pauses if each.vm == vm), default=0) * 1000, 250),
+                "pause_ms": (max(pauses, default=0) * 1000, 250),
                 "throttle_s": (sum(share * (ended - began) for name, share, began, ended in throttles(h) if name == vm),
                                0.5)}
         for column, (value, slack) in true.items():

@@ -65,6 +65,7 @@ def surely_split(h, call):
 def split_shown(h):
     for call in h.reads("/v1/status"):
         shown = {split["group"] for split in call["body"]["splits"]}
-        possible = {split.group for split in h.splits if split.first.began <= call["done"] and split.ended >= call["sent"]}
+        possible = {split.group for split in h.splits
+                    if split.first.began <= call["done"] and split.ended >= call["sent"]}
         yield unless(surely_split(h, call) <= shown <= possible,
                      lambda: f"status showed {shown or 'no group'} as split {h.when(call['sent'])}")

@@ -7,7 +7,8 @@ STEERING = ["steering"]
 
 
 def start_early(h):
-    forge(h, "Sending", "plain-0", "a-1", h.sent("set_schedule")[0]["request"]["set_schedule"]["start_epoch_ms"] / 1000 - 1)
+    start_ms = h.sent("set_schedule")[0]["request"]["set_schedule"]["start_epoch_ms"]
+    forge(h, "Sending", "plain-0", "a-1", start_ms / 1000 - 1)
 
 
 @item("schedule", start_early, only=STEERING)
@@ -83,7 +84,8 @@ def inventory(h):
     changes = h.sent("survey", "evacuate")
     for call in h.reads("/v1/vms"):
         missing = set(h.vms) - {vm["vm"] for vm in call["body"]}
-        recent = any(command["sent"] <= call["done"] and call["sent"] <= command["done"] + LISTED_S for command in changes)
+        recent = any(command["sent"] <= call["done"] and call["sent"] <= command["done"] + LISTED_S
+                     for command in changes)
         missing = {vm for vm in missing if h.surely_listed(vm, call) or not recent or "stage" in call}
         yield unless(not missing, lambda: f"{sorted(missing)} ran, and were not listed {h.when(call['sent'])}")
     hosts = h.staged("settled", "/v1/status")["body"]["hosts"]

@@ -27,7 +27,7 @@ def lab_faults(seed):
 
 
 def resolve_doubts(operator):
-    """Follows the runbook after a moment's thought. It also resolves VMs that are in no doubt, and repeats that late."""
+    """Follows the runbook after a moment's thought. Also resolves VMs in no doubt, and repeats that late."""
     refused = {}
     while not operator.over.wait(0.2):
         stopped = operator.read("/v1/status")["stopped"]

@@ -52,7 +52,8 @@ def empty_one_rack(night, site, random):
     time.sleep(4)
     operator.command(clients.limits("writer", 1500, 70))
     night.damage.fail_over(random)
-    wait_until(lambda: night.idle() and RACK in night.status()["racks"]["safe"] and night.cluster.ready(), SETTLE_LIMIT_S)
+    wait_until(lambda: night.idle() and RACK in night.status()["racks"]["safe"] and night.cluster.ready(),
+               SETTLE_LIMIT_S)
     night.look("narrowed")
 
 
