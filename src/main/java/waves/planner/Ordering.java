@@ -60,6 +60,9 @@ final class Ordering {
     boolean[] tied = new boolean[clusters.count()];
     for (int node = 0; node < free.size(); node++) {
       tied[clusters.of(node)] |= isTied(free.get(node), traffic);
+      for (int edge = graph.firstEdge(node); edge < graph.firstEdge(node + 1); edge++) {
+        tied[clusters.of(node)] |= clusters.of(graph.peer(edge)) != clusters.of(node);
+      }
     }
     List<Job> loners = new ArrayList<>();
     for (int node : Arrangement.of(graph)) {

@@ -2,7 +2,10 @@ package waves.planner;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import waves.planner.GroupCopy.Member;
 import waves.planner.Job.Leg;
@@ -11,11 +14,21 @@ import waves.site.Limits;
 
 /** The predict step: a job's bytes and time, and whether it can cross at all. */
 final class Predictor {
+  /**
+   * Some move always gets less than a whole stream. Where there is room for only one or two, that
+   * adds about this share to what guests resend.
+   */
+  private static final double REMAINDER_COST = 0.2;
+
+  /** Of what a group writes while it catches up, the share that lands on pages already sent. */
+  private static final double WRITING_SHARE = 0.5;
+
   private final Backlog backlog;
   private final Limits limits;
   private final double payloadShare;
   private final Rates rates;
   private final double roomBytesPerS;
+  private final double hallBytes;
 
   Predictor(Backlog backlog, Rates rates, double roomBytesPerS) {
     this.backlog = backlog;
@@ -23,6 +36,11 @@ final class Predictor {
     this.payloadShare = backlog.site().payloadShare();
     this.rates = rates;
     this.roomBytesPerS = roomBytesPerS;
+    hallBytes =
+        backlog.site().vms().stream()
+            .filter(vm -> backlog.goals().containsKey(vm.name()))
+            .mapToDouble(rates::filledBytes)
+            .sum();
   }
 
   void predict(Job job) {
@@ -63,24 +81,67 @@ final class Predictor {
       tops += leg.topBytesPerS;
     }
     List<Writes> slowed = slowed(members, job.staged);
-    int lanes = Math.clamp(Math.round(count * roomBytesPerS / tops), 1, count);
+    int together = job.staged ? 1 : count;
+    double flow = together == 1 ? roomBytesPerS : flowBytesPerS(job, tops);
+    double streams = Math.clamp(count * flow / tops, 1, count);
+    int lanes = (int) Math.round(streams);
+    double memory = job.legs.stream().mapToDouble(leg -> rates.filledBytes(leg.vm)).sum();
+    boolean early =
+        together > 1
+            && EarlyThrottle.pays(
+                savedEarly(members, slowed, memory / flow), memory / flow, hallBytes);
     PriorityQueue<Double> laneEnds = new PriorityQueue<>(lanes);
-    job.bytes = 0;
-    job.timeS = 0;
+    double behindBytes = 0;
     for (int i : Arrangement.sortedBy(calm)) {
       Leg leg = job.legs.get(i);
       double waitS = laneEnds.size() < lanes ? 0 : laneEnds.remove();
-      estimate(
-          leg,
-          members.get(i).writes(),
-          slowed.get(i),
-          job.staged ? 1 : count,
-          job.staged ? 0 : waitS);
-      laneEnds.add(waitS + leg.timeS());
+      laneEnds.add(waitS + rates.filledBytes(leg.vm) / leg.topBytesPerS * lanes / streams);
+      Writes parked = early ? slowed.get(i) : members.get(i).writes();
+      double behind = estimate(leg, parked, slowed.get(i), together, together == 1 ? 0 : waitS);
+      behindBytes += waitS > 0 ? behind : 0;
+    }
+    // Members catch up in turn, and the others go on writing meanwhile.
+    double writes = WRITING_SHARE * slowed.stream().mapToDouble(Writes::bytesPerS).sum();
+    double catchUpS =
+        together == 1 ? 0 : behindBytes / Math.max(flow - writes, (1 - WRITING_SHARE) * flow);
+    job.bytes = 0;
+    job.timeS = 0;
+    for (int i = 0; i < count; i++) {
+      Leg leg = job.legs.get(i);
+      leg.bytes +=
+          WRITING_SHARE
+              * Math.min(slowed.get(i).bytesPerS() * catchUpS, 2 * slowed.get(i).hotBytes());
       job.bytes += leg.bytes;
       job.timeS = Math.max(job.timeS, leg.timeS());
     }
     job.timeS = Math.max(job.timeS, job.bytes / roomBytesPerS);
+  }
+
+  /** The rate at which a group's memory can cross, through its streams, its racks and the links. */
+  private double flowBytesPerS(Job job, double streamsBytesPerS) {
+    double flow = Math.min(roomBytesPerS, streamsBytesPerS);
+    if (flow <= limits.rackBudgetBytesPerS()) {
+      return flow;
+    }
+    Map<String, Double> racks = new HashMap<>();
+    double memory = 0;
+    for (Leg leg : job.legs) {
+      double bytes = (double) leg.vm.memoryBytes();
+      memory += bytes;
+      racks.merge(leg.from.rackKey(), bytes, Double::sum);
+      if (leg.to != null) {
+        racks.merge(leg.to.rackKey(), bytes, Double::sum);
+      }
+    }
+    return Math.min(flow, limits.rackBudgetBytesPerS() * memory / Collections.max(racks.values()));
+  }
+
+  private static double savedEarly(List<Member> members, List<Writes> slowed, double timeS) {
+    double saved = 0;
+    for (int i = 0; i < members.size(); i++) {
+      saved += EarlyThrottle.saving(members.get(i).writes(), slowed.get(i), timeS);
+    }
+    return saved;
   }
 
   /** Each member's writes under the throttle that it would get. */
@@ -97,11 +158,12 @@ final class Predictor {
   }
 
   /**
-   * Sets a leg's bytes and pause. A guest that commits alone is throttled only after round one.
+   * Sets a leg's bytes and pause, and returns what it has to catch up on.
    *
+   * @param own its writes until then
    * @param together how many VMs commit with it, itself included
    */
-  private void estimate(Leg leg, Writes own, Writes slowed, int together, double waitS) {
+  private double estimate(Leg leg, Writes own, Writes slowed, int together, double waitS) {
     double rate = leg.topBytesPerS;
     double windowS = PauseBudget.copyS(leg.vm.maxDowntimeS());
     double load = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S) / rate;
@@ -110,12 +172,12 @@ final class Predictor {
             ? PauseBudget.longestAimS(windowS)
             : PauseBudget.aimS(load, rate, together, windowS);
     double filled = rates.filledBytes(leg.vm);
-    double second = (together == 1 ? own : slowed).dirtyAfter(filled / rate);
-    double parked = PreCopy.predict(slowed.dirtyAfter(waitS), slowed, rate, rate * finalS).bytes();
+    double behind = own.dirtyAfter(filled / rate + waitS);
+    double streams = Math.min(roomBytesPerS, limits.rackBudgetBytesPerS()) / rate;
+    double resent = PreCopy.predict(behind, slowed, rate, rate * finalS).bytes();
     leg.bytes =
-        filled
-            + PreCopy.predict(second, slowed, rate, rate * finalS).bytes()
-            + Math.min(parked, slowed.bytesPerS() * waitS);
+        filled + resent * (1 + REMAINDER_COST / Math.max(1, streams) * (1 - Math.min(1, load)));
     leg.extraPauseS = finalS - PauseBudget.aimS(0, rate, 1, windowS);
+    return behind;
   }
 }

@@ -30,6 +30,11 @@ final class Rehearsal {
   /** Starts are set as if hosts and racks were this much slower, so a delay can be made up. */
   private static final double BOOKED_SHARE = 0.8;
 
+  /**
+   * What a host or a rack that is never idle carries of guests' memory, after hand-overs and TLS.
+   */
+  private static final double BUSY_SHARE = 0.99;
+
   private static final double CRUMB_SHARE = 1e-6;
 
   /** A host's port or a rack's uplink. */
@@ -87,20 +92,29 @@ final class Rehearsal {
 
   static Forecast play(
       List<Job> byStart, Traffic traffic, Trunk trunk, Limits limits, double floorS) {
-    Rehearsal night = new Rehearsal(traffic, trunk, limits, 1);
+    Rehearsal night = new Rehearsal(traffic, trunk, limits, BUSY_SHARE);
     List<Job> movable = byStart.stream().filter(job -> job.tooFast == null).toList();
     movable.forEach(night::enqueue);
     night.run();
     double bytes = movable.stream().mapToDouble(job -> job.bytes).sum();
     boolean stopped = bytes > 0 && trunk.roomBytesPerS(0) <= 0;
+    List<Bound> bounds = night.bounds(movable, bytes);
+    double streamS =
+        movable.stream().flatMap(job -> job.legs.stream()).mapToDouble(Leg::timeS).sum();
+    Finale finale = Finale.of(night.spells, bounds, streamS / night.nowS, night.nowS);
+    for (Job job : movable) {
+      job.startS = finale.at(job.startS);
+      job.endS = finale.at(job.endS);
+    }
+    night.spells.replaceAll(finale::of);
     return new Forecast(
-        stopped ? Double.POSITIVE_INFINITY : night.nowS,
+        stopped ? Double.POSITIVE_INFINITY : finale.at(night.nowS),
         floorS,
         bytes,
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,
-        night.bounds(movable, bytes),
+        bounds,
         night.spells);
   }
 

@@ -11,7 +11,7 @@ import waves.site.Site;
  */
 final class Trunk {
   /** What is left of the room after streams' allowances and hand-overs. */
-  private static final double USABLE_SHARE = 0.995;
+  private static final double USABLE_SHARE = 0.992;
 
   /** One link, with the most that migration may put on it and what tenants leave of it. */
   record Member(Link link, double capacity, double budget, double spare) {}

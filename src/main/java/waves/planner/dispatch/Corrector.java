@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.planner.EarlyThrottle;
 import waves.planner.Estate;
 import waves.planner.GroupCopy;
 import waves.planner.GroupCopy.Member;
@@ -28,14 +29,6 @@ final class Corrector {
   private static final double SENDS_A_STRIKE = 4;
   private static final double LEAST_STRIKE_S = 2;
   private static final int MOST_STRIKES = 9;
-
-  /**
-   * A throttle begins once round one is over. In a group that needs one, it begins with the copy
-   * only where that saves this share of the night, and no sooner than this before the commit.
-   */
-  private static final double EARLY_SAVING = 0.02;
-
-  private static final double EARLY_S = 120;
 
   /**
    * Why a convoy is given up.
@@ -165,14 +158,11 @@ final class Corrector {
   }
 
   private boolean savesMuch(Convoy convoy, double roomBytesPerS) {
-    if (convoy.movers.size() == 1 || convoy.toGoS > EARLY_S) {
-      return false;
-    }
-    double spanS = convoy.toGoS / 2;
     double saving = 0;
     for (Mover mover : convoy.movers) {
-      saving += mover.writer.writes.dirtyAfter(spanS) - mover.slowed().dirtyAfter(spanS);
+      saving += EarlyThrottle.saving(mover.writer.writes, mover.slowed(), convoy.toGoS);
     }
-    return saving >= EARLY_SAVING * sampler.nightS * roomBytesPerS;
+    return convoy.movers.size() > 1
+        && EarlyThrottle.pays(saving, convoy.toGoS, sampler.nightS * roomBytesPerS);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import waves.planner.Estate;
+import waves.planner.Finale;
 import waves.planner.GroupCopy.Member;
 import waves.planner.dispatch.Planning.Current;
 
@@ -123,7 +124,7 @@ final class Launcher {
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
   private boolean isCrowded(Ticket ticket) {
     double streams = supply.usableBytesPerS() / ticket.paths.getFirst().topBytesPerS;
-    return convoys.moves() > streams + Packer.MOST_PARKED;
+    return convoys.moves() > streams + Finale.MOST_PARKED;
   }
 
   private void launchInTurn(Current plan, boolean idle, double nowS) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import waves.planner.Finale;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
 import waves.planner.Pace;
@@ -39,9 +40,6 @@ final class Packer {
 
   /** Rate is kept this long for a member of a group whose lanes are not open yet. */
   private static final double PROMISE_S = 0.3;
-
-  /** A parked move still holds its lanes and reports, so only this many make way for new ones. */
-  static final int MOST_PARKED = 32;
 
   /** The kinds of convoy, in the order in which they are served. */
   enum Standing {
@@ -85,7 +83,7 @@ final class Packer {
     endingBytesPerS = 1;
     alert = false;
     promisedBytesPerS = 0;
-    mayPark = MOST_PARKED;
+    mayPark = Finale.MOST_PARKED;
     for (Convoy convoy : line) {
       mayPark -= convoy.isParked() ? 1 : 0;
     }

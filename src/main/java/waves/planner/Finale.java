@@ -1,0 +1,55 @@
+package waves.planner;
+
+import java.util.List;
+import waves.planner.Forecast.Bound;
+import waves.planner.Forecast.Kind;
+import waves.planner.Forecast.Spell;
+
+/**
+ * The end of a rehearsed night. A rehearsal never takes rate from a move, so its last moves end
+ * raggedly. The dispatcher parks a few so that they end together, which keeps the links full.
+ */
+public final class Finale {
+  /** A parked move still holds its lanes and reports, so only this many make way for new ones. */
+  public static final int MOST_PARKED = 32;
+
+  private final double fromS;
+  private final double share;
+
+  private Finale(double fromS, double share) {
+    this.fromS = fromS;
+    this.share = share;
+  }
+
+  /**
+   * Squeezes the idle time out of the last move's length of the night.
+   *
+   * @param streams how many moves fill the links
+   */
+  static Finale of(List<Spell> spells, List<Bound> bounds, double streams, double endS) {
+    double fromS = endS;
+    double leastS = 0;
+    for (Bound bound : bounds) {
+      fromS = bound.kind() == Kind.GUEST ? Math.max(0, endS - bound.timeS()) : fromS;
+      leastS = Math.max(leastS, bound.timeS());
+    }
+    double idleS = 0;
+    double sinceS = 0;
+    for (Spell spell : spells) {
+      idleS += Math.max(0, spell.untilS() - Math.max(sinceS, fromS)) * (1 - spell.usedShare());
+      sinceS = spell.untilS();
+    }
+    double savedS = streams > MOST_PARKED ? 0 : Math.min(idleS, endS - leastS);
+    return new Finale(fromS, savedS > 0 ? 1 - savedS / (endS - fromS) : 1);
+  }
+
+  /** When a moment of the rehearsal will come. */
+  double at(double rehearsedS) {
+    return Math.min(rehearsedS, fromS + share * Math.max(0, rehearsedS - fromS));
+  }
+
+  Spell of(Spell spell) {
+    double usedShare = spell.untilS() > fromS ? spell.usedShare() / share : spell.usedShare();
+    return new Spell(at(spell.untilS()), Math.min(1, usedShare), spell.chatterBytesPerS());
+  }
+}
