@@ -28,6 +28,16 @@ class TurnsTest {
   }
 
   @Test
+  void movesThatWaitForTheLogLeaveTheirRateToOthers() {
+    double quickS = new Drill(Drill.hall(30)).evacuate().finish().timeS();
+    var drill = new Drill(Drill.hall(30)).evacuate().pass(5);
+    drill.simulation.log.commitS = 0.15;
+    drill.pass(7);
+    drill.simulation.log.commitS = Delays.COMMIT_S;
+    assertThat(drill.finish().timeS() - quickS).isLessThan(2);
+  }
+
+  @Test
   void aLogThatIsAlwaysRatherSlowIsNotWaitedFor() {
     var drill = new Drill(Drill.hall(30));
     drill.simulation.log.commitS = 0.08;

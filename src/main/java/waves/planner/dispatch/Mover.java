@@ -18,6 +18,9 @@ final class Mover {
 
   private static final double ANSWER_S = 2;
 
+  /** A wait for other switchovers is shorter than this, and not worth a change of rate. */
+  private static final double IDLING_S = 0.1;
+
   /** A report and a review may both have to come before a move is parked. */
   private static final double SHELVE_S = 0.55;
 
@@ -71,6 +74,11 @@ final class Mover {
 
   private boolean near;
 
+  /** It has been fit to stop for a while, and was not allowed to. */
+  boolean idling;
+
+  private double deferredSinceS = Double.POSITIVE_INFINITY;
+
   /** The throttle that it needs to converge. */
   double neededThrottle;
 
@@ -106,7 +114,10 @@ final class Mover {
     // Idle agents say nothing, so the hosts of a new attempt look quiet until they have answered.
     boolean quiet =
         live.stalled() && (live.stage() != Stage.PREPARING || nowS - admittedAtS > ANSWER_S);
-    boolean changed = move == null || stage != live.stage() || stalled != quiet;
+    deferredSinceS = live.deferred() ? Math.min(deferredSinceS, nowS) : Double.POSITIVE_INFINITY;
+    boolean idle = nowS - deferredSinceS >= IDLING_S;
+    boolean changed = move == null || stage != live.stage() || stalled != quiet || idling != idle;
+    idling = idle;
     move = live;
     vm = live.vm();
     stage = live.stage();

@@ -94,6 +94,7 @@ final class Packer {
         keep(convoy);
       } else if (convoy.isActive() && usableBytesPerS > 0) {
         Muster.want(convoy, supply, horizon.flowBytesPerS(), nowS);
+        ease(convoy);
         rank(convoy, nowS);
         line.add(convoy);
       } else {
@@ -129,6 +130,16 @@ final class Packer {
       if (mover.move != null && mover.path != null && mover.stage != Stage.READY) {
         supply.charge(mover.path, mover.move.leasedBytesPerS());
         endingBytesPerS += mover.move.leasedBytesPerS();
+      }
+    }
+  }
+
+  /** Members that wait for a slow log need only stay ready, so new moves can have the rest. */
+  private void ease(Convoy convoy) {
+    for (Mover mover : convoy.movers) {
+      if (mover.idling && mayPark-- > 0) {
+        double enough = 2 * mover.holdBytesPerS() + LEAST_SHARE * mover.topBytesPerS(supply);
+        mover.wantedBytesPerS = Math.min(mover.wantedBytesPerS, enough);
       }
     }
   }
