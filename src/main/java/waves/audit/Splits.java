@@ -50,10 +50,17 @@ final class Splits {
 
   /** Whether one member already ran in the other hall before another made its last stop. */
   static boolean staged(Night night, List<GuestHistory> members) {
-    List<Pause> crossings = crossings(night, members);
-    return crossings.stream()
-        .anyMatch(
-            later -> later.stopS() > crossings.getFirst().resumeS() && night.behind(later.from()));
+    double firstAcrossS = Double.POSITIVE_INFINITY;
+    for (Pause crossing : crossings(night, members)) {
+      if (!night.behind(crossing.from())) {
+        firstAcrossS = Double.POSITIVE_INFINITY; // After a move back, the group sets out afresh.
+      } else if (crossing.stopS() > firstAcrossS) {
+        return true;
+      } else {
+        firstAcrossS = Math.min(firstAcrossS, crossing.resumeS());
+      }
+    }
+    return false;
   }
 
   private static List<Pause> crossings(Night night, List<GuestHistory> members) {

@@ -78,6 +78,24 @@ class AuditTest {
     }
 
     @Test
+    void aGroupThatCrossesWholeTwiceIsNotStaged() {
+      History night = History.clean();
+      night
+          .add(new Event.Stopped(30, "web", "b1", 1, 42))
+          .add(new Event.Running(30.1, "web", "a1", 2, 42));
+      night
+          .add(new Event.Stopped(30, "db", "b2", 1, 42))
+          .add(new Event.Running(30.1, "db", "a2", 2, 42));
+      night
+          .add(new Event.Stopped(40, "web", "a1", 2, 42))
+          .add(new Event.Running(40.1, "web", "b1", 3, 42));
+      night
+          .add(new Event.Stopped(40, "db", "a2", 2, 42))
+          .add(new Event.Running(40.1, "db", "b2", 3, 42));
+      assertThat(night.judge().stagedGroups()).isZero();
+    }
+
+    @Test
     void aGuestCreatedInTheNightIsDueLikeAnyOther() {
       History night =
           History.clean()

@@ -187,7 +187,10 @@ record VmRows(
               "Its move was cancelled.", inHall ? Reason.command("waves move", vm.name()) : null);
       case WAITING -> waiting(vm);
       case BLOCKED -> Reason.of(requireNonNull(blocked.get(vm.name())));
-      case MOVED -> new Reason("It has moved.");
+      case MOVED ->
+          inHall
+              ? new Reason("It was moved back.", Reason.command("waves move", vm.name()))
+              : new Reason("It has moved.");
       case GONE ->
           new Reason("It no longer runs: it was shut down or deleted, or its host is off.");
       case MOVING -> moving(requireNonNull(flight));
