@@ -35,5 +35,5 @@ and the same forty resumes.
 ## Still open
 
 The resumes take 60 to 110 ms from first to last, when ten agents share eight cores with the rest of the lab. Hosts
-of their own would not share them, but that has not been measured. Hundreds of lone VMs that end together overstay
-in the same way, and nothing spaces them out yet.
+of their own would not share them, but that has not been measured. Hundreds of lone VMs that end together
+overstayed in the same way, which led to [turns](turns.md).
