@@ -180,8 +180,8 @@ def status_codes(h):
         yield unless("door" in call or call["status"] in allowed,
                      lambda: f"{call['path']} gave {call['status']} {call['body']} {h.when(call['sent'])}")
     for call in h.of("cli"):
-        yield unless(call["status"] in ([call["expect"]] if "expect" in call else [0, 1, 2] + [3] * ("survey" in call["words"]))
-                     and "\tat " not in call["error"],
+        allowed = [call["expect"]] if "expect" in call else [0, 1, 2] + [3] * ("survey" in call["words"])
+        yield unless(call["status"] in allowed and "\tat " not in call["error"],
                      lambda: f"waves {' '.join(call['words'])} exited with {call['status']}: {call['error']}")
 
 
