@@ -1,5 +1,6 @@
 package waves.planner;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -57,18 +58,12 @@ final class Ordering {
       order.get(i).cluster = clusters.count() + i;
     }
     // The night's last moves are timed to end together, which would keep talkers apart for longer.
-    boolean[] tied = new boolean[clusters.count()];
-    for (int node = 0; node < free.size(); node++) {
-      tied[clusters.of(node)] |= isTied(free.get(node), traffic);
-      for (int edge = graph.firstEdge(node); edge < graph.firstEdge(node + 1); edge++) {
-        tied[clusters.of(node)] |= clusters.of(graph.peer(edge)) != clusters.of(node);
-      }
-    }
+    boolean[] tied = tied(free, graph, traffic);
     List<Job> loners = new ArrayList<>();
     for (int node : Arrangement.of(graph)) {
       Job job = free.get(node);
       job.cluster = clusters.of(node);
-      (tied[job.cluster] ? order : loners).add(job);
+      (tied[node] ? order : loners).add(job);
     }
     order.addAll(loners);
     double sent = 0;
@@ -79,11 +74,28 @@ final class Ordering {
     return order;
   }
 
-  /** Whether it is a group, or a VM that is known to talk to another. */
-  private static boolean isTied(Job job, Traffic traffic) {
-    int node = traffic.node(job.legs.getFirst().vm.name());
-    return job.legs.size() > 1
-        || traffic.graph().firstEdge(node) < traffic.graph().firstEdge(node + 1);
+  /** The groups, the VMs that are known to talk, and whatever the graph joins to those. */
+  private static boolean[] tied(List<Job> jobs, Graph graph, Traffic traffic) {
+    Graph flows = traffic.graph();
+    boolean[] tied = new boolean[jobs.size()];
+    var reached = new IntArrayList();
+    for (int node = 0; node < tied.length; node++) {
+      List<Leg> legs = jobs.get(node).legs;
+      int vm = traffic.node(legs.getFirst().vm.name());
+      if (legs.size() > 1 || flows.firstEdge(vm) < flows.firstEdge(vm + 1)) {
+        reached.push(node);
+      }
+    }
+    while (!reached.isEmpty()) {
+      int node = reached.popInt();
+      if (!tied[node]) {
+        tied[node] = true;
+        for (int edge = graph.firstEdge(node); edge < graph.firstEdge(node + 1); edge++) {
+          reached.push(graph.peer(edge));
+        }
+      }
+    }
+    return tied;
   }
 
   static List<Job> sortedByStart(List<Job> jobs) {
