@@ -64,7 +64,8 @@ final class Appender extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
-    if (!heartbeat && awaitsAnswer() && getHeartbeatWaitTimeMs() > 0) {
+    // Ratis would send news of a commit at every wake-up, and bury a slow follower in it.
+    if ((heartbeat || !hasAppendEntries()) && isUnanswered() && getHeartbeatWaitTimeMs() > 0) {
       return null;
     }
     AppendEntriesRequestProto request =
@@ -94,6 +95,12 @@ final class Appender extends GrpcLogAppender {
 
   private boolean searching() {
     return getFollower().getMatchIndex() <= search.matchIndex();
+  }
+
+  private boolean isUnanswered() {
+    FollowerInfo follower = getFollower();
+    return hasPendingDataRequests()
+        || follower.getLastRpcSendTime().compareTo(follower.getLastRpcResponseTime()) > 0;
   }
 
   private boolean awaitsAnswer() {

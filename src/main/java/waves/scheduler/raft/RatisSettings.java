@@ -72,6 +72,8 @@ final class RatisSettings {
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("8MB"));
     // Large entries travel in pieces, so heartbeats need no connection of their own.
     GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
+    // A follower syncs them one by one, so more in flight would only make smaller batches.
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 2);
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("1MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
