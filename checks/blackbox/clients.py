@@ -55,6 +55,10 @@ def resolve(vm):
     return {"resolve_vm": vm}, ["resolve", vm]
 
 
+def revoke(who):
+    return {"revoke": who}, ["revoke", who]
+
+
 def host_off(host):
     return {"resolve_host_off": host}, ["resolve", "--host-off", host]
 

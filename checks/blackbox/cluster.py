@@ -55,13 +55,13 @@ class Cluster:
         self.apis = {each["id"]: each["api"] for each in listed["schedulers"]}
         self.members = list(self.apis)
         self.processes = {each["name"]: each for each in listed["processes"]}
-        self.must("certs", "--cluster", self.file, "operator:ana", "viewer:eve")
+        self.must("certs", "--cluster", self.file, "operator:ana", "viewer:eve", "viewer:ida")
         stranger = self.out / "stranger.json"
         stranger.write_text(json.dumps({"credentials": "stranger", "schedulers": listed["schedulers"]}))
         self.must("certs", "--cluster", stranger, "operator:ana")
         self.credentials = Path(listed["credentials"])
         self.contexts = {who: self.context(self.credentials / f"{who.replace(':', '/')}.pem")
-                         for who in ("operator:lab", "operator:ana", "viewer:eve", "agent:a-1")}
+                         for who in ("operator:lab", "operator:ana", "viewer:eve", "viewer:ida", "agent:a-1")}
         self.contexts["nobody"] = self.context(None)
         self.contexts["stranger"] = self.context(self.out / "stranger/operator/ana.pem")
         self.contexts["tls-1.2"] = self.context(self.credentials / "operator/ana.pem")

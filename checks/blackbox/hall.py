@@ -5,6 +5,7 @@ SOURCE, TARGET = "hall-a", "hall-b"
 SHARE = 0.7
 PAUSE_LIMIT_S = 1.0
 HOST_GIB = 8
+STREAM_GBPS = 10
 GBPS = 1e9 / 8
 LINK_GBPS = {"north": 10, "south": 5}
 HALL_OF = {f"{side}-{n}": f"hall-{side}" for side in "ab" for n in (1, 2, 3)}
@@ -68,7 +69,7 @@ class Hall(NamedTuple):
         links = "".join(f"  - {{name: {name}, between: [{SOURCE}, {TARGET}], gbps: {gbps}}}\n"
                         for name, gbps in LINK_GBPS.items())
         (folder / "site.yaml").write_text(
-            f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: 10\n"
+            f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: {STREAM_GBPS}\n"
             f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
             f"vcpus_per_core: 4\nevacuate: {{from: {SOURCE}, to: {TARGET}, within: 30m}}\n")
         table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps",

@@ -36,6 +36,16 @@ def repaired_from_snapshot(h):
                      lambda: f"{name} was ready with {listing['files'][name]} {h.when(listing['at'])}")
 
 
+def revoked_calls(h):
+    return [call for call in h.of("http") if call.get("door") == "revoked"]
+
+
+@item("revoked", lambda h: revoked_calls(h)[0].update(status=200), only=["snapshots"])
+def revoked(h):
+    for call in revoked_calls(h):
+        yield unless(call["status"] == 401, lambda: f"{call['replica']} gave a revoked user {call['status']}")
+
+
 def replacement(h):
     if not h.of("replaced"):
         raise Unknown("no replica was replaced")

@@ -8,6 +8,9 @@ from .guests import throttles
 
 GIB = 2 ** 30
 ROUNDING_S = 1
+# A source reports four times a second, and sends for one lease if nobody hears it.
+REPORTED_S, LEASE_S = 0.25, 1.5
+STREAM_BYTES_PER_S = hall.STREAM_GBPS * hall.GBPS
 
 
 def rows(h, stage="restarted"):
@@ -54,15 +57,47 @@ def report_moves(h):
                          lambda: f"{vm} last switched {h.when(last.began)}, not at {at - h.zero:.2f} s")
 
 
-@item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"))
+def source_died(h, host, began, ended):
+    return any(fault["action"] in ("kill", "power-off") and host in fault["names"]
+               for fault in h.faults_between(began, ended, [host]))
+
+
+def bytes_sent(h, vm):
+    """(least that the report must count, all) for each attempt. An aborted one is charged as of its last report."""
+    for began, ended in zip(seen(h, "Sending", vm), seen(h, "Sent", vm)):
+        host, size, at = began["host"], ended["bytes"], ended["atS"]
+        pause = next((each for each in h.pauses if each.vm == vm and began["atS"] <= each.began <= at), None)
+        if pause and pause.host != pause.source:
+            yield size, size
+        elif source_died(h, host, began["atS"], pause.ended if pause else at):
+            yield 0, size
+        else:
+            unreported_s = LEASE_S if h.faults_between(at - LEASE_S, at, [host]) else REPORTED_S
+            yield max(size - unreported_s * STREAM_BYTES_PER_S, 0), size
+
+
+def costs(h, vm):
+    """For each column: the least that it may hold, the true figure, and its slack."""
+    sent = list(bytes_sent(h, vm))
+    pauses = [(each.ended - each.began, each.host == each.source and source_died(h, each.host, each.began, each.ended))
+              for each in h.pauses if each.vm == vm]
+    spells = [(share * (ended - began), any(source_died(h, host, began, ended + LEASE_S)
+                                            for host in h.hosts(vm, began, began)))
+              for name, share, began, ended in throttles(h) if name == vm]
+    return {"sent_gib": (sum(least for least, _ in sent) / GIB, sum(size for _, size in sent) / GIB, 0.1),
+            "pause_ms": (max((size for size, lost in pauses if not lost), default=0) * 1000,
+                         max((size for size, _ in pauses), default=0) * 1000, 250),
+            "throttle_s": (sum(size for size, lost in spells if not lost), sum(size for size, _ in spells), 0.5)}
+
+
+def forget_bytes(h):
+    rows(h)[h.switchovers[0].vm].update(sent_gib="0")
+
+
+@item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"), forget_bytes)
 def report_costs(h):
-    """Each figure may be off by a tenth, or by 0.1 GiB, 0.25 s or 0.5 throttle seconds."""
     for vm, row in rows(h).items():
-        pauses = [each.ended - each.began for each in h.pauses if each.vm == vm]
-        true = {"sent_gib": (sum(event["bytes"] for event in seen(h, "Sent", vm)) / GIB, 0.1),
-                "pause_ms": (max(pauses, default=0) * 1000, 250),
-                "throttle_s": (sum(share * (ended - began) for name, share, began, ended in throttles(h) if name == vm),
-                               0.5)}
-        for column, (value, slack) in true.items():
-            yield unless(abs(float(row[column] or 0) - value) <= max(slack, value / 10),
-                         lambda: f"{vm}'s {column} is {row[column] or 'empty'}, and was {value:.2f}")
+        for column, (least, true, slack) in costs(h, vm).items():
+            yield unless(least - max(slack, least / 10) <= float(row[column] or 0) <= true + max(slack, true / 10),
+                         lambda: f"{vm}'s {column} is {row[column] or 'empty'}, and was {true:.2f}, "
+                                 f"of which {least:.2f} must be counted")
