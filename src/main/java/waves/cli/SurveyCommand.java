@@ -171,7 +171,8 @@ final class SurveyCommand extends SteeringCommand {
         client.vms(VmStatus.State.GONE).stream().map(VmStatus::vm).toList());
     if (measured.guests().size() < measured.wanted()) {
       problems.add(
-          "%,d guests were not measured.".formatted(measured.wanted() - measured.guests().size()));
+          "%,d guests were not measured. See their agents' logs."
+              .formatted(measured.wanted() - measured.guests().size()));
     }
     return problems;
   }

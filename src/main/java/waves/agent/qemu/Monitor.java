@@ -11,9 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The agent's line to whichever QEMU holds a VM on this host, made again when it is needed. */
 final class Monitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(2);
   private static final Duration EXIT_POLL = Duration.ofMillis(50);
@@ -133,6 +136,7 @@ final class Monitor {
       }
       if (opened != null) {
         opened.ended().thenRun(claim::holds);
+        opened.version().objection().ifPresent(why -> LOG.warn("{} is under {}", vm, why));
         line = opened;
       }
       return opened;
