@@ -71,7 +71,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     }
     inOrder(() -> {
       var copied = host.hypervisor().progress(id.vm());
-      stream.expect(stopping ? 0 : copied.remainingBytes());
+      stream.expect(copied.remainingBytes());
       progressed(
           Progress.newBuilder()
               .setSentBytes(copied.sentBytes())
@@ -88,7 +88,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
 
   void stop() {
     stopping = true;
-    stream.expect(0);
+    stream.hurry();
     inOrder(() -> host.hypervisor().stopAndFinish(id.vm()));
   }
 

@@ -23,6 +23,9 @@ final class LaneConnection implements Pump.Client {
   /** A frame goes beside another lane's once this much of it is paid for. */
   private static final double EARLY_SHARE = 0.5;
 
+  /** A lane this patient loses nothing if new bytes wait for the pump's next tick. */
+  private static final double SLOW_LANE_S = 0.005;
+
   /** Then the replies are read, and the pump's other lanes have their turn. */
   private static final int MOST_FRAMES_A_TURN = 8;
 
@@ -125,7 +128,12 @@ final class LaneConnection implements Pump.Client {
   void pokeIfFed() {
     if (hungryForBytes > 0 && stream.outbox.readyBytes() >= hungryForBytes) {
       hungryForBytes = 0;
-      poke();
+      Pump.Seat known = seat;
+      if (known != null && stream.bulk() && lane.patienceS() >= SLOW_LANE_S) {
+        known.pokeByNextTick();
+      } else {
+        poke();
+      }
     }
   }
 

@@ -43,7 +43,7 @@ public final class OutgoingStream implements Closeable {
   private static final double BULK_S = 0.5;
 
   private static final int BULK_BYTES = 192 << 10;
-  private static final double BULK_SHARE_OF_REST = 0.125;
+  private static final double BULK_SHARE_OF_REST = 0.25;
 
   final ReentrantLock lock = new ReentrantLock();
   final StreamId id;
@@ -65,7 +65,7 @@ public final class OutgoingStream implements Closeable {
   /** The reader sleeps until there is room for more than this. */
   private long worthBytes;
 
-  private boolean bulk;
+  private boolean hurried;
   private boolean ended;
   private volatile boolean closed;
 
@@ -125,6 +125,17 @@ public final class OutgoingStream implements Closeable {
     }
   }
 
+  /** The guest is being stopped, so from now on nothing is held back to make a batch. */
+  public void hurry() {
+    lock.lock();
+    try {
+      hurried = true;
+      planReading();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   public StreamStatus status() {
     lock.lock();
     try {
@@ -169,9 +180,9 @@ public final class OutgoingStream implements Closeable {
     return ended;
   }
 
-  /** Whether it is far from its end, so that nothing waits for any one frame. */
+  /** Whether more is known to come, and no stopped guest waits for any one frame. */
   boolean bulk() {
-    return bulk && !ended;
+    return expectedBytes > 0 && !hurried && !ended;
   }
 
   void answered(double sentAtS) {
@@ -263,10 +274,9 @@ public final class OutgoingStream implements Closeable {
         bytesPerS += lane.pacer.bytesPerS() / settings.scale();
       }
     }
-    double restBytes = Math.max(0, expectedBytes - outbox.filledBytes());
+    double restBytes = hurried ? 0 : Math.max(0, expectedBytes - outbox.filledBytes());
     long batchBytes =
         (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
-    bulk = batchBytes > 2L * frameBytes;
     aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
     long sipBytes = Math.min(aheadBytes - frameBytes, settings.windowBytes() / 4) / 4;
     worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);

@@ -47,6 +47,7 @@ final class Pump {
   private final List<Seat> seats = new CopyOnWriteArrayList<>();
   private final Consumer<SelectionKey> onReady = key -> ((Seat) key.attachment()).ready();
   private final Thread thread = Thread.ofPlatform().daemon().name("pump").unstarted(this::run);
+  private volatile boolean ticking;
   private boolean busy;
   private double tickedAtS = Double.NEGATIVE_INFINITY;
 
@@ -84,16 +85,18 @@ final class Pump {
     double dueAtS = Double.POSITIVE_INFINITY;
     double tickS = Double.POSITIVE_INFINITY;
     double framesPerS = 0;
-    boolean poked = false;
     for (Seat seat : seats) {
-      poked |= seat.poked;
       dueAtS = Math.min(dueAtS, seat.dueAtS);
       tickS = Math.min(tickS, seat.patienceS);
       framesPerS += seat.framesPerS;
     }
-    boolean ticking = busy && tickS * framesPerS >= LEAST_FRAMES_A_TICK;
+    ticking = busy && tickS * framesPerS >= LEAST_FRAMES_A_TICK;
     if (ticking) {
       dueAtS = Math.min(dueAtS, tickedAtS + tickS);
+    }
+    boolean poked = false;
+    for (Seat seat : seats) {
+      poked |= seat.poked || (seat.wanted && !ticking);
     }
     double waitS = dueAtS - clock.getAsDouble();
     if (poked) {
@@ -112,7 +115,7 @@ final class Pump {
     }
     for (Seat seat : seats) {
       boolean due = tick && nowS >= seat.earliestAtS;
-      if (due || seat.poked || seat.selected) {
+      if (due || seat.poked || seat.wanted || seat.selected) {
         busy = true;
         seat.serve(tick);
       }
@@ -134,6 +137,7 @@ final class Pump {
     private final SelectionKey key;
     private final CompletableFuture<Boolean> left = new CompletableFuture<>();
     private volatile boolean poked;
+    private volatile boolean wanted;
     private boolean selected;
     private double earliestAtS = Double.POSITIVE_INFINITY;
     private double dueAtS = Double.POSITIVE_INFINITY;
@@ -152,6 +156,14 @@ final class Pump {
         poked = true;
         selector.wakeup();
         LockSupport.unpark(thread);
+      }
+    }
+
+    /** As {@link #poke}, but a pump that is ticking sleeps on. */
+    void pokeByNextTick() {
+      wanted = true;
+      if (!ticking) {
+        poke();
       }
     }
 
@@ -180,6 +192,7 @@ final class Pump {
       boolean readable = selected;
       selected = false;
       poked = false;
+      wanted = false;
       try {
         if (key.isValid()) {
           client.serve(this, readable, tick);

@@ -13,6 +13,14 @@ final class Reporter {
   /** A slow hypervisor delays a report, and so the next lease, by no more than this. */
   private static final double POLL_WAIT_S = 0.05;
 
+  /**
+   * A poll asks about all of a host's moves. Each one past so many puts its polls further apart.
+   */
+  private static final int FEW_MOVES = 8;
+
+  private static final double POLL_GAP_S_A_MOVE = 0.02;
+  private static final double MOST_POLL_GAP_S = 0.1;
+
   private final long incarnation;
   private final Sides sides;
   private final HostEffects effects;
@@ -22,6 +30,7 @@ final class Reporter {
   private double unansweredSinceS = Side.NEVER;
   private long seq;
   private double pollAtS = Side.NEVER;
+  private double mayPollAtS = Double.NEGATIVE_INFINITY;
   private double reportAtS = Side.NEVER;
 
   Reporter(long incarnation, Sides sides, HostEffects effects) {
@@ -50,7 +59,10 @@ final class Reporter {
   }
 
   void pollNow(double nowS) {
-    pollAtS = nowS;
+    pollAtS = Math.max(nowS, mayPollAtS);
+    if (pollAtS > nowS) {
+      reportNow(nowS);
+    }
   }
 
   /** Reports once every poll has been answered. */
@@ -66,6 +78,8 @@ final class Reporter {
   void advance(double nowS) {
     if (nowS >= pollAtS) {
       pollAtS = Side.NEVER;
+      int more = sides.all().size() - FEW_MOVES;
+      mayPollAtS = nowS + Math.clamp(more * POLL_GAP_S_A_MOVE, 0, MOST_POLL_GAP_S);
       boolean awaited = false;
       for (Side side : sides.all()) {
         awaited |= side instanceof Source source && source.poll(inForce);
@@ -93,7 +107,7 @@ final class Reporter {
       report.addAttempts(side.report(nowS));
       withinS = Math.min(withinS, side.reportWithinS(nowS));
     }
-    pollAtS = Math.min(pollAtS, nowS + withinS);
+    pollAtS = Math.min(pollAtS, Math.max(nowS + withinS, mayPollAtS));
     send(ToScheduler.newBuilder().setReport(report).build(), nowS);
   }
 

@@ -33,6 +33,14 @@ public final class Jvms {
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
+  /** The JDK's part of a frame. The agent's own would be compiled again at each turn of a move. */
+  private static final String ONLY_TLS =
+      """
+      [{match: ["com/sun/crypto/provider/*.*", "javax/crypto/*.*", "sun/security/ssl/*.*",
+                "sun/nio/ch/*.*"], c2: {Exclude: false}},
+       {match: "*.*", c2: {Exclude: true}}]
+      """;
+
   private Jvms() {}
 
   public static boolean fewCores() {
@@ -56,10 +64,9 @@ public final class Jvms {
   static List<String> forAgents(Site site, Path folder) throws IOException {
     double budget = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
     double streams = Math.min(site.moving().size(), budget / site.limits().streamBytesPerS());
-    if (!fewCores() && 2 * streams / site.hosts().size() >= STREAMS_OF_A_BUSY_AGENT) {
-      return List.of();
-    }
-    Path directives = Files.writeString(folder.resolve("agent-compilers.json"), ONLY_CIPHERS);
+    boolean busy = !fewCores() && 2 * streams / site.hosts().size() >= STREAMS_OF_A_BUSY_AGENT;
+    Path directives = folder.resolve("agent-compilers.json");
+    Files.writeString(directives, busy ? ONLY_TLS : ONLY_CIPHERS);
     return List.of("-XX:CompilerDirectivesFile=" + directives);
   }
 }

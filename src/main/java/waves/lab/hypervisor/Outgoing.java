@@ -10,6 +10,8 @@ final class Outgoing {
   /** Keeps a held guest with little to resend from spinning through rounds. */
   static final double MIN_ROUND_S = 0.005;
 
+  private static final double LONGEST_IDLE_S = 0.1;
+
   private final Paging paging;
   private final long run;
   private final long firstChecksum;
@@ -69,6 +71,13 @@ final class Outgoing {
       record.position(record.position() + count);
       sentRealBytes += count;
     }
+  }
+
+  /** How long to wait when there is nothing to give: about until the guest writes another page. */
+  double idleS() {
+    return round == 1
+        ? MIN_ROUND_S
+        : Math.clamp(paging.pageBytes() / dirtyBytesPerS, MIN_ROUND_S, LONGEST_IDLE_S);
   }
 
   Progress progress() {

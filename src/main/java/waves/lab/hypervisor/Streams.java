@@ -6,12 +6,6 @@ import java.util.Objects;
 
 /** Serves one migration stream, in or out, on the thread that calls it. */
 record Streams(Machine machine, Wire wire, Traps traps) {
-  /** An empty answer to a pull makes the driver ask again, which shows that it is still there. */
-  private static final long IDLE_WAIT_MS = Math.round(Outgoing.MIN_ROUND_S * 1e3);
-
-  /** The wait doubles while a held guest has only a trickle to send. A stop ends it at once. */
-  private static final long LONGEST_IDLE_WAIT_MS = 20 * IDLE_WAIT_MS;
-
   void serve(Request request) throws IOException, InterruptedException {
     Copy copy = start(request);
     String why = "its stream was closed early";
@@ -53,19 +47,17 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   private void send(Copy copy) throws IOException, InterruptedException {
     var answer = ByteBuffer.allocate(Integer.BYTES + Wire.MAX_PULL_BYTES);
     boolean complete = false;
-    long waitMs = IDLE_WAIT_MS;
     while (!complete) {
       int wanted = Math.clamp(wire.in.readInt(), 1, Wire.MAX_PULL_BYTES);
       answer.limit(Integer.BYTES + wanted).position(Integer.BYTES);
       synchronized (machine) {
         complete = copy.fill(wire, answer);
         if (answer.remaining() == wanted) {
-          machine.wait(waitMs);
+          // An empty answer makes the driver ask again, which shows that it is still there.
+          machine.wait(Math.round(1e3 * copy.sending().pages().idleS()));
           complete = copy.fill(wire, answer);
-          waitMs = Math.min(2 * waitMs, LONGEST_IDLE_WAIT_MS);
         }
       }
-      waitMs = answer.hasRemaining() ? waitMs : IDLE_WAIT_MS;
       wire.writeAll(answer.putInt(0, answer.position() - Integer.BYTES).flip());
     }
     wire.in.readInt();

@@ -153,16 +153,23 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
-  void readsFarAheadOnlyFarFromTheEndAndStillDeliversTheLastByte() {
+  void worksInBatchesOnlyUntilTheGuestIsStopped() {
     outgoing.expect((long) MEMORY.length * SCALE);
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
     outgoing.start(source);
     await(() -> source.givenBytes() - destination.keptBytes() > 50_000);
 
-    outgoing.expect(0);
+    outgoing.hurry();
     await(() -> source.givenBytes() - destination.keptBytes() < 2 * 4096);
+    outgoing.lease(Map.of(one.route("one", 0), FAST));
+    awaitWholeStream();
+  }
+
+  @Test
+  void deliversItsLastByteWhenItEndsSoonerThanExpected() {
     outgoing.expect(Long.MAX_VALUE / 2);
     outgoing.lease(Map.of(one.route("one", 0), FAST));
+    outgoing.start(source);
     awaitWholeStream();
   }
 
