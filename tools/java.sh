@@ -69,6 +69,9 @@ run_waves() {
     export MALLOC_ARENA_MAX=2
     options+=(-Xms128m -XX:MaxNewSize=64m -XX:MaxTenuringThreshold=1 -XX:GCTimeRatio=4 -Djdk.pollerMode=1)
     [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
+    # The optimising compiler would spend a third of the start on code that only the start runs.
+    options+=(-XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000
+      -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000)
     use_cache scheduler
     ;;
   survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \

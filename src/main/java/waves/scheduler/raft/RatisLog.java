@@ -104,6 +104,9 @@ public final class RatisLog implements ReplicatedLog {
    */
   public static ReplicatedLog start(ReplicaConfig config, LogListener listener) throws IOException {
     ExitUtils.disableSystemExit();
+    // Netty tries TLS out on a dummy key, and stretches its password. Our own keys are not PKCS12.
+    System.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
+    System.setProperty("org.apache.ratis.thirdparty.io.netty.jfr.enabled", "false");
     GRPC_LOG.setLevel(Level.SEVERE);
     RatisLog log = new RatisLog(config, listener);
     try {
