@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import waves.scheduler.raft.Replicas.Applied;
 
 /** Commit latency, failover times and a soak under random faults. {@code bench/log} runs it. */
@@ -29,6 +30,10 @@ final class LogBench {
     int size = Integer.parseInt(args[1]);
     int rounds = Integer.parseInt(args[2]);
     System.out.println("| case | count | median ms | p99 ms | worst ms |");
+    if (rounds == 0) {
+      starved(root, size);
+      return;
+    }
     try (Replicas replicas =
         new Replicas(Files.createTempDirectory(root, "big"), size, 0.4, 30 << 20)) {
       latency(replicas, "commit of 30 MiB");
@@ -44,6 +49,7 @@ final class LogBench {
         }
         print(fault + " of the leader, to the next commit", nanos);
       }
+      killsInInstalls(replicas, rounds, random);
       System.out.println("divergent entries: " + replicas.divergent().size());
       System.exit(replicas.divergent().isEmpty() ? 0 : 1);
     }
@@ -96,6 +102,58 @@ final class LogBench {
     long current = replicas.next(a -> a.byLeader() && a.seenNanos() > rejoinedAfter).count();
     replicas.next(a -> a.id().equals(victim) && a.count() > current);
     return after.seenNanos() - began;
+  }
+
+  /** Wipes a follower, and kills it again within moments of the first sign of a snapshot. */
+  private static void killsInInstalls(Replicas replicas, int rounds, Random random)
+      throws IOException, InterruptedException {
+    List<Long> nanos = new ArrayList<>();
+    for (int i = 0; i < rounds; i++) {
+      String victim = replicas.next(a -> !a.byLeader()).id();
+      replicas.kill(victim);
+      replicas.network.wipe(victim);
+      replicas.start(victim);
+      Path incoming = replicas.network.disk(victim).resolve(victim + "/incoming");
+      Cluster.await().pollInterval(Duration.ofMillis(1)).until(() -> Files.exists(incoming));
+      Thread.sleep(random.nextInt(60));
+      replicas.kill(victim);
+      long began = System.nanoTime();
+      replicas.start(victim);
+      long current = replicas.next(Applied::byLeader).count();
+      nanos.add(
+          replicas.next(a -> a.id().equals(victim) && a.count() > current).seenNanos() - began);
+    }
+    print("KILL of a follower in a snapshot's install, to its catching up", nanos);
+  }
+
+  /** With no faults, but 40 busy threads for each core. */
+  private static void starved(Path root, int size) throws IOException, InterruptedException {
+    try (Replicas replicas =
+        new Replicas(Files.createTempDirectory(root, "starved"), size, 20, 200)) {
+      replicas.startAll();
+      replicas.next(Applied::byLeader);
+      Thread.sleep(Duration.ofSeconds(5));
+      Applied first = replicas.next(Applied::byLeader);
+      int from = replicas.mark();
+      long until = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+      try (var busy = Executors.newCachedThreadPool()) {
+        for (int i = 0; i < 40 * Runtime.getRuntime().availableProcessors(); i++) {
+          busy.execute(() -> {
+            while (System.nanoTime() < until) {
+              Thread.onSpinWait();
+            }
+          });
+        }
+      }
+      Applied last = replicas.next(Applied::byLeader);
+      List<Long> gaps = new ArrayList<>();
+      long before = first.seenNanos();
+      for (Applied commit : replicas.since(from).stream().filter(Applied::byLeader).toList()) {
+        gaps.add(commit.seenNanos() - before);
+        before = commit.seenNanos();
+      }
+      print("between commits, starved (" + (last.term() - first.term()) + " new terms)", gaps);
+    }
   }
 
   private static void print(String name, List<Long> nanos) {
