@@ -2,6 +2,7 @@ package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -12,13 +13,16 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.audit.evidence.Event;
+import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
 
 /** The contract on real QEMUs, and what is particular to them. */
@@ -129,6 +133,29 @@ final class QemuDriverIT extends HypervisorContract {
     assertThatIOException().isThrownBy(() -> destination.awaitFullState(VM));
     assertThat(destination.guests()).isEmpty();
     await().atMost(LIMIT).until(() -> of(Event.Crashed.class).size() == 1);
+  }
+
+  @Test
+  void aGuestWhoseDestinationIsKilledAtItsResumeRunsOnIntactAtItsSource() throws IOException {
+    var trapped = new CompletableFuture<List<String>>();
+    var traps = new Traps(trapped::complete);
+    hosts.tap(traps);
+    traps.arm(Traps.Step.RESUME);
+    copyWhole(source, destination);
+    Future<?> resume = beside(() -> destination.resume(VM));
+    assertThat(trapped.join()).containsExactly("trapped", "resume", VM, DESTINATION);
+    await().atMost(LIMIT).until(() -> !of(Event.Receiving.class).isEmpty());
+    hosts.crash(VM, DESTINATION);
+    traps.release(VM);
+    assertFails(resume);
+    assertThat(destination.guests()).isEmpty();
+
+    source.resume(VM);
+    move(source, destination);
+    await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 3);
+    assertThat(of(Event.Running.class))
+        .extracting(Event.Running::host, Event.Running::state)
+        .containsExactly(tuple(SOURCE, 0L), tuple(SOURCE, 0L), tuple(DESTINATION, 0L));
   }
 
   private Event.Running arrival() {
