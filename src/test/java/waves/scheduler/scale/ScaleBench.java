@@ -128,6 +128,8 @@ public final class ScaleBench {
     Status end = client.status();
     show("terms (the kill and the return cost one each)", client.replica(end.leader()).term(), "");
     show("VMs blocked", end.vms().blocked(), "");
+    // The next hall's agents must not find this one's schedulers.
+    Timetable.await(Timetable.plus(timetable.end(), 3));
   }
 
   private boolean isMeasured() throws Exception {

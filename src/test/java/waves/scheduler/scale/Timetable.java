@@ -19,7 +19,7 @@ record Timetable(long acknowledgedEpochMs) {
   }
 
   Instant end() {
-    return plus(comeback(), 45);
+    return plus(comeback(), 40);
   }
 
   static Instant plus(Instant time, double seconds) {
