@@ -2,7 +2,7 @@
 
 The question was whether one leader, deciding on one thread, holds 90,000 VMs and 10,000 agents. Idle
 agents could not answer it, so `bench/ten-times` runs the product's move protocol over arithmetic
-hypervisors. Every run below was on a shared machine at a load of 30 to 240 on 32 cores. Sample counts
+hypervisors. The first runs were on a shared machine at a load of 30 to 240 on 32 cores. Sample counts
 and CPU times mean something there, and latencies mean little.
 
 The thread holds: it was 9 to 10% busy with 150 moves in flight, so the leader was not split. The
@@ -64,9 +64,70 @@ cannot all slow each other past their timeout. That collapse was reasoned, not s
 On a machine with 126 GiB, schedulers of 9,000 VMs grew to 1.1 GiB, since the JVM sizes its heap by the
 machine. The launcher now starts the heap at 128 MiB and holds the young generation to that.
 
+## On machines of their own
+
+With everything on one 8-core machine, the agents' half of 30,000 handshakes and their keep-alives
+took the schedulers' cores. The benchmark now takes addresses (af29ca8). Its machines follow one
+timetable, so none needs a way to command another. The same code then gave:
+
+| one run each | one machine | four machines |
+| --- | ---: | ---: |
+| failover | 5.9 s | 2.8 s |
+| `status` p99 | 55 ms | 30 ms |
+| `status` p99 among commands | 209 ms | 194 ms |
+| from the acknowledgement to the first lease | 8.0 s | 6.5 s |
+| `status` median among surveys | | 2,107 ms |
+| longest turn of the loop | 0.89 s | 0.76 s |
+
+So two of the misses were the benchmark's, and the others were real.
+
+### Inventories
+
+Moving the work to the log's applying thread would have shortened the loop's turn and nothing else:
+a commit behind the inventory waits all the same. So the leader builds the new fleet before it logs
+the entry (038f3ca), and the loop only carries each VM's state over. The entry's replication cannot
+be moved anywhere, so no guest is stopped while it is in the log. That rule first covered only
+inventories, until a `cancel` of 16,000 names held two commits for a second (ebf8b28).
+
+### Plans
+
+| change | why |
+| --- | --- |
+| the short plan at the start too (6a14ea7) | 6.5 s to the first lease became 1.3 s |
+| it takes the VMs that talk least, not the first listed | what crosses out of turn is chatter until its peers follow; reasoned, not measured |
+| the queue is counted 2,500 units at a time | the whole count took about 0.1 s after each plan |
+| no plan for a pause, a schedule or a repeated setting | the planner reads none of them |
+| other settings wait for a plan, 90 s at this size (858ac80) | the ledger refuses a cordoned host anyway; the leader's CPU among cordons fell from 3.2 cores to 1.8 |
+
+The old benchmark cordoned one host again and again, which is now free. It alternates instead, and has
+a second phase whose commands do each need a plan.
+
+### The collector
+
+The guess was that collections made the tail of `status`. A collector with no pauses did no better,
+since it took the cores that the planner had left. Timing each stage of a read showed a sum of small
+things: collections, the count after a plan, and want of cores.
+
+| one run each, planning without pause | `status` p99 | collections, mean and longest | leader's memory |
+| --- | ---: | ---: | ---: |
+| G1, young generation 128 MiB, before the count was split | 194 ms | 23, 80 ms | 3.0 GiB |
+| G1, 48 MiB, no copying between survivors | 105 ms | 17, 54 ms | not read |
+| generational Shenandoah | 111 ms | | 7.8 GiB |
+
+G1 stays, at 64 MiB (b5122d2). ZGC was started once and not run to the end. It cannot use the
+start-up cache.
+
+### Handshakes
+
+Of a starting scheduler's 128 s of CPU under the profiler, 46 were on the connections' threads and 24
+in the compilers. Over four fifths of the connections' samples were the JDK's curve arithmetic: two
+signatures checked, one made, and a key exchange. A native provider would cut that, at the price of a
+library for each platform in the path of every certificate. It was not tried, since the cost comes
+once and, on a machine of its own, unseated no leader. The start-up cache and a poller on its own
+thread took off less: a restart costs about 85 s, as before. The poller did cut an idle follower from
+1.2 cores to 0.9.
+
 ## Left open
 
-- After a plan the horizon is counted on the loop, with a look-up for each VM. It is the largest
-  piece left there, bar taking an inventory.
-- Collections paused a planning leader for 30 to 160 ms. ZGC was not tried.
-- Pauses of up to 800 ms, and want of CPU, cost about ten elections while the agents first dialled.
+- Idle connections are most of a follower's CPU: each is asked and answers every 2 s.
+- A `move` or a `cancel` of one VM still brings a whole plan.
