@@ -124,7 +124,7 @@ in the compilers. Over four fifths of the connections' samples were the JDK's cu
 signatures checked, one made, and a key exchange. A native provider would cut that, at the price of a
 library for each platform in the path of every certificate. It was not tried, since the cost comes
 once and, on a machine of its own, unseated no leader. The start-up cache and a poller on its own
-thread took off less: a restart costs about 85 s, as before. The poller did cut an idle follower from
+thread took off little: a restart cost 86 s before, and 51 to 85 s in three runs after. The poller did cut an idle follower from
 1.2 cores to 0.9.
 
 ## Left open
