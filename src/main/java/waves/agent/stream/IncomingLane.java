@@ -71,7 +71,7 @@ final class IncomingLane implements Pump.Client {
       double nowS = stream.settings.nowS();
       frameGapS += GAP_WEIGHT * (Math.min(nowS - frameAtS, LONGEST_GAP_S) - frameGapS);
       frameAtS = nowS;
-      seat.expect(1 / frameGapS, Math.min(frameGapS / 2, MOST_PATIENCE_S));
+      seat.expect(1 / (frameGapS * stream.laneCount()), Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || channel.flush();

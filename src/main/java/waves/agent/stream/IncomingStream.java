@@ -84,6 +84,10 @@ public final class IncomingStream implements Closeable {
     lanes.values().remove(lane);
   }
 
+  int laneCount() {
+    return lanes.size();
+  }
+
   boolean confirmed() {
     return confirmed;
   }

@@ -210,7 +210,8 @@ final class LaneConnection implements Pump.Client {
         return NO_FRAME;
       }
       stream.rescueStalled(this, nowS);
-      seat.expect(1 / lane.frameGapS(), stream.ended() ? 0 : lane.patienceS());
+      seat.expect(
+          1 / (lane.frameGapS() * stream.laneCount()), stream.ended() ? 0 : lane.patienceS());
       int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
       double earliestS = waitS(ready, EARLY_SHARE, nowS);
       double dueS = waitS(ready, 1, nowS);

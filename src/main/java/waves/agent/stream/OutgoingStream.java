@@ -176,6 +176,10 @@ public final class OutgoingStream implements Closeable {
     }
   }
 
+  int laneCount() {
+    return lanes.size();
+  }
+
   boolean ended() {
     return ended;
   }

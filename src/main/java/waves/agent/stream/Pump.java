@@ -37,8 +37,8 @@ final class Pump {
 
   private static final double SHORTEST_NAP_S = 0.0001;
 
-  /** It ticks only if a tick gathers this many frames. */
-  private static final double LEAST_FRAMES_A_TICK = 3;
+  /** A tick makes answers late, so it must save this many wake-ups. */
+  private static final double LEAST_WAKES_A_TICK = 3;
 
   private final Pumps pumps;
   private final DoubleSupplier clock;
@@ -84,13 +84,13 @@ final class Pump {
   private void turn() throws IOException {
     double dueAtS = Double.POSITIVE_INFINITY;
     double tickS = Double.POSITIVE_INFINITY;
-    double framesPerS = 0;
+    double wakesPerS = 0;
     for (Seat seat : seats) {
       dueAtS = Math.min(dueAtS, seat.dueAtS);
       tickS = Math.min(tickS, seat.patienceS);
-      framesPerS += seat.framesPerS;
+      wakesPerS += seat.wakesPerS;
     }
-    ticking = busy && tickS * framesPerS >= LEAST_FRAMES_A_TICK;
+    ticking = busy && tickS * wakesPerS >= LEAST_WAKES_A_TICK;
     if (ticking) {
       dueAtS = Math.min(dueAtS, tickedAtS + tickS);
     }
@@ -141,7 +141,7 @@ final class Pump {
     private boolean selected;
     private double earliestAtS = Double.POSITIVE_INFINITY;
     private double dueAtS = Double.POSITIVE_INFINITY;
-    private double framesPerS;
+    private double wakesPerS;
     private double patienceS = Double.POSITIVE_INFINITY;
 
     private Seat(TlsChannel channel, Client client) throws IOException {
@@ -178,9 +178,12 @@ final class Pump {
       this.dueAtS = dueAtS;
     }
 
-    /** Says how busy it is, and for how long what arrives for it may lie unread. */
-    void expect(double framesPerS, double patienceS) {
-      this.framesPerS = framesPerS;
+    /**
+     * Says how often it would wake the pump, and for how long what arrives for it may lie unread.
+     * One stream's lanes are in step, and share their wake-ups.
+     */
+    void expect(double wakesPerS, double patienceS) {
+      this.wakesPerS = wakesPerS;
       this.patienceS = patienceS;
     }
 
