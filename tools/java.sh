@@ -83,9 +83,12 @@ run_waves() {
     ;;
   simulate | audit)
     # One thread waits on memory, so small objects and large pages pay. What outlives one
-    # collection is evidence, and stays. Less inlining halves the compiler's work.
+    # collection is evidence, and stays. Less inlining and less work on loops, which are
+    # short here, let the compiler finish sooner.
     options+=(-XX:+UseParallelGC -Xmn256m -XX:MaxTenuringThreshold=1 -XX:MetaspaceSize=128m
-      -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
+      -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000
+      -XX:LoopUnrollLimit=0 -XX:-UseLoopPredicate -XX:-UseProfiledLoopPredicate
+      -XX:-PartialPeelLoop -XX:-LoopUnswitching -XX:-UseSuperWord)
     [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
     ;;
   *)

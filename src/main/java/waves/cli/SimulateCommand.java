@@ -1,15 +1,12 @@
 package waves.cli;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +34,6 @@ import waves.world.Fault;
 import waves.world.FaultDraw;
 import waves.world.World;
 import waves.world.WorldReader;
-import waves.world.WorldWriter;
 
 @Command(
     name = "simulate",
@@ -103,7 +99,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Nullable Double faultGapS;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (schedulers != 3 && schedulers != 5) {
       throw new BadInput("--schedulers must be 3 or 5");
     }
@@ -116,18 +112,14 @@ final class SimulateCommand implements Callable<Integer> {
     var setup = new Setup(seed, schedulers, shrink, scale, parts());
     World world = world();
     requireOwnFolder();
-    List<Event> evidence = simulate(world, setup);
-    var saving = CompletableFuture.runAsync(() -> save(world, evidence));
-    var night = new Night(world, List.of(evidence));
-    Summary summary = Audit.judge(night);
-    Path page = ReportFiles.write(RunReport.of(night, summary), outDir);
-    try {
-      saving.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof UncheckedIOException failed) {
-        throw failed.getCause();
-      }
-      throw e;
+    Summary summary;
+    Path page;
+    try (var record = new SimulationRecord(world, outDir)) {
+      List<Event> evidence = simulate(world, setup, record);
+      record.write(evidence);
+      var night = new Night(world, List.of(evidence));
+      summary = Audit.judge(night);
+      page = ReportFiles.write(RunReport.of(night, summary), outDir);
     }
     summary.write(outDir);
     SummaryText.print(summary, spec.commandLine().getOut());
@@ -137,15 +129,6 @@ final class SimulateCommand implements Callable<Integer> {
     }
     System.err.println("The report is " + page);
     return SummaryText.exitStatus(summary);
-  }
-
-  private void save(World world, List<Event> evidence) {
-    try {
-      WorldWriter.write(world, outDir.resolve(Audit.SITE_FOLDER));
-      EvidenceFiles.write(outDir, Simulation.WITNESS, evidence);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private Parts parts() {
@@ -188,7 +171,8 @@ final class SimulateCommand implements Callable<Integer> {
     ReportFiles.delete(outDir);
   }
 
-  private List<Event> simulate(World world, Setup setup) throws IOException {
+  private List<Event> simulate(World world, Setup setup, SimulationRecord record)
+      throws IOException {
     int vms = world.site().moving().size();
     try (Writer schedule = Files.newBufferedWriter(outDir.resolve(SCHEDULE));
         var progress = new Progress()) {
@@ -196,10 +180,12 @@ final class SimulateCommand implements Callable<Integer> {
       if (faultGapS != null) {
         simulation.troubleNetwork(troubleS(world), 3 * faultGapS);
       }
-      return simulation.run((nightS, left) ->
-          progress.update(
-              1 - (double) left / vms,
-              () -> "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS))));
+      return simulation.run((nightS, left) -> {
+        record.follow(simulation.evidence());
+        progress.update(
+            1 - (double) left / vms,
+            () -> "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS)));
+      });
     }
   }
 }

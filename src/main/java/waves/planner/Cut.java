@@ -1,6 +1,7 @@
 package waves.planner;
 
 import java.util.List;
+import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 import waves.planner.graph.Graph;
 import waves.site.Vm;
@@ -55,15 +56,19 @@ public final class Cut {
 
   /** What would flow in the migration's direction if a VM were apart from these of its peers. */
   public double withPeers(String vm, Predicate<String> counted) {
+    double[] sum = {0};
+    forEachPeer(vm, (peer, bytesPerS) -> sum[0] += counted.test(peer) ? bytesPerS : 0);
+    return sum[0];
+  }
+
+  /** Gives each of the VM's peers, with their traffic. */
+  public void forEachPeer(String vm, ObjDoubleConsumer<String> action) {
     int node = traffic.node(vm);
-    if (node < 0) {
-      return 0;
+    if (node >= 0) {
+      for (int edge = graph.firstEdge(node); edge < graph.firstEdge(node + 1); edge++) {
+        action.accept(traffic.vms().get(graph.peer(edge)).name(), graph.weight(edge));
+      }
     }
-    double sum = 0;
-    for (int edge = graph.firstEdge(node); edge < graph.firstEdge(node + 1); edge++) {
-      sum += counted.test(traffic.vms().get(graph.peer(edge)).name()) ? graph.weight(edge) : 0;
-    }
-    return sum;
   }
 
   void flip(List<Vm> vms) {

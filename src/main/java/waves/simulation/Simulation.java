@@ -97,6 +97,11 @@ public final class Simulation {
     return finish(watcher);
   }
 
+  /** The record so far, which grows as the night goes. */
+  public List<Event> evidence() {
+    return scene.evidence;
+  }
+
   Command.Builder evacuation() {
     return Command.newBuilder()
         .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(scene.world.site())));

@@ -3,6 +3,7 @@ package waves.audit.evidence;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedReader;
@@ -44,12 +45,10 @@ public final class EvidenceFiles {
     return READER.readValue(line);
   }
 
-  /** Stores a whole record at once, in place of any that was stored so under the same name. */
-  public static void write(Path runDir, String witness, List<Event> record) throws IOException {
+  /** Begins a record, in place of any that was begun so under the same name. */
+  public static SequenceWriter replace(Path runDir, String witness) throws IOException {
     Path file = Files.createDirectories(runDir.resolve(FOLDER)).resolve(witness + SUFFIX);
-    try (var lines = WRITER.withRootValueSeparator("\n").writeValues(file.toFile())) {
-      lines.writeAll(record);
-    }
+    return WRITER.withRootValueSeparator("\n").writeValues(file.toFile());
   }
 
   private static List<Event> readFile(Path file) throws IOException {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import waves.planner.Cut;
 import waves.planner.Estate;
 import waves.planner.GroupCopy;
@@ -13,6 +11,7 @@ import waves.planner.GroupCopy.Member;
 import waves.planner.PauseBudget;
 import waves.planner.PreCopy;
 import waves.planner.Writes;
+import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Units;
 import waves.site.Vm;
@@ -52,6 +51,13 @@ final class Patience {
   private static final double LOOKS_A_SPELL = 15;
 
   private static final double SAMPLING_S = Writer.SHORT_S + 0.3;
+
+  /**
+   * A unit's traffic with a VM outside it.
+   *
+   * @param leavesS when the plan starts that VM; long ago if it has crossed
+   */
+  record Tie(double bytesPerS, double leavesS, boolean inCluster) {}
 
   /** Units that talk mostly to each other. */
   private static final class Cluster {
@@ -97,7 +103,7 @@ final class Patience {
     if (nowS - ticket.preparedAtS > lookS() / 2) {
       for (Ticket each : cluster.begun ? List.of(ticket) : cluster.tickets) {
         each.preparedAtS = nowS;
-        each.unit.vms().forEach(vm -> sampler.refresh(sampler.of(vm), lookS() / 2, nowS));
+        writers(each).forEach(writer -> sampler.refresh(writer, lookS() / 2, nowS));
       }
     }
   }
@@ -144,7 +150,7 @@ final class Patience {
       cluster.confirming = true;
       cluster.lookAtS = nowS + SAMPLING_S;
       for (Ticket ticket : cluster.tickets) {
-        ticket.unit.vms().forEach(vm -> sampler.refresh(sampler.of(vm), lookS() / 2, nowS));
+        writers(ticket).forEach(writer -> sampler.refresh(writer, lookS() / 2, nowS));
       }
     } else {
       cluster.begun = true;
@@ -155,8 +161,7 @@ final class Patience {
   private double watch(List<Ticket> tickets, double nowS) {
     boolean asked = false;
     for (Ticket ticket : tickets) {
-      for (Vm vm : ticket.unit.vms()) {
-        Writer writer = sampler.of(vm);
+      for (Writer writer : writers(ticket)) {
         if (writer.isNoisy()) {
           asked |= sampler.refresh(writer, lookS(), nowS);
         }
@@ -177,17 +182,13 @@ final class Patience {
     if (saving <= 0) {
       return false;
     }
-    Set<String> names =
-        tickets.stream()
-            .flatMap(ticket -> ticket.unit.vms().stream())
-            .map(Vm::name)
-            .collect(Collectors.toSet());
     Ticket head = lineup.ready().isEmpty() ? tickets.getFirst() : lineup.ready().first();
     double soonS = Math.max(head.unit.startS(), tickets.getFirst().unit.startS()) + spellS() / 2;
     double apart = 0;
     for (Ticket ticket : tickets) {
-      for (Vm vm : ticket.unit.vms()) {
-        apart += cut.withPeers(vm.name(), peer -> !names.contains(peer) && leaves(peer, soonS));
+      for (Tie tie : ties(ticket, cut)) {
+        boolean waitsToo = tie.inCluster() && tickets.size() > 1;
+        apart += !waitsToo && tie.leavesS() <= soonS ? tie.bytesPerS() : 0;
       }
     }
     // The longer it has waited in vain, the less it is hoped of it.
@@ -196,29 +197,61 @@ final class Patience {
     return saving > weight * apart * waitS;
   }
 
-  /** Whether a peer has crossed, or will have by then. */
-  private boolean leaves(String vm, double byS) {
-    Ticket ticket = lineup.of(vm);
-    return ticket == null || ticket.unit.startS() <= byS;
+  private List<Tie> ties(Ticket ticket, Cut cut) {
+    if (ticket.ties == null) {
+      List<Tie> ties = new ArrayList<>();
+      for (Vm vm : ticket.unit.vms()) {
+        cut.forEachPeer(
+            vm.name(),
+            (peer, bytesPerS) -> {
+              Ticket other = lineup.of(peer);
+              if (other == null) {
+                ties.add(new Tie(bytesPerS, Double.NEGATIVE_INFINITY, false));
+              } else if (!other.equals(ticket)) {
+                boolean mate = other.unit.cluster() == ticket.unit.cluster();
+                ties.add(new Tie(bytesPerS, other.unit.startS(), mate));
+              }
+            });
+      }
+      ticket.ties = ties;
+    }
+    return ticket.ties;
+  }
+
+  private List<Writer> writers(Ticket ticket) {
+    if (ticket.writers == null) {
+      ticket.writers = ticket.unit.vms().stream().map(sampler::of).toList();
+    }
+    return ticket.writers;
   }
 
   /** The bytes that the unit would save by going in a quiet spell, throttling included. */
   private double saving(Ticket ticket, double room, double nowS) {
     boolean hopeful = nowS - sampler.beganS < WATCHED_SPELLS * spellS();
+    List<Writer> writers = writers(ticket);
+    boolean differs = false;
+    for (Writer writer : writers) {
+      differs |= !hopedOf(writer, hopeful).equals(writer.writes);
+    }
+    if (!differs) {
+      return 0;
+    }
     List<Member> now = new ArrayList<>();
     List<Member> then = new ArrayList<>();
-    boolean differs = false;
-    for (Vm vm : ticket.unit.vms()) {
-      Writer writer = sampler.of(vm);
-      Writes quiet = writer.isNoisy() ? writer.quiet() : writer.writes;
-      if (hopeful && !writer.hasChanged && writer.writes.bytesPerS() > HOPED_ABOVE_BYTES_PER_S) {
-        quiet = quiet.throttled(1 - HOPED_SHARE);
-      }
-      differs |= !quiet.equals(writer.writes);
-      now.add(new Member(vm, writer.writes, estate.host(vm.host()), null));
-      then.add(new Member(vm, quiet, estate.host(vm.host()), null));
+    for (int i = 0; i < writers.size(); i++) {
+      Vm vm = ticket.unit.vms().get(i);
+      Host host = estate.host(vm.host());
+      now.add(new Member(vm, writers.get(i).writes, host, null));
+      then.add(new Member(vm, hopedOf(writers.get(i), hopeful), host, null));
     }
-    return differs ? cost(now, room) - cost(then, room) : 0;
+    return cost(now, room) - cost(then, room);
+  }
+
+  private static Writes hopedOf(Writer writer, boolean hopeful) {
+    Writes quiet = writer.isNoisy() ? writer.quiet() : writer.writes;
+    return hopeful && !writer.hasChanged && writer.writes.bytesPerS() > HOPED_ABOVE_BYTES_PER_S
+        ? quiet.throttled(1 - HOPED_SHARE)
+        : quiet;
   }
 
   private double cost(List<Member> members, double room) {

@@ -69,6 +69,10 @@ final class Ticket {
   double homelessSinceS = Double.NaN;
   double noisySinceS = Double.NaN;
 
+  // Looked up once, since a unit that waits is weighed again and again.
+  @Nullable List<Writer> writers;
+  @Nullable List<Patience.Tie> ties;
+
   Ticket(Unit unit) {
     this.unit = unit;
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
