@@ -15,6 +15,11 @@ public record Tuning(double windowS, long leastAllowanceBytes) {
   /** Allowances then stay under 2% of a budget, unless the operator has asked for more. */
   private static final double MOST_WINDOW_S = 0.017;
 
+  /** The allowance of a lane that is open and has no rate. It only keeps the connection. */
+  public long idleAllowanceBytes() {
+    return leastAllowanceBytes / 16;
+  }
+
   /** How far the window may grow. */
   public double mostWindowS() {
     return Math.max(windowS, MOST_WINDOW_S);

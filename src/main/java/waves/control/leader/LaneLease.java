@@ -36,6 +36,9 @@ final class LaneLease {
 
   long loggingAllowanceBytes;
 
+  /** What it may soon want. Logged ahead, it lets the lane take over a rate with no commit. */
+  long foreseenAllowanceBytes;
+
   boolean dialled;
   double leasedSinceS = Double.POSITIVE_INFINITY;
   double avoidUntilS = Session.LONG_AGO;
@@ -56,6 +59,11 @@ final class LaneLease {
   void holdAllowance(long bytes) {
     account.heldAllowanceBytes += bytes - heldAllowanceBytes;
     heldAllowanceBytes = bytes;
+  }
+
+  /** The log's figure only has to be no less than what is held. */
+  long allowanceToLogBytes() {
+    return heldAllowanceBytes == 0 ? 0 : Math.max(heldAllowanceBytes, foreseenAllowanceBytes);
   }
 
   boolean holdsNothing() {

@@ -213,7 +213,10 @@ final class Leases {
     crossings.forEach(account -> account.wantedAllowanceBytes = 0);
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lanes) {
-        long fitting = window.allowanceBytes(lane.targetBytesPerS);
+        long top = Math.min(flight.gauges.getFirst().limitBytesPerS, lane.account.limitBytesPerS);
+        // A new leader must hold all that is logged, so members that wait for their group get none.
+        lane.foreseenAllowanceBytes = flight.round() <= 1 ? window.allowanceBytes(top) : 0;
+        long fitting = lane.dialled && lane.targetBytesPerS == 0 ? tuning.idleAllowanceBytes() : window.allowanceBytes(lane.targetBytesPerS);
         if (!lane.wanted) {
           lane.wantedAllowanceBytes = 0;
         } else if (Math.abs(fitting - lane.wantedAllowanceBytes) > ALLOWANCE_SLACK * fitting) {

@@ -68,14 +68,13 @@ final class Prover {
       }
       flight.unlogged = false;
       for (LaneLease lane : flight.lanes) {
-        if (lane.heldAllowanceBytes != lane.loggedAllowanceBytes) {
-          lane.loggingAllowanceBytes = lane.heldAllowanceBytes;
+        if (lane.allowanceToLogBytes() != lane.loggedAllowanceBytes) { lane.loggingAllowanceBytes = lane.allowanceToLogBytes();
           lanes.add(lane);
           proof.addAllowances(
               Allowance.newBuilder()
                   .setAttempt(flight.attempt())
                   .setLink(lane.account.name)
-                  .setBytes(lane.heldAllowanceBytes));
+                  .setBytes(lane.loggingAllowanceBytes));
         }
       }
     }
