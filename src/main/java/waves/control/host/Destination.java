@@ -2,6 +2,7 @@ package waves.control.host;
 
 import waves.control.Timing;
 import waves.control.proto.Attempt;
+import waves.control.proto.AttemptReport;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
@@ -15,6 +16,7 @@ final class Destination extends Side {
 
   private boolean mayHaveRun;
   private boolean destroying;
+  private double doneAtS = NEVER;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
@@ -64,13 +66,13 @@ final class Destination extends Side {
       destroying = true;
       effects.destroy(attempt);
     } else {
-      finish();
+      finish(nowS);
     }
   }
 
   private void land(GuestState state, double nowS) {
     if (state == GuestState.RUNNING) {
-      finish();
+      finish(nowS);
     } else if (state == GuestState.PAUSED) {
       busy = true;
       mayHaveRun = true;
@@ -99,13 +101,14 @@ final class Destination extends Side {
     if (!ok) {
       retryLater(nowS);
     } else if (destroying || keepsGuest()) {
-      finish();
+      finish(nowS);
     } else {
       advance(nowS);
     }
   }
 
-  private void finish() {
+  private void finish(double nowS) {
+    doneAtS = nowS;
     effects.closeStream(attempt);
     step = Step.DONE;
   }
@@ -116,6 +119,11 @@ final class Destination extends Side {
       step = Step.FAILED;
       failure = why;
     }
+  }
+
+  @Override
+  AttemptReport.Builder report(double nowS) {
+    return super.report(nowS).setDoneForS(Math.max(0, nowS - doneAtS));
   }
 
   @Override

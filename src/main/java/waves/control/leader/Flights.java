@@ -27,6 +27,9 @@ final class Flights {
   private static final double REMIND_EVERY_S = 0.5;
   private static final double REMIND_SILENT_S = 2;
 
+  /** Only its source can tell a new leader when a guest stopped. */
+  private static final double SOURCE_AWAITED_S = 1;
+
   private final long term;
   private final Ledger ledger;
   private final Outbox outbox;
@@ -164,12 +167,8 @@ final class Flights {
     Stage before = flight.stage();
     flight.hearDestination(part);
     boolean committed = flight.attempt.getOutcome() == Outcome.COMMITTED;
-    if (part.getStep() == Step.DONE && !flight.destinationSettling) {
-      flight.destinationSettling = true;
-      if (committed && flight.committingSinceS < Flight.NEVER) {
-        landings.took(nowS - flight.committingSinceS, nowS);
-      }
-      settle.addAttempts(pause(flight, committed ? Math.max(0, nowS - flight.stoppedAtS) : 0));
+    if (part.getStep() == Step.DONE) {
+      settleDestination(flight, part, settle, nowS);
     } else if (part.getStep() == Step.LOST && committed && !flight.deciding) {
       flight.deciding = true;
       Revert.Builder revert =
@@ -181,6 +180,22 @@ final class Flights {
     return flight.undecided() && (isNews(flight, before) || flight.failed())
         ? Urgency.STEER
         : Urgency.NONE;
+  }
+
+  /** The destination may have had the outcome from another replica, before this one applied it. */
+  private void settleDestination(
+      Flight flight, AttemptReport part, Settle.Builder settle, double nowS) {
+    boolean resumed = part.getOutcome() == Outcome.COMMITTED;
+    boolean stopUnknown = !flight.sourceHeard() && nowS - flight.seenAtS < SOURCE_AWAITED_S;
+    if (flight.destinationSettling || (resumed && stopUnknown)) {
+      return;
+    }
+    flight.destinationSettling = true;
+    double resumedAtS = nowS - part.getDoneForS();
+    if (resumed && flight.committingSinceS < Flight.NEVER) {
+      landings.took(resumedAtS - flight.committingSinceS, nowS);
+    }
+    settle.addAttempts(pause(flight, resumed ? Math.max(0, resumedAtS - flight.stoppedAtS) : 0));
   }
 
   private static Cost pause(Flight flight, double pauseS) {

@@ -38,6 +38,7 @@ final class Leases {
   private final Map<String, Gauge> racks = new HashMap<>();
   private final List<Flight> flights = new ArrayList<>();
   private final Router router;
+  private final Untangler untangler;
   private final Window window;
   private final Receipts receipts;
 
@@ -58,6 +59,7 @@ final class Leases {
     opensAtS = electedAtS + Timing.LEASE_WAIT_S;
     seenAtS = electedAtS;
     window = new Window(tuning);
+    untangler = new Untangler(tuning.leastAllowanceBytes());
     receipts = new Receipts(window, this::changed);
     router = new Router(crossings, tuning.leastAllowanceBytes());
   }
@@ -195,6 +197,7 @@ final class Leases {
     if (nowS >= opensAtS && (reroute || nowS >= rerouteAtS)) {
       reroute = false;
       rerouteAtS = nowS + REROUTE_S;
+      untangler.untangle(flights, window);
       router.route(flights, nowS);
       sizeAllowances();
     }
@@ -216,7 +219,10 @@ final class Leases {
         long top = Math.min(flight.gauges.getFirst().limitBytesPerS, lane.account.limitBytesPerS);
         // A new leader must hold all that is logged, so members that wait for their group get none.
         lane.foreseenAllowanceBytes = flight.round() <= 1 ? window.allowanceBytes(top) : 0;
-        long fitting = lane.dialled && lane.targetBytesPerS == 0 ? tuning.idleAllowanceBytes() : window.allowanceBytes(lane.targetBytesPerS);
+        long fitting =
+            lane.dialled && lane.targetBytesPerS == 0
+                ? tuning.idleAllowanceBytes()
+                : window.allowanceBytes(lane.targetBytesPerS);
         if (!lane.wanted) {
           lane.wantedAllowanceBytes = 0;
         } else if (Math.abs(fitting - lane.wantedAllowanceBytes) > ALLOWANCE_SLACK * fitting) {
