@@ -42,6 +42,8 @@ use_cache() {
     jar=$home/waves.jar
     options+=(-XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 "-XX:AOTCache=$home/classes")
   elif [[ $asks_only == false ]]; then
+    # Commands come in bursts, and only the first is to make it.
+    [[ $1 != command ]] || { mkdir -p "$WAVES_BUILD_CACHE" && mkdir "$home.begun"; } 2>/dev/null || return 0
     (nice -n 19 "$java_home/bin/java" -Xmx64m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$jar" \
       waves.startup.StartCache "$1" "$WAVES_BUILD_CACHE" </dev/null >>"${WAVES_BUILD_CACHE%/*}/$1.log" 2>&1 &)
   fi
@@ -76,10 +78,9 @@ run_waves() {
     ;;
   survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \
     schedule | staging | limits | resolve | racks | history | report | replicas | token)
-    # Starting is nearly all of their time, and the schedulers' cache holds their classes too.
     [[ $# -gt 1 ]] || asks_only=false
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
-    use_cache scheduler
+    use_cache command
     ;;
   simulate | audit)
     # One thread waits on memory, so small objects and large pages pay. What outlives one

@@ -1,6 +1,8 @@
 package waves.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import waves.agent.AgentJvm;
 import waves.control.proto.Join;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
@@ -22,16 +25,17 @@ import waves.world.WorldWriter;
 /**
  * The run that the JVM watches to make the schedulers' {@link waves.startup.StartCache}. Three of
  * them start, elect a leader and take an inventory and an agent. A simulated night adds the moves.
- * The commands that talk to a cluster start from the same cache.
  */
 public final class Training {
+  /** Asks only for schedulers, which end when standard input does. */
+  private static final String SERVE = "serve";
+
   private static final int PATIENCE_S = 300;
   private static final int JOIN_PATIENCE_S = 5;
 
   /** Any of these may be needed in a hurry, though this run does not reach them all. */
   private static final Pattern OWN_CLASSES =
-      Pattern.compile(
-          "waves/(cli|control|planner|scheduler|lab/(link|relay|hypervisor))/.+\\.class");
+      Pattern.compile("waves/(control|planner|scheduler|lab/(link|relay|hypervisor))/.+\\.class");
 
   private final Path folder;
   private final ClusterFile cluster;
@@ -43,11 +47,23 @@ public final class Training {
     clusterOption = "--cluster=" + clusterFile;
   }
 
-  /** Takes the file of a {@link TrainingCluster}. */
+  /**
+   * Takes the file of a {@link TrainingCluster}. To train the operator's commands instead, it also
+   * takes a jar from which to run their schedulers.
+   */
   public static void main(String[] args) {
     Locale.setDefault(Locale.ROOT);
     try {
-      new Training(Path.of(args[0])).schedulers();
+      var training = new Training(Path.of(args[0]));
+      if (args.length == 1) {
+        training.schedulers();
+      } else if (args[1].equals(SERVE)) {
+        training.startSchedulers();
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Runtime.getRuntime().halt(Exit.OK);
+      } else {
+        training.commands(args[0], args[1]);
+      }
     } catch (IOException | ClassNotFoundException | RuntimeException e) {
       e.printStackTrace();
       Runtime.getRuntime().halt(Exit.FAILED);
@@ -55,7 +71,38 @@ public final class Training {
     System.exit(Exit.OK);
   }
 
-  private void schedulers() throws IOException, ClassNotFoundException {
+  /** The schedulers run in another process, so that their classes stay out of this cache. */
+  private void commands(String clusterFile, String jar) throws IOException {
+    Process servers =
+        new ProcessBuilder(
+                AgentJvm.java(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                jar,
+                Training.class.getName(),
+                clusterFile,
+                SERVE)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.DISCARD)
+            .start();
+    try {
+      Path site = folder.resolve("site");
+      WorldWriter.write(DemoCommand.bundled(), site);
+      String timeout = "--timeout=" + PATIENCE_S + "s";
+      run("evacuate", site.toString(), clusterOption, timeout);
+      for (String command : List.of("status", "pause", "resume", "racks", "history", "token")) {
+        run(command, clusterOption, timeout);
+      }
+      run("status", "--list=waiting", "--json", clusterOption, timeout);
+      run("report", "--out=" + folder.resolve("report"), clusterOption, timeout);
+    } finally {
+      servers.destroyForcibly().onExit().join();
+    }
+  }
+
+  private void startSchedulers() {
     for (ClusterFile.Scheduler each : cluster.schedulers()) {
       String[] line = {
         "scheduler",
@@ -67,6 +114,10 @@ public final class Training {
       };
       Thread.ofPlatform().daemon().start(() -> Main.commandLine(line).execute(line));
     }
+  }
+
+  private void schedulers() throws IOException, ClassNotFoundException {
+    startSchedulers();
     Path site = folder.resolve("site");
     WorldWriter.write(DemoCommand.bundled(), site);
     run("simulate", site.toString(), "--out=" + folder.resolve("night"));
@@ -75,11 +126,7 @@ public final class Training {
     join();
     run("status", clusterOption, timeout);
     run("replicas", clusterOption);
-    for (String command : List.of("pause", "resume", "racks", "history", "token")) {
-      run(command, clusterOption);
-    }
-    run("status", "--list=waiting", "--json", clusterOption);
-    run("plan", site.toString(), clusterOption);
+
     loadClasses();
   }
 

@@ -31,7 +31,10 @@ public enum StartCache {
 
   /** A JVM keeps the index of every jar on its path, which for these comes to 7 MiB. */
   AGENT(
-      "(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*");
+      "(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*"),
+
+  /** For the commands that talk to a cluster, nearly all of whose time is their start. */
+  COMMAND("(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin).*");
 
   /** Names the folder for this build on this JDK. Those of other builds lie beside it. */
   public static final String FOLDER_VARIABLE = "WAVES_BUILD_CACHE";
@@ -117,6 +120,9 @@ public enum StartCache {
               "-XX:-AOTRecordTraining",
               "waves.cli.Training",
               clusterFile.toString()));
+      if (this == COMMAND) {
+        command.add(ownJar().toString());
+      }
     }
     Path log = home.resolve("training.log");
     Process process =
