@@ -171,7 +171,7 @@ def recovers(h):
     yield unless(hosts["connected"] == len(hall.HALL_OF), lambda: f"agents stayed silent: {hosts['silent']}")
 
 
-@item("status-codes", lambda h: h.of("http")[-1].update(status=500))
+@item("status-codes", lambda h: h.reads("/v1/status")[-1].update(status=500))
 def status_codes(h):
     for call in h.of("http"):
         allowed = (None, 200, 307, 409, 429, 503) + ((400,) if "reused" in call else ())
