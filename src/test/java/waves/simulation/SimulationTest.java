@@ -20,7 +20,8 @@ class SimulationTest {
     return LongStream.concat(
         LongStream.rangeClosed(1, 40),
         LongStream.of(
-            104, 219, 240, 284, 337, 411, 413, 458, 487, 547, 1041, 1964, 2096, 2921, 3831, 3979));
+            104, 219, 240, 284, 337, 411, 413, 458, 487, 547, 1041, 1964, 2096, 2921, 3831, 3979,
+            5286));
   }
 
   @ParameterizedTest

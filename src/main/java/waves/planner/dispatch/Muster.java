@@ -30,6 +30,8 @@ final class Muster {
   /** A member that is catching up is waited for this many times as long as it should take. */
   private static final double AWAITED = 1.5;
 
+  private static final double STARVED_SHARE = 0.9;
+
   /** It is parked again if the commit recedes to this many times its distance, and a little. */
   private static final double RECEDED = 3;
 
@@ -76,7 +78,9 @@ final class Muster {
     }
     Mover only = convoy.movers.getFirst();
     only.wantedBytesPerS = only.topBytesPerS(supply);
-    if (!only.closing && only.isPastRoundOne()) {
+    // One that others have kept short of rate is not late by its own fault.
+    boolean starved = only.bytesPerS < STARVED_SHARE * only.wantedBytesPerS;
+    if (only.isPastRoundOne() && (!only.closing || starved)) {
       only.predict(only.wantedBytesPerS);
       only.awaitedUntilS = nowS + AWAITED * only.toGoS;
     }

@@ -74,8 +74,15 @@ final class Splits {
     return convoys.all().stream().anyMatch(convoy -> convoy.staged && convoy.unit.equals(group));
   }
 
+  /** A group that has turned back has no convoy until it has been planned for, and counts too. */
   boolean isStagingAny() {
-    return convoys.all().stream().anyMatch(convoy -> convoy.staged);
+    return convoys.all().stream().anyMatch(convoy -> convoy.staged)
+        || estate.splits().stream().anyMatch(each -> each.retreating() && leftS(each) > 0);
+  }
+
+  private double leftS(Split each) {
+    double limitS = estate.inventory().limits().maxSplitS();
+    return limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
   }
 
   /** When a group that has turned back may be staged again. */
@@ -126,7 +133,7 @@ final class Splits {
       }
     }
     double limitS = estate.inventory().limits().maxSplitS();
-    double leftS = limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
+    double leftS = leftS(each);
     double backS = back.timeS();
     double onS = on.timeS();
     if (!stalled) {
