@@ -73,6 +73,15 @@ public final class SchedulerCore {
     leader = new Leader(term, ledger, tuning, dispatchers, effects, connected, nowS);
   }
 
+  /**
+   * This leader is about to stand again. It stops no more guests, and says when none is stopped.
+   */
+  public void windDown(Runnable ready, double nowS) {
+    if (leader != null) {
+      leader.windDown(ready, nowS);
+    }
+  }
+
   public void lostLeadership() {
     Leader former = leader;
     leader = null;

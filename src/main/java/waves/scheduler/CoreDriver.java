@@ -276,6 +276,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   private final class FromLog implements LogListener {
     private final CompletableFuture<?> started;
+    private long leadingTerm;
 
     FromLog(CompletableFuture<?> started) {
       this.started = started;
@@ -306,7 +307,17 @@ final class CoreDriver implements Backend, AutoCloseable {
       EventLog.info("leading", "term", term);
       loop.post(() -> {
         leading = true;
+        leadingTerm = term;
         core.becameLeader(term, clock.nowS());
+      });
+    }
+
+    @Override
+    public void windDown(long term, Runnable ready) {
+      loop.post(() -> {
+        if (leadingTerm == term) {
+          core.windDown(ready, clock.nowS());
+        }
       });
     }
 

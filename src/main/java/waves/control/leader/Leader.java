@@ -174,6 +174,12 @@ public final class Leader {
     }
   }
 
+  /** Stops no more guests, and says when none is stopped. */
+  public void windDown(Runnable ready, double nowS) {
+    lull.untilHandOver(ready);
+    lull.review(flights.undecided(), nowS);
+  }
+
   public void connected(String host) {
     roll.connected(host);
     roundSoon(Urgency.FOLLOW_UP);

@@ -3,12 +3,14 @@ package waves.control.leader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 
 /**
  * Keeps heavy commands and stopped guests apart. An inventory or a list of VMs can be megabytes
- * long, and a commit behind it in the log would wait while its guest stood still.
+ * long, and a commit behind it in the log would wait while its guest stood still. So would one
+ * behind an election that the leader calls itself.
  */
 final class Lull {
   /** A switchover that a fault has hit is not waited for. */
@@ -21,6 +23,7 @@ final class Lull {
   private final Outbox outbox;
   private final List<Waiting> waiting = new ArrayList<>();
   private int unapplied;
+  private @Nullable Runnable handOver;
 
   Lull(Outbox outbox) {
     this.outbox = outbox;
@@ -36,7 +39,7 @@ final class Lull {
 
   /** Whether no guest may be told to stop now. */
   boolean holds() {
-    return unapplied > 0;
+    return unapplied > 0 || handOver != null;
   }
 
   /** The entry goes to the log at the first {@link #review} that finds no guest stopped. */
@@ -45,7 +48,15 @@ final class Lull {
     waiting.add(new Waiting(entry, then, nowS));
   }
 
+  /** Holds for the rest of the term. Runs at each {@link #review} that finds no guest stopped. */
+  void untilHandOver(Runnable ready) {
+    handOver = ready;
+  }
+
   void review(Collection<Flight> undecided, double nowS) {
+    if (handOver != null && undecided.stream().noneMatch(Lull::isSwitching)) {
+      handOver.run();
+    }
     if (waiting.isEmpty()
         || (nowS - waiting.getFirst().sinceS < LONGEST_WAIT_S
             && undecided.stream().anyMatch(Lull::isSwitching))) {

@@ -56,6 +56,10 @@ final class LocalRaft {
     return division().getInfo().isLeader();
   }
 
+  boolean hasCommittedInTerm() {
+    return division().getInfo().isLeaderReady();
+  }
+
   boolean follows() {
     return division().getInfo().isFollower();
   }

@@ -18,6 +18,14 @@ public interface LogListener {
   /** This replica leads in {@code term}, and every entry of earlier terms has been applied. */
   void becameLeader(long term);
 
+  /**
+   * This leader will stand again, to repair a replica, once it is told that now is a good moment or
+   * a few seconds have passed. This may come beside another call, and must not block.
+   */
+  default void windDown(long term, Runnable ready) {
+    ready.run();
+  }
+
   /** That leadership is over. Its entries that are not applied yet may still be, or never. */
   void lostLeadership(long term);
 
@@ -27,7 +35,7 @@ public interface LogListener {
   /** Replaces the whole state with a snapshot, taken here or on another replica. */
   void restore(InputStream snapshot) throws IOException;
 
-  /** {@link ReplicatedLog#members} has changed. This alone may come beside another call. */
+  /** {@link ReplicatedLog#members} has changed. This may come beside another call. */
   default void membersAre(List<ClusterFile.Scheduler> members) {}
 
   /** The replica has stopped for good, on a full disk for instance. The process should exit. */

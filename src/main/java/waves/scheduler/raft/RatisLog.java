@@ -265,7 +265,7 @@ public final class RatisLog implements ReplicatedLog {
         throw new IOException("the disk of " + folder + " is full or gone");
       }
       peers.follow(guard.members());
-      tenure.review(Math.max(peers.refusedTerm(), submitter.spoiledTerm()));
+      tenure.review(submitter.spoiledTerm(), peers.refusedTerm(), listener);
       elections.review();
       peers.hurry(elections.doubts() || tenure.doubts());
       if (machine.hasDraft()) {

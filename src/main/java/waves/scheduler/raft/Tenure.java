@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,6 +10,7 @@ final class Tenure {
   static final long TICK_MS = 50;
   static final long SILENCE_MS = 1_000;
   private static final int TICKS_OF_DOUBT = 3;
+  private static final long LONGEST_WIND_DOWN_MS = 3_000;
   private static final long HUNG_DISK_MS = 3_000;
   private static final long DISTRUST_MS = 60_000;
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
@@ -19,6 +21,8 @@ final class Tenure {
   private long sinceMs;
   private int ticksWithoutMajority;
   private int ticksWithoutSync;
+  private int ticksWindingDown;
+  private CompletableFuture<Boolean> woundDown = new CompletableFuture<>();
   private long syncedIndex;
   private DiskLag lag = new DiskLag();
   private volatile long distrustedUntilMs = Long.MIN_VALUE;
@@ -29,9 +33,10 @@ final class Tenure {
   }
 
   /**
-   * Steps down if it cannot commit, and stands again if this term is {@code spentTerm} or older.
+   * Steps down if it cannot commit, and stands again if this term has dropped an entry, or a
+   * restarted replica refuses it.
    */
-  void review(long spentTerm) {
+  void review(long spoiledTerm, long refusedTerm, LogListener listener) {
     if (!raft.leads()) {
       ticksWithoutMajority = 0;
       return;
@@ -41,6 +46,8 @@ final class Tenure {
       sinceMs = Soundings.nowMs();
       ticksWithoutSync = 0;
       lag = new DiskLag();
+      woundDown = new CompletableFuture<>();
+      ticksWindingDown = 0;
     }
     try {
       if (isCutOff()) {
@@ -52,7 +59,8 @@ final class Tenure {
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
         LOG.warn("stepping down in term {}: its disk is slower than the others'", term);
         stepDownForDisk();
-      } else if (term <= spentTerm && raft.logEnd().getTerm() == term) {
+      } else if (raft.logEnd().getTerm() == term
+          && (term <= spoiledTerm || (term <= refusedTerm && isWoundDown(listener)))) {
         LOG.info("standing again, since term {} cannot go on", term);
         raft.stepDown();
         raft.stand(term, term);
@@ -72,6 +80,13 @@ final class Tenure {
     raft.stepDown();
   }
 
+  /** It asks at every tick, since the listener may not know yet that it leads. */
+  private boolean isWoundDown(LogListener listener) {
+    CompletableFuture<Boolean> ofThisTerm = woundDown;
+    listener.windDown(term, () -> ofThisTerm.complete(true));
+    return ofThisTerm.isDone() || ++ticksWindingDown * TICK_MS >= LONGEST_WIND_DOWN_MS;
+  }
+
   /** Such a leader commits nothing, yet its heartbeats keep the others from taking over. */
   private boolean isDiskHung() {
     long synced = raft.syncedIndex();
@@ -88,13 +103,15 @@ final class Tenure {
 
   /**
    * Ratis checks this only when idle, and a scheduler's log never is. Followers that still answer
-   * polls are slow and not gone, and get longer.
+   * polls are slow and not gone, and get longer. So do those that a new leader is still catching
+   * up.
    */
   private boolean isCutOff() {
     long nowMs = Soundings.nowMs();
     long patienceMs = Math.max(SILENCE_MS, soundings.patienceMs(nowMs));
     long silenceMs =
-        raft.isMajorityWith(soundings.since(nowMs - patienceMs).keySet())
+        !raft.hasCommittedInTerm()
+                || raft.isMajorityWith(soundings.since(nowMs - patienceMs).keySet())
             ? Soundings.MOST_PATIENCE_MS
             : patienceMs;
     boolean supported =

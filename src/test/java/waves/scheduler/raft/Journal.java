@@ -15,6 +15,7 @@ final class Journal implements LogListener {
   private final List<String> entries = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private long leadingTerm;
+  private long woundDownTerm;
 
   static String describe(byte[] entry) {
     return entry.length > 100
@@ -44,6 +45,18 @@ final class Journal implements LogListener {
   public synchronized void becameLeader(long term) {
     events.add("leads after " + entries.size());
     leadingTerm = term;
+  }
+
+  synchronized long woundDownTerm() {
+    return woundDownTerm;
+  }
+
+  @Override
+  public synchronized void windDown(long term, Runnable ready) {
+    if (term == leadingTerm) {
+      woundDownTerm = term;
+      ready.run();
+    }
   }
 
   @Override

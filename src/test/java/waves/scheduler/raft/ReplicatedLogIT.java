@@ -120,6 +120,7 @@ class ReplicatedLogIT {
       cluster.start(follower);
       cluster.awaitAgreement();
 
+      assertThat(cluster.journal(leader).woundDownTerm()).isEqualTo(term);
       assertThat(cluster.journal(cluster.leader()).leadingTerm()).isGreaterThan(term);
       assertThat(cluster.log(cluster.leader()).submit(term, new byte[1])).isFalse();
     }
