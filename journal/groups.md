@@ -43,3 +43,52 @@ A throttle of 90% costs hardly more throttle seconds than the least that converg
 sooner. What matters is when it begins. Throttling from the start of the copy wherever that saved a fifth of the
 guest's memory cost `write-heavy` about 800 throttle seconds for under 0.3% of the night. It now happens only where it
 saves 2% of the night, as on `fourteen-together`, and `write-heavy` takes under 500.
+
+## A timetable for the members
+
+Each VM's resent bytes were split into what it would resend alone in its quietest spell, what its spell added, and what
+waiting added. On generated halls with room for three streams, the waiting of groups of 8 to 200 was most of the gap to
+the limit: up to 5.8% of the hall's memory. Charts of single groups showed four faults.
+
+- Members were parked as round two began. That round then holds all of round one's dirty pages, and the guest dirties
+  them again, so a full hot set went twice. They are now parked half a second short of the end of round one.
+- The busiest went last even where they would fill their hot set anyway, and the last places were wasted on them.
+- Everyone caught up at the end, so the members that started last still waited for all the others' pages.
+- A group counted on half the links. Its gaps let in other moves, which it then parked for minutes.
+
+56c5681 replaces that with one backward timetable of first rounds and catching up. Ratios, one run each, in the order
+in which the steps were added; they vary by about 0.003 on the small halls. The seeds are those of `bench/nights fresh`.
+
+| step | `write-heavy` | seed 9008 | seed 9013 | seed 9017 | seed 9015 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 1.095 | 1.156 | 1.130 | 1.129 | 2.634 |
+| timetable on all the links, parking before round one ends | not run | 1.136 | 1.123 | 1.119 | 2.554 |
+| members take free streams a turn early; ranks weigh what is left to send | 1.094 | 1.132 | 1.114 | 1.116 | 2.547 |
+| a group that the links hold up leaves no gaps | 1.091 | 1.131 | 1.115 | 1.115 | 2.531 |
+
+Two versions failed outright. In the first, members that were being held counted in the timetable, so its length never
+fell and the rest never started: 124 of 300 VMs were left blocked. In the second, a member with much to send took the
+rate of those already ready. They lost their throttles with it and filled up again, and a group of 48 was given up
+five times. Members that are catching up now get their hold rate before anyone gets more.
+
+What gained nothing, and is not in the code:
+
+| trial | result |
+| --- | --- |
+| fill a large group's gaps only with lone VMs that add no chatter | level: a geometric mean of 1.2630 against 1.2628 on 15 halls |
+| keep one calm VM in flight to take the odd part of a stream | level on time (1.2645 and 1.2623 in two forms), and up to five times the chatter |
+| count on 75% of the links, with ranks wholly by what is left to send | 1.305 against 1.295 on 13 halls |
+| throttled members catch up last, the largest hot set first | up to 16% fewer throttle seconds, for 0.2% more time on ten halls |
+| catching up weighted 1 or 4 instead of 2; starts 0% or 8% early instead of 3%; finer ranks | within the spread between runs |
+
+The rest seems to be the price of one commit. I tried to prove that with a second lower bound: at each time before the
+commit, only so many members' bytes fit in what is left, and the others are already paying. It accounted for a tenth of
+the waiting (0.3 of 3.9 points on seed 9017), since it ignores catching up, so it was dropped. The benchmark instead
+runs each hall again with no groups declared.
+
+## Turning back
+
+An outside check gave two members of a split, staged group a pause limit of 1 ms. One copied for 31 s without ever
+being stopped, and the group stayed split for 98 s where 40 were allowed. The member had rate and little left, so it
+never counted as stalled. A member now does once it is 2 s later than half as long again as predicted. The same reading
+showed that a group past its last chance never turned back at all, nor did one that was split on its way home.

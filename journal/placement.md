@@ -31,3 +31,7 @@ or rack pays for its share of the whole night above 60%.
 
 90,000 VMs in one spread group took 73 s, since each that could not be placed searched every host
 several times. Shapes that failed are now remembered until room is freed: 1.3 s.
+
+A seeded fault run left two VMs blocked for want of room, while a group that could not converge on its slow destination
+kept its own. A unit's convergence is known only once it has hosts. So where a unit that could cross is left out, the
+planner now places again, with those that cannot converge choosing last.

@@ -29,3 +29,24 @@ have no slack and chatter takes migration's room. On `chatty`, 0.5 gave 1.0407 a
 
 A guest that is in a burst when the night begins looks steady. So for the first tenth of the night any guest above
 100 MB/s is hoped to fall by 30%. Without that, `write-heavy` took 1.098 instead of 1.094 at the time.
+
+## Guests that may not be throttled
+
+With throttling forbidden for the lone guests of `write-heavy` that are quiet enough at times, the night took 1.195, and
+the links idled for a tenth of it: a guest whose turn came at the end was in a spell that blocked it. A unit that has been
+seen to write too fast for its limits now goes before the last 12% of the night, which gives 1.092. A quarter of the night
+gave 1.093, and 4.0 TB of chatter instead of 3.7.
+
+## What gained nothing
+
+Ratios are for `write-heavy` and `chatty`, against 1.093 and 1.0396.
+
+| trial | result |
+| --- | --- |
+| move every bursty guest early while it is quiet, near the end | 1.093 and 1.0396, with a little more chatter |
+| a group goes once its saving is 40% of what it has averaged | 1.094 and 1.0400, with 3% to 11% less chatter |
+| as that, and clusters wait for 0.6% of their memory instead of 2% | 1.095 and 1.0399; half as much chatter again on two generated halls |
+| clusters wait only for 5% | 1.091 and 1.0399 |
+
+Units behind a rack that carries most of the hall may now wait too, as long as the rack stays busy. On the three halls
+where one rack sets the end, the change is smaller than the spread between runs.

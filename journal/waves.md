@@ -47,3 +47,11 @@ spell; 0.6% is never leased, mostly the lanes' allowances; 0.3% is leased and ca
   talk to no one started among its members. Those now start later.
 - Ending together first put all 1,200 VMs of `six-hundred` in flight, half of them parked, for a ratio of 1.112. That
   doubles the agents' and the leader's work, so the number parked is now bounded, and it takes 1.149.
+- That bound counted convoys and not VMs, and moves launched in their turn escaped it, so 909 were still in flight. It is
+  now applied where rate is handed out, and the longest moves go first: about 700 in flight, and 1.137. With no bound, the
+  same order gave 1.124 with 1,094 in flight. Of the 13.7%, 5.8% is resent pages, and about 4% is the site's four
+  losses of the leader. Most of the rest is that 1,200 like moves on 622 streams leave 41 streams idle in the second half.
+- The chatter of `forty-group` swung between 0.013 and 0.019 TB from seed to seed. Its undeclared mesh was sometimes last,
+  where long moves of silent VMs run among the others so as to end together. VMs that nothing ties to a talker now go
+  last, and rate is kept for a group's members while their lanes open.
+- Letting moves begin on the last crumbs of a rack that sets the end gained 0.7% on one hall and lost 0.4% on another.

@@ -104,6 +104,22 @@ class DispatchTest {
   }
 
   @Test
+  void aGuestThatABusySpellWouldBlockDoesNotLeaveItsMoveToTheEnd() {
+    World world = Drill.hall(300, vm -> vm.withLimits(0.3, 0));
+    Drill plain = new Drill(world).evacuate();
+    double plainS = plain.finish().timeS();
+    String last = plain.events(Event.Sending.class).getLast().vm();
+    var spells =
+        List.of(
+            new Change<>(100, load(1600, 4)),
+            new Change<>(160, load(20, 4)),
+            new Change<>(plainS - 15, load(1600, 4)),
+            new Change<>(plainS + 100, load(20, 4)));
+    Drill drill = new Drill(with(world, last, new Steps<>(load(20, 4), spells))).evacuate();
+    assertThat(drill.finish().timeS()).isLessThan(1.005 * plainS);
+  }
+
+  @Test
   void aGuestInABusySpellWaitsForItsEndWhileOthersMove() {
     World world = Drill.hall(300);
     Drill plain = new Drill(world).evacuate();
