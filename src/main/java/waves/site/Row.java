@@ -38,6 +38,13 @@ public final class Row {
     return text(column).isEmpty() ? ifEmpty : number(column);
   }
 
+  /** A figure that is always whole, so that 4,096 and 4.096 can only be thousands. */
+  public double whole(String column) {
+    String text = text(column);
+    boolean grouped = text.matches("[1-9]\\d{0,2}[.,]\\d{3}");
+    return numbers.parse(place, column, grouped ? text.replaceAll("[.,]", "") : text);
+  }
+
   /** The cell times a unit, or null where it is empty. */
   public @Nullable Double optional(String column, double unit) {
     return text(column).isEmpty() ? null : number(column) * unit;

@@ -56,7 +56,7 @@ class ImportCommandTest {
   }
 
   @Test
-  void readsInternalColumnNamesUnderATitle() throws IOException {
+  void readsInternalColumnNamesUnderATitleAndThousandsAsText() throws IOException {
     try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
         var workbook = new Workbook(out, "test", "1.0")) {
       fill(
@@ -64,7 +64,7 @@ class ImportCommandTest {
           """
           Export of 31 January
           vInfoVMName|vInfoPowerstate|vInfoCPUs|vInfoMemory|vInfoHost|vInfoCluster|vInfoClusterRule|vInfoClusterRuleName
-          web|poweredOn|2|4096|esx-1|old|Affinity|pair
+          web|poweredOn|2|4,096|esx-1|old|Affinity|pair
           """);
       fill(
           workbook.newWorksheet("VHOST"),

@@ -116,8 +116,8 @@ public final class OpenStack {
         host,
         List.of(row.text("availability_zone")),
         live,
-        flavor == null ? 0 : Math.round(flavor.number("ram") * Units.MIB),
-        flavor == null ? 0 : flavor.number("vcpus"),
+        flavor == null ? 0 : Math.round(flavor.whole("ram") * Units.MIB),
+        flavor == null ? 0 : flavor.whole("vcpus"),
         row.text("project_id"),
         List.copyOf(together.get(id)),
         List.copyOf(apart.get(id)),
@@ -163,8 +163,8 @@ public final class OpenStack {
         name,
         List.copyOf(zonesByHost.get(name)),
         "",
-        Math.round(row.number("memory_mb") * Units.MIB),
-        row.number("vcpus"),
+        Math.round(row.whole("memory_mb") * Units.MIB),
+        row.whole("vcpus"),
         row.text("state").equals("up"));
   }
 

@@ -134,8 +134,8 @@ public final class RvTools {
         row.text("host"),
         within(row),
         row.text("vsan_fault_domain_name"),
-        Math.round(row.number("memory") * Units.MIB),
-        row.number("cores"),
+        Math.round(row.whole("memory") * Units.MIB),
+        row.whole("cores"),
         !isTrue(row, "in_maintenance_mode"));
   }
 
@@ -149,7 +149,7 @@ public final class RvTools {
         kinds.size() == 1
             ? List.of(row.text("cluster_rule_name_s"))
             : RULES.splitToList(row.text("cluster_rule_name_s"));
-    if (kinds.size() != names.size()) {
+    if (kinds.size() != names.size() || names.contains("")) {
       problems.add(row.place(), "Cluster rule(s) and Cluster rule name(s) do not pair up");
     }
     List<String> together = new ArrayList<>();
@@ -172,8 +172,8 @@ public final class RvTools {
         row.text("host"),
         within(row),
         live,
-        sized ? Math.round(row.number("memory") * Units.MIB) : 0,
-        sized ? row.number("cpus") : 0,
+        sized ? Math.round(row.whole("memory") * Units.MIB) : 0,
+        sized ? row.whole("cpus") : 0,
         row.text("vapp").isEmpty() ? row.text("folder") : row.text("vapp"),
         together,
         apart,
