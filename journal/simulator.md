@@ -20,16 +20,55 @@ one.
 
 ## Speed
 
-The profile is flat: no method has over 6% at 9,000 VMs, and the time goes on cache misses across a
-thousand agents. All figures are from a shared 32-core machine, so only those of one row compare.
+At 1c8692d a 9,000-VM night took 27 s on two cores, and a 90,000-VM night 644 s. The profile was flat.
 
-| change | before | after |
-| --- | ---: | ---: |
-| cache each hypervisor's listing, and queue messages apart from timers (load 13) | 27 s | 20 s |
-| a hand-written heap in which timers move, for 3 million fewer stale events (load 50) | 49.0 s | 48.4 s |
-| serial collector with 1 GiB for the young, huge pages and compact headers (load 50) | 41.0 s | 41.7 s |
+**The cause is memory, and the compiler.** On the EPYC virtual machines used, a dependent load takes
+9 ns within 256 KiB, 60 ns within 2 MiB and 190 ns within 8 MiB. A night allocates 5 GB, so whatever is
+touched less than a few times a simulated second is gone from the cache. One look-up of a VM by name
+cost about 0.6 µs. Besides, the optimising compiler worked for 20 s, and the code ran slowly until then.
+So what paid was touching fewer objects, and compiling less.
 
-The heap was expected to give 10%. It was dropped without being committed.
+| change | effect | commit |
+| --- | --- | --- |
+| Grants repeat their last order; hosts keep lists, not maps; timers move in place; less inlining, smaller headers, large pages | 35 s to 20 s on a busy machine, with the same schedule | 660e0d7, b4fe532 |
+| An idle host does not list unchanged guests | about 2.7 million fewer events; 9.2 million are left | 660e0d7 |
+| The queue's count trusts a ticket until something stirs it; admissions and listings use the host's own residents | the count fell from 8% of the profile to 3%, which wall time could not resolve | 6f80afe |
+| A steady stream is not worked out again for a poll or a renewal; followers put proofs off | streams fell from 5.8% to 2.4% at 90,000 VMs | 9462db7 |
+| Steering in batches past 64 moves | `six-hundred` 14.7 s to 12.5 s, and its ratio 1.139 to 1.140 | eabf7f0 |
+| Waits are weighed from cached ties; evidence is written as the night goes | they were 10% of `write-heavy`, and 0.9 s at the end | abcd109 |
+
+**What grew faster than the hall.** Each round cleared a hash set whose table had once held every
+host. Each steering round costs as much as there are moves, and each move calls for about five, so
+steering was half of the uneven 90,000-VM night. Batching bounds it at 25 rounds a second besides
+the ticks. A rate that comes free waits 20 ms more on average, in a move of 20 s.
+
+**Tried and left out.** Each was run on `kestrel` on two cores, beside the others, three to six times.
+
+| option | against the same code without it | why not |
+| --- | --- | --- |
+| reports twice a second while a move is far from its end | 9,000 VMs 10% faster; 90,000 uneven 215 s against 243 | It takes a quarter of a second from every lease's margin on real hosts, for the simulator's sake. |
+| an ahead-of-time cache, trained on 300 VMs | 1.2 s faster | The training adds about 10 s to every build. |
+| a class archive | 0.5 s faster | within the noise |
+| the default inlining | 3 s slower, and 12 s more CPU | |
+| still less inlining | 2 s slower | |
+| a young generation of 16 or 48 MiB, to stay in the cache | 10 and 3.5 s slower, on a busy machine | Every collection has a fixed cost, and the cache is too small even so. |
+| a young generation of 1 GiB; prefetching further ahead | no change | |
+
+Wrong guesses: that a quiet machine would be much faster than a busy one (19.8 s against 19.6), and that
+class loading was worth 4 s. A heap in which timers move was once measured alone, gave 1%, and was
+dropped; it came back as part of the first row.
+
+## Packet headers
+
+Real agents pay for 1,500-byte packets where the site names no `mtu`, and forecasts did not know. Looking
+for that found two more: status left headers out even with an `mtu`, and plans took them off the links
+but not off hosts, racks and streams.
+
+An agent now says in its join whether it pays them, and the log keeps that. Measuring the path's MTU
+was not built: an interface shows only the first hop, and too high a figure would break the budget.
+Counting headers in every plan would have changed the figures of sites that mean to have none, such as
+a lab's. So a plan from files keeps its time, and gives a second one beside it. That is worked out from
+the first and its share of resent pages, since a second plan would not fit in `plan`'s 2 s.
 
 ## What the seeds found
 
@@ -45,6 +84,7 @@ No seed has run two copies, lost a request or given a stale read.
 | 1041, 2921 | A staged group turned back too late: the way back was timed without racks or resent pages. | 7dee4c1 |
 | 2096 | The rest of a split group waited for ports that it had the right to take. | 7dee4c1 |
 | 1964 | A VM whose destination had filled up waited for ever, since only VMs with no destination at all caused a new plan. | 7dee4c1 |
+| 5286 | A staged group turned back because its own mates had kept a member short of rate. Another group began staging in that moment, and held the way back up for 30 s. | b172f87 |
 
 For the clock, slowing the leader's whole clock across a gap would have made old counters and
 reports look fresh. Only the book of leases ignores the gap. The cost is that after the leader
