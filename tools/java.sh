@@ -77,7 +77,7 @@ run_waves() {
     use_cache scheduler
     ;;
   survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \
-    schedule | staging | limits | resolve | racks | history | report | replicas | token)
+    schedule | staging | limits | resolve | racks | history | report | replicas | token | revoke)
     [[ $# -gt 1 ]] || asks_only=false
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
     use_cache command

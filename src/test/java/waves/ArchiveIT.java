@@ -2,10 +2,14 @@ package waves;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,9 +37,32 @@ class ArchiveIT {
     assertThat(run(waves, "completion")).contains("_picocli_waves_import_rvtools");
   }
 
+  @Test
+  void aServersFirstStartMakesTheCacheThatItsNextStartUses() throws Exception {
+    run("tar", "xzf", Path.of("target/waves.tar.gz").toAbsolutePath().toString());
+    String waves = temp.resolve("waves/bin/waves").toString();
+    // This mode refuses to start without a cache that fits.
+    String[] cached = {"env", "WAVES_JAVA_OPTS=-XX:AOTMode=on -Xlog:aot", waves, "agent", "--help"};
+
+    run("sh", "-c", "\"$0\" agent --host=no-other-options || true", waves);
+
+    await().atMost(Duration.ofMinutes(3)).until(this::hasAgentCache);
+    assertThat(run(cached)).contains("Opened AOT cache", "--hypervisor");
+  }
+
+  private boolean hasAgentCache() {
+    File[] builds = temp.resolve("cache").toFile().listFiles();
+    return builds != null
+        && Stream.of(builds)
+            .anyMatch(build ->
+                new File(build, "agent/classes").exists()
+                    && !new File(build, "agent/training").exists());
+  }
+
   private String run(String... command) throws IOException, InterruptedException {
     var builder = new ProcessBuilder(command).directory(temp.toFile()).redirectErrorStream(true);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("WAVES_CACHE", temp.resolve("cache").toString());
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

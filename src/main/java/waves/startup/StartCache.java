@@ -125,8 +125,10 @@ public enum StartCache {
       }
     }
     Path log = home.resolve("training.log");
-    Process process =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    // The user's own cluster and identity are not the training's.
+    builder.environment().keySet().removeIf(name -> name.startsWith("WAVES_"));
+    Process process = builder.redirectOutput(log.toFile()).start();
     try {
       if (process.waitFor() != 0 || !Files.exists(draft)) {
         throw new IOException("could not make the start-up cache in " + home + ": see " + log);
