@@ -12,6 +12,7 @@ import java.net.ProtocolException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +35,9 @@ public final class Connection<O extends MessageLite> implements Closeable {
   private static final int SILENCE_MS = 5_000;
   private static final int KEEP_ALIVE = -1;
   private static final int WRITE_BUFFER_BYTES = 2_048;
+
+  /** Like processes draw like identity hashes, and a thousand would wake at the same moment. */
+  private static final int OWN_PHASE = ThreadLocalRandom.current().nextInt();
 
   /** Hears of one connection's life, in order, on that connection's own thread. */
   public interface Listener<I, O extends MessageLite> {
@@ -116,7 +120,7 @@ public final class Connection<O extends MessageLite> implements Closeable {
     Thread writer =
         Thread.ofVirtual()
             .name("connection-writer")
-            .start(() -> write(System.identityHashCode(listener)));
+            .start(() -> write(System.identityHashCode(listener) ^ OWN_PHASE));
     try {
       while (failure.get() == null) {
         int length = in.readInt();

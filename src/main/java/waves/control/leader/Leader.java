@@ -52,8 +52,6 @@ public final class Leader {
   private static final double STEER_GAP_PER_MOVE_S = 0.000_4;
   private static final double LONGEST_STEER_GAP_S = 0.04;
 
-  private static final double HUSH_POLL_S = 0.005;
-
   private final Ledger ledger;
   private final SchedulerEffects effects;
   private final Function<Estate, Dispatcher> dispatchers;
@@ -285,10 +283,7 @@ public final class Leader {
     boolean tick = nowS >= tickAtS;
     double gapS = ROUND_GAP_S + ROUND_GAP_PER_MOVE_S * flights.undecided().size();
     nextRoundAtS = nowS + gapS;
-    if (switchovers.callsForHush(nowS)) {
-      steerDue = true;
-      nextSteerAtS = nowS + HUSH_POLL_S;
-    } else if (tick || (steerDue && nowS >= nextSteerAtS)) {
+    if (tick || (steerDue && nowS >= nextSteerAtS)) {
       double batchS =
           STEER_GAP_PER_MOVE_S * (flights.undecided().size() - MOST_MOVES_STEERED_AT_ONCE);
       nextSteerAtS = nowS + Math.max(STEER_GAPS * gapS, Math.min(batchS, LONGEST_STEER_GAP_S));
@@ -334,8 +329,8 @@ public final class Leader {
       flight.held = holding && !ledger.fleet().isSplit(flight.vm.affinityGroup());
     }
     double usableBytesPerS = leases.review(link -> steerer.roomBytesPerS(link, nowS), nowS);
-    steering.follow(
-        steerer.steer(flights.undecided(), usableBytesPerS, steering.mayAdmit(), nowS), holding);
+    boolean mayAdmit = steering.mayAdmit() && !switchovers.callsForHush(nowS);
+    steering.follow(steerer.steer(flights.undecided(), usableBytesPerS, mayAdmit, nowS), holding);
     leases.route(nowS);
     return leases.outgrown();
   }

@@ -41,7 +41,7 @@ public final class Cluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** The processor time that one agent takes to start. More at once would only time out. */
-  private static final Duration AGENT_START = Duration.ofMillis(1500);
+  private static final Duration AGENT_START = Duration.ofMillis(2100);
 
   /** A process that a signal ended has this much more than the signal's number for its status. */
   static final int SIGNALLED = 128;
