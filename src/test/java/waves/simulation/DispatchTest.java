@@ -59,19 +59,19 @@ class DispatchTest {
     assertThat(summary.timeS()).isLessThan(60);
   }
 
-  /** Each hot set is full long before the commit, and sending it twice would be a waste. */
+  /** It takes 1.75 if members are parked in round two, or lose their rate as they catch up. */
   @Test
-  void aMemberThatWaitsLongSendsItsHotSetLittleMoreThanOnce() {
+  void aGroupThatWritesNearlyAllThatTheLinkCarriesResendsNoMoreThanItMust() {
     World world = Drill.hall(30, Drill::inGroup);
     for (int i = 0; i < 30; i++) {
-      world = with(world, "vm" + i, Steps.constant(load(400, 1)));
+      world = with(world, "vm" + i, Steps.constant(load(100, 1)));
     }
     Summary summary = new Drill(world).evacuate().finish();
     assertThat(summary.aborts()).isZero();
-    assertThat(summary.bytesRatio()).isLessThan(1.33);
+    assertThat(summary.bytesRatio()).isLessThan(1.725);
+    assertThat(summary.throttleS()).isZero();
   }
 
-  /** Members that lost their rate to a mate once lost their throttle too, and never got ready. */
   @Test
   void aLargeGroupOfUnlikeWritersCommitsAtItsFirstAttempt() {
     World world = Drill.hall(48, Drill::inGroup);
