@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import waves.site.Site;
 
 /**
@@ -47,9 +48,9 @@ public final class Jvms {
     return Runtime.getRuntime().availableProcessors() < CORES_TO_SPARE_FROM;
   }
 
-  /** For the few processes that serve the whole lab. */
-  static List<String> forServers() {
-    return fewCores() ? QUICK_START : List.of();
+  /** For the launcher and the stand-ins. Their own options come last, and so prevail. */
+  static List<String> forServer(List<String> own) {
+    return fewCores() ? Stream.concat(QUICK_START.stream(), own.stream()).toList() : own;
   }
 
   /** A scheduler starts in half the processor time so, and a small hall asks little of it after. */

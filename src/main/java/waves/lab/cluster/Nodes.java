@@ -60,7 +60,7 @@ public final class Nodes {
 
   /** Runs a main class as this JVM was run, with the lab's tag. */
   public static List<String> java(String tag, List<String> options, String main) {
-    return java(tag, options, List.of("-cp", classPath()), main);
+    return java(tag, Jvms.forServer(options), List.of("-cp", classPath()), main);
   }
 
   private static List<String> java(
@@ -70,7 +70,6 @@ public final class Nodes {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:-UsePerfData");
-    command.addAll(Jvms.forServers());
     command.addAll(options);
     command.addAll(classes);
     command.add(main);
@@ -158,7 +157,8 @@ public final class Nodes {
   Node hypervisor(Layout.Hypervisor hypervisor) throws IOException {
     Emulation qemu = plan.qemu();
     Class<?> main = qemu == null ? HypervisorMain.class : QemuMain.class;
-    List<String> command = java(folder.tag(), SMALL_JVM, serverClasses, main.getName());
+    List<String> command =
+        java(folder.tag(), Jvms.forServer(SMALL_JVM), serverClasses, main.getName());
     option(command, "--run", folder.path());
     option(command, "--socket", sockets.resolve(hypervisor.name()));
     if (qemu == null) {
@@ -186,7 +186,7 @@ public final class Nodes {
     Json.write(
         setup, new LinkSetup(link.link(), link.witness(), plan.scale(), link.http(), wiring));
     List<String> command =
-        java(folder.tag(), SMALL_JVM, serverClasses, LinkProcess.class.getName());
+        java(folder.tag(), Jvms.forServer(SMALL_JVM), serverClasses, LinkProcess.class.getName());
     command.addAll(List.of(folder.path().toString(), setup.toString()));
     return new Node(Role.LINK, link.witness(), ports, null, command);
   }
