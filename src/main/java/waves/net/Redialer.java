@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ public final class Redialer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
   private static final long FIRST_WAIT_MS = 100;
   private static final long REFUSED_WAIT_MS = 400;
+  private static final long PRESSED_WAIT_MS = 30;
   private static final int QUICK_DIALS = 100;
   private static final long LONGEST_WAIT_MS = 1_000;
 
@@ -32,8 +34,23 @@ public final class Redialer implements Closeable {
       @Nullable InetAddress from,
       Address address,
       SecureSocket.Handler handler) {
+    return start(context, from, address, handler, () -> false);
+  }
+
+  /**
+   * While {@code pressed}, it tries a closed port far more often than others do. A server takes its
+   * callers in order, and a thousand handshakes take seconds.
+   */
+  public static Redialer start(
+      SSLContext context,
+      @Nullable InetAddress from,
+      Address address,
+      SecureSocket.Handler handler,
+      BooleanSupplier pressed) {
     return new Redialer(
-        Thread.ofVirtual().name("redialer").start(() -> run(context, from, address, handler)));
+        Thread.ofVirtual()
+            .name("redialer")
+            .start(() -> run(context, from, address, handler, pressed)));
   }
 
   /** Stops dialling. Interrupting a virtual thread closes the socket that it waits on. */
@@ -46,7 +63,8 @@ public final class Redialer implements Closeable {
       SSLContext context,
       @Nullable InetAddress from,
       Address address,
-      SecureSocket.Handler handler) {
+      SecureSocket.Handler handler,
+      BooleanSupplier pressed) {
     long waitMs = FIRST_WAIT_MS;
     String lastFailure = "";
     int refusals = 0;
@@ -61,7 +79,9 @@ public final class Redialer implements Closeable {
           waitMs = FIRST_WAIT_MS;
         }
       } catch (IOException e) {
-        if (e instanceof ConnectException && refusals++ < QUICK_DIALS) {
+        if (e instanceof ConnectException && pressed.getAsBoolean()) {
+          waitMs = PRESSED_WAIT_MS;
+        } else if (e instanceof ConnectException && refusals++ < QUICK_DIALS) {
           // A refusal costs both ends next to nothing, and a stopped guest may wait for this dial.
           waitMs = Math.min(waitMs, REFUSED_WAIT_MS);
         }
