@@ -108,18 +108,23 @@ def settings(h):
 def calls_off_split(h, command):
     """A cancel or an exclusion may be refused if all that it names is split."""
     kind, body = model.parts(command["request"])
-    return (kind in ("cancel", "exclude") and not command["invalid"] and body.get("vms")
+    return ((kind == "cancel" or kind == "exclude" and body["excluded"]) and not command["invalid"] and body.get("vms")
             and all(h.splits_between(vm, command["sent"], command["done"]) for vm in body["vms"]))
 
 
-@item("refusals", lambda h: h.log[0].update(accepted=False, message=""))
+def refuse_split_wrongly(h):
+    next(action for action in h.log if not action["accepted"] and calls_off_split(h, h.commands[action["id"]])
+         ).update(message="no")
+
+
+@item("refusals", lambda h: h.log[0].update(accepted=False, message=""), refuse_split_wrongly)
 def refusals(h):
     for place, action in enumerate(h.log):
         command = h.commands.get(action["id"])
         if command and "resolve_vm" not in command["request"]:
             named = command["request"].get("move", {}).get("vms", [])
             wrong = bool(command["invalid"] or set(named) & h.settings[place]["excluded"])
-            yield unless((action["accepted"] != wrong or calls_off_split(h, command))
+            yield unless((action["accepted"] != wrong or calls_off_split(h, command) and "split" in action["message"])
                          and (action["accepted"] or action["message"]),
                          lambda: f"wrongly taken or refused: {action}")
 

@@ -5,6 +5,7 @@ from .. import hall
 from ..history import Unknown
 from ..item import item, unless
 from .guests import throttles
+from .links import directions
 
 GIB = 2 ** 30
 ROUNDING_S = 1
@@ -35,13 +36,20 @@ def report_kept(h):
         yield unless(before.get(vm) == after.get(vm), lambda: f"a restart turned {before.get(vm)} into {after.get(vm)}")
 
 
-@item("report-moves", spoil("to_host", "a-2"), spoil("attempts", "0"), spoil("switch_utc", "2001-01-01T00:00:00Z"))
+def drop_row(h):
+    report = next(report for report in h.of("report") if report["stage"] == "restarted")
+    report["rows"].remove(rows(h)[h.switchovers[0].vm])
+
+
+@item("report-moves", spoil("to_host", "a-2"), spoil("attempts", "0"), spoil("switch_utc", "2001-01-01T00:00:00Z"),
+      drop_row)
 def report_moves(h):
     """An attempt may end before any hypervisor hears of it, so the report may count more than they do."""
     true_clocks = not any(fault["action"].startswith("clock") for fault in h.faults)
     for vm, row in ((vm, rows(h).get(vm)) for vm in h.vms):
         crossings, home = [pause for pause in h.switchovers if pause.vm == vm], h.vms[vm].host
-        yield unless(row["from_host"] == home if row else hall.HALL_OF[home] == hall.TARGET and not crossings,
+        copied = seen(h, "Sending", vm)
+        yield unless(row["from_host"] == home if row else hall.HALL_OF[home] == hall.TARGET and not copied,
                      lambda: f"{vm} began on {home}: {row}")
         if row and crossings:
             last, attempts = crossings[-1], len(seen(h, "Receiving", vm))
@@ -62,7 +70,15 @@ def source_died(h, host, began, ended):
                for fault in h.faults_between(began, ended, [host]))
 
 
-def bytes_sent(h, vm):
+def unreported(h, arrivals, host, at):
+    """The most that a source can have sent since its last report: no more than a stream, or than all links carried."""
+    faults = h.faults_between(at - LEASE_S, at, [host])
+    since = min([at] + [fault["began"] for fault in faults]) - REPORTED_S
+    return min((LEASE_S if faults else REPORTED_S) * STREAM_BYTES_PER_S,
+               sum(each.possibly(since, at) for each in arrivals))
+
+
+def bytes_sent(h, arrivals, vm):
     """(least that the report must count, all) for each attempt. An aborted one is charged as of its last report."""
     for began, ended in zip(seen(h, "Sending", vm), seen(h, "Sent", vm)):
         host, size, at = began["host"], ended["bytes"], ended["atS"]
@@ -72,13 +88,12 @@ def bytes_sent(h, vm):
         elif source_died(h, host, began["atS"], pause.ended if pause else at):
             yield 0, size
         else:
-            unreported_s = LEASE_S if h.faults_between(at - LEASE_S, at, [host]) else REPORTED_S
-            yield max(size - unreported_s * STREAM_BYTES_PER_S, 0), size
+            yield max(size - unreported(h, arrivals, host, at), 0), size
 
 
-def costs(h, vm):
+def costs(h, arrivals, vm):
     """For each column: the least that it may hold, the true figure, and its slack."""
-    sent = list(bytes_sent(h, vm))
+    sent = list(bytes_sent(h, arrivals, vm))
     pauses = [(each.ended - each.began, each.host == each.source and source_died(h, each.host, each.began, each.ended))
               for each in h.pauses if each.vm == vm]
     spells = [(share * (ended - began), any(source_died(h, host, began, ended + LEASE_S)
@@ -96,8 +111,9 @@ def forget_bytes(h):
 
 @item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"), forget_bytes)
 def report_costs(h):
+    arrivals = [each for _, each in directions(h)]
     for vm, row in rows(h).items():
-        for column, (least, true, slack) in costs(h, vm).items():
+        for column, (least, true, slack) in costs(h, arrivals, vm).items():
             yield unless(least - max(slack, least / 10) <= float(row[column] or 0) <= true + max(slack, true / 10),
                          lambda: f"{vm}'s {column} is {row[column] or 'empty'}, and was {true:.2f}, "
                                  f"of which {least:.2f} must be counted")
