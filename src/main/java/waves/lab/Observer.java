@@ -162,7 +162,7 @@ final class Observer implements AutoCloseable {
   }
 
   private double awaitAcknowledgement() throws IOException, InterruptedException {
-    try (ApiClient api = cluster.client(POLL)) {
+    try (ApiClient api = cluster.client(PATIENCE)) {
       Long acknowledgedMs;
       while ((acknowledgedMs = acknowledgedMs(api)) == null) {
         Thread.sleep(POLL);

@@ -108,9 +108,7 @@ class LabIT {
     await().atMost(Duration.ofSeconds(30)).until(() -> survivors().isEmpty());
   }
 
-  @Test
-  void upListsEveryProcessAndDownStopsThem() throws Exception {
-    succeed("lab", "up", site(), "--out", out());
+  private void assertThatEveryProcessIsListedAndTheFolderIsTaken() throws Exception {
     Path clusterFile = out().resolve("cluster.json");
     JsonNode listed = Json.MAPPER.readTree(clusterFile.toFile()).get("processes");
     assertThat(listed.findValuesAsText("role"))
@@ -120,14 +118,12 @@ class LabIT {
         .containsAll(listed.findValuesAsText("pid"));
     succeed("status", "--cluster", clusterFile);
     assertThat(start("lab", "up", site(), "--out", out()).waitFor()).isEqualTo(2);
-
-    succeed("lab", "down", out());
-    assertThat(survivors()).isEmpty();
   }
 
   @Test
   void aHallThatChangesWhileItIsSteeredAndBrokenByHandIsEmptiedAndAudited() throws Exception {
     succeed("lab", "up", site(), "--out", out());
+    assertThatEveryProcessIsListedAndTheFolderIsTaken();
     succeed("lab", "hall", "power-off", out(), "b");
     steer("evacuate", site());
     steer("budget", "only", 4);
@@ -145,6 +141,7 @@ class LabIT {
     assertThat(steer("status", "late")).contains("on b in new: moved", "3 vCPUs");
     assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved, 2 GONE.");
     succeed("lab", "down", out());
+    assertThat(survivors()).isEmpty();
 
     assertThat(succeed("audit", out())).startsWith("Moved 11 of 11 VMs");
     assertThat(events(Event.Request.class)).extracting(Event.Request::value).contains(4e9 / 8);

@@ -22,6 +22,7 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.ReadToken;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Vm;
 import waves.world.generate.Generator;
 
 /** The page in a real browser, from a file and from real schedulers. */
@@ -52,10 +53,12 @@ class PageIT {
     String last = site.moving().getLast().name();
     try (var browser = new Browser()) {
       browser.open(saved(site));
-      assertThat(browser.texts(NAMES)).hasSize(20).doesNotContain(last);
+      assertThat(browser.texts(NAMES)).hasSize(20);
       assertThat(browser.texts("#burn-down svg, #trunk svg, #racks svg, #waves svg")).hasSize(4);
 
       browser.find("#vms th button").click();
+      assertThat(browser.texts(NAMES))
+          .isEqualTo(site.moving().stream().map(Vm::name).sorted().limit(20).toList());
       browser.find("#vms th button").click();
       assertThat(browser.texts(NAMES)).startsWith(last);
 
