@@ -46,3 +46,20 @@ forgo more than the window costs (9b077b9). The run on eleven machines was not r
 - An acknowledgement of a later grant does not prove that an earlier, lower rate arrived, once the
   attempt is decided and left out of grants. A decided attempt's rate is freed only by a closed
   stream or by expiry.
+
+## Cheaper handovers
+
+The whole hall, shrunk ten times, simulated at 1.071 with a scale of 256 and at 1.060 with 128. That left nothing for
+real processes under the aim of 1.07. `bench/link-time` put the loss in frames and in unused budget. Each row adds to
+the one before.
+
+| change | scale 256 | scale 128 |
+| --- | ---: | ---: |
+| log a lane's allowance ahead, so that a handover needs no commit | 1.070 | 1.060 |
+| an open lane with no rate holds a sixteenth of the least allowance | 1.067 | 1.059 |
+| moves that share two links swap their slivers (8df1613) | 1.060 | 1.055 |
+
+- The first was expected to matter most, and did nothing that the simulator can see. It stays for real logs, where a
+  commit takes 6 ms or more and not 3.
+- Eleven moves had 35 flowing lanes between them, since a rate is handed on in whatever pieces it was held. With swaps
+  they have 17, and their frames are twice as long. Nothing is swapped where frames are full anyway, as with real bytes.

@@ -17,4 +17,12 @@ public record LinkReading(
     double totalBytesPerS,
     @Nullable Double migrationBytesPerS,
     double spanS,
-    double ageS) {}
+    double ageS) {
+
+  /** The same counts, with each rate so many times as high. */
+  public LinkReading scaled(double factor) {
+    Double migration = migrationBytesPerS == null ? null : factor * migrationBytesPerS;
+    return new LinkReading(
+        link, capacityBytesPerS, factor * totalBytesPerS, migration, spanS, ageS);
+  }
+}

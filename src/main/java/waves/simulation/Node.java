@@ -60,6 +60,10 @@ final class Node {
     return clockOffsetS + clockRate * agenda.nowS();
   }
 
+  double clockRate() {
+    return clockRate;
+  }
+
   /** The true time by which its clock has reached a reading, if its rate stays. */
   double trueS(double clockS) {
     return (clockS - clockOffsetS) / clockRate + 1e-9;

@@ -148,7 +148,7 @@ final class Replica implements SchedulerEffects, Node.Program {
 
   void counted(LinkReading reading) {
     if (core != null && leadsIn != 0 && node.running() && node.cutsIn + node.cutsOut == 0) {
-      core.counted(reading, node.nowS());
+      core.counted(reading.scaled(1 / node.clockRate()), node.nowS());
     }
   }
 

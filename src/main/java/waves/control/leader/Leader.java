@@ -57,6 +57,7 @@ public final class Leader {
   private final Function<Estate, Dispatcher> dispatchers;
   private final SequencedSet<Session> toGrant = new LinkedHashSet<>();
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
+  private final ClockCheck clock = new ClockCheck();
   private final Outbox outbox;
   private final Lull lull;
   private final Leases leases;
@@ -201,6 +202,7 @@ public final class Leader {
     if (report.getIncarnation() != session.incarnation) {
       toGrant.add(session);
     } else if (session.hear(report, nowS)) {
+      clock.hear(session);
       prover.ask(session);
       roundSoon(flights.hear(session, report, nowS));
       if (!session.sending.isEmpty() && session.leaseLeftS(nowS) < Timing.LEASE_S / 2) {
@@ -218,7 +220,7 @@ public final class Leader {
 
   public void counted(LinkReading reading, double nowS) {
     if (dispatcher != null) {
-      dispatcher.counted(reading, nowS);
+      dispatcher.counted(reading.scaled(clock.pace()), nowS);
     }
   }
 

@@ -217,8 +217,9 @@ final class Leases {
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lanes) {
         long top = Math.min(flight.gauges.getFirst().limitBytesPerS, lane.account.limitBytesPerS);
-        // A new leader must hold all that is logged, so members that wait for their group get none.
-        lane.foreseenAllowanceBytes = flight.round() <= 1 ? window.allowanceBytes(top) : 0;
+        // A new leader must hold all that is logged, so members that wait for a group get the
+        // least.
+        lane.foreseenAllowanceBytes = window.allowanceBytes(flight.round() <= 1 ? top : 0);
         long fitting =
             lane.dialled && lane.targetBytesPerS == 0
                 ? tuning.idleAllowanceBytes()

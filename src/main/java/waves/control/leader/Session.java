@@ -38,6 +38,9 @@ final class Session {
   /** The latest request that arrived before an entry that then committed in this term. */
   Ask proved = Ask.NONE;
 
+  /** Where the span that {@link ClockCheck} is timing began. */
+  Ask timed = Ask.NONE;
+
   private long reportSeq;
 
   Session(String host, long incarnation) {
@@ -50,6 +53,7 @@ final class Session {
     listing = null;
     latest = Ask.NONE;
     proved = Ask.NONE;
+    timed = Ask.NONE;
     reportSeq = 0;
   }
 

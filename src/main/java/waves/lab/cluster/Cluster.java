@@ -97,11 +97,12 @@ public final class Cluster implements AutoCloseable {
     List<Layout.Agent> agents = layout.agentsHere();
     Duration gap = AGENT_START.dividedBy(Runtime.getRuntime().availableProcessors());
     for (int i = 0; i < agents.size(); i++) {
+      Instant next = Instant.now().plus(gap);
       watcher.update(
           (double) i / agents.size(), "started %d of %d agents".formatted(i, agents.size()));
       processes.start(nodes.agent(agents.get(i)));
-      Thread.sleep(gap);
       check();
+      Thread.sleep(Duration.between(Instant.now(), next));
     }
   }
 
