@@ -19,24 +19,47 @@ was not built. Entries are cut into pieces of 256 KiB, and a piece left over fro
 dropped. Committing 30 MiB caused no election in any run. It took 1.3 s with only the C1 compiler and
 0.2 s with both, so schedulers should keep both.
 
-## The election timeout
+## When to hold an election
 
-A follower sleeps for a timeout and then looks at how long the leader has been silent, so it notices
-after one to two timeouts. Only 400 to 600 ms was measured. It was chosen over Ratis's 150 to 300 ms to
-ride out a collection pause on a small machine, and leaves room for a new leader's lease wait of 1.7 s.
+Ratis's timer was set to 400 to 600 ms. A follower noticed a dead leader after one to two timeouts, and the same
+timeout bounded a round of votes, a sync included. With five schedulers short of CPU under 990 agents, one killed
+leader took 8.7 s and seven terms to replace.
+
+| option | verdict |
+| --- | --- |
+| a longer timeout | Every failover pays for it, and 4 s must also cover a new leader's lease wait of 1.7 s. Not built. |
+| change Ratis's timeout as load changes | It is read once, at the start. |
+| double the wait after each new term | A wipe and a restart each cause a term, so a failover soon after would pass 4 s. Not built. |
+| **our own timer, on the polls** | They can tell a dead leader from a slow one, measure how slow things are, and settle who stands first. |
+
+`bench/log 5 0` runs five replicas beside 80 busy threads on two cores for a minute. One run each, on a busy machine:
+
+| timer | new terms | commits | longest gap |
+| --- | ---: | ---: | ---: |
+| Ratis's, at 1c8692d | 6 | 58 | 46 s |
+| ours, at df3aac7 | 0 | 512 | 13.5 s |
+
+The second row also has the fix under [Two cores](#two-cores).
+
+Ratis's public call to start an election refuses a log that does not end in the present term, so a private method
+is called by reflection. An upgrade that removes it fails every test at once. Ratis's own timer stays, at 5 to 6 s.
+
+The outside checker then found two faults. A leader that stood again to repair a wiped replica did so over a stopped
+guest, which overstayed; it now stops no more guests and waits for that one. And a new leader stepped down after 1 s
+while its followers were busy catching up; until its first commit it now gets 4 s.
 
 ## What failed
 
 A poll that timed out after 1 s at first dropped its connection, to get past dead TCP connections. With
 three replicas pinned to two cores of a machine at a load of 100, no handshake finished within a second,
-and the cluster never formed. A connection now gets four polls in the same state before it is dropped.
+and the cluster never formed. A connection now gets 4 s in the same state before it is dropped.
 
 One benchmark run stalled for good after its leader was killed. Until a replica has a snapshot,
 Ratis lists the snapshot folder at every append, and it throws if the first one appears meanwhile. An
 append that throws is never counted as finished, and a follower with an unfinished append never times
 out. That follower had the longer log, so it would neither stand nor vote for the other. The latest
-snapshot is now kept in memory. Since any exception would do the same, `Tenure` also restarts a timer
-that is stuck, and `ReplicatedLogIT` injects such an exception.
+snapshot is now kept in memory. Any exception would do the same to Ratis's timer, though not to
+ours, and `ReplicatedLogIT` injects one.
 
 ## A fallen leader that did not catch up
 
@@ -62,5 +85,37 @@ could not pass them in 30 s. `RecoveryIT` keeps the case, and times out with Rat
 That the quiet runs failed this way is likely, but not shown. One more round, at a load of 200 to 400, elected no
 leader in 30 s. Polls were missing their 1 s deadline then, and it was not looked into further.
 
-Reading Ratis's source shows two narrow windows that might leave a follower unable to append: a snapshot installed
-while log writes are still queued, and a kill just after an install. Neither has been seen in a run, or closed.
+## A follower that lost acknowledged entries
+
+Ratis's source suggested two narrow windows around a snapshot's install, which no run had hit. They were taken to
+leave a follower stuck at worst. That guess was wrong. `FollowerIT` plays the other replicas to one real follower,
+message by message, with its disk held. All seven of its cases failed, and two have nothing to do with snapshots:
+
+| case | what Ratis did |
+| --- | --- |
+| a new leader's entry arrives while the old leader's, at the same index, is being written | Took it for a repeat, acknowledged it, and **applied the old one**. |
+| a vote is asked for while an append is queued | Voted for a log without that entry, **and then acknowledged the entry**. |
+| a snapshot arrives while writes are queued | Dropped the writes, and took no append after it. |
+| a snapshot arrives over a longer log that never committed | Kept that log, and voted by it. |
+| a snapshot arrives whose end the log already holds | Took no append after it. |
+| a kill after the snapshot is in place, before the log is dropped | Voted by the old log, for a candidate that lacked committed entries. |
+| a kill between moving the old snapshot out and the new one in | Started with neither, and applied nothing. |
+
+The first three have one cause: Ratis checks a message under its lock, and writes later.
+
+| option | verdict |
+| --- | --- |
+| turn off its queue of appends | Narrows the first two, but the write is still outside the lock. |
+| check the term again before an acknowledgement leaves | Closes the second alone. |
+| **one message at a time, to the disk** | Closes the kind. Ratis's queue already waited for each sync, so it costs no batching. |
+
+Before an install, a log that holds the snapshot's end is committed up to there instead, and any other is cut short
+of it. For the kills, a note is published in the same rename as the snapshot, and a start deletes the log that it
+covers. The tests stage those two kills by putting the files as a kill would leave them.
+
+## Two cores
+
+At 500 entries a second on two cores, 200 bytes took a median of 6.7 s to commit. That had been put down to overload.
+But Ratis tells a follower of each commit at every wake-up, with no limit on those in flight, and the entries queued
+behind that news. With the news held back until the last message is answered, and two appends in flight for eight,
+the median was 72 ms. The two changes were not measured apart.

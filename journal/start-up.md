@@ -19,3 +19,31 @@ against 9.8 s, one run each.
 So the launcher runs short commands with C1, the serial collector and a class archive made by the build:
 1.2 to 1.3 s through `./waves`, unpinned. Servers, simulations and the audit keep the optimising compiler.
 The root command loads only the subcommand that is named.
+
+## Servers
+
+The outside checker killed all three schedulers over a stopped guest, and the guest ran 5.8 s after they were
+started, where 5 s are allowed. Starting is all processor time, so three on four cores wait for each other.
+
+From the exec until one leads, with the lab's options, on four cores of a busy machine. Two runs each:
+
+| step | seconds | cost for each build |
+| --- | --- | --- |
+| before | 5.7, 5.6 | |
+| a class archive, trained on three schedulers and a simulated night | 3.7, 3.8 | 11 s |
+| an ahead-of-time cache, trained the same way | 5.3, 3.9 | 21 s |
+| the archive, with no Bouncy Castle on the class path, and the API after the election | 2.5, 3.4 | |
+| the cache, the same, and an election as soon as a majority is up | 1.8, 2.9 | 14 s |
+
+The cache was expected to be enough. But Netty loads the whole of Bouncy Castle if it finds it, and the JVM cannot
+cache a signed jar, so each server now runs from a copy of the product without the jars that it does not use. On
+that path one scheduler took 2.1 s of CPU from the archive, and 1.6 s from the cache at its trained address. The
+cache won, and agents had one already.
+
+Through the launcher, with the optimising compiler, the same start took 3.9 s, and that compiler a third of the CPU.
+Its thresholds were raised tenfold. With Netty's trial key no longer stretched, that gave 2.4 and 2.8 s.
+
+Making the caches before a first demo took that demo from about 70 s to 152 s on two cores, so the demo does not.
+A server makes its own in the background, since a guest may be waiting for even its first start on a new build.
+
+An agent's warm-up took 1.2 s on busy cores while a stopped guest waited. It now comes after the join in that case.
