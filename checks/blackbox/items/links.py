@@ -97,31 +97,20 @@ def crowd(h):
     forge(h, surge["link"], surge["atS"] + GIVE_WAY_IN_FAILOVER_S + 1, 0.9 * full_budget(surge["link"]))
 
 
-def clock_gain(h, began):
-    """By what share a scheduler's clock ran fast, in this second or in time to affect it."""
-    return max((fault["row"].amount for fault in h.faults if fault["action"] == "clock-drift"
-                and fault["row"].amount > 0 and fault["began"] <= began + 1 and began <= fault["ended"] + GIVE_WAY_S),
-               default=0)
-
-
-def room_of(load, gain):
-    """A fast clock hides its gain of the tenants' traffic, as the promise allows. It never raises the budget."""
-    capacity = load["capacityBytesPerS"]
-    return min(hall.SHARE * capacity, capacity - (1 - gain) * load["tenantBytesPerS"] - load["chatterBytesPerS"])
-
-
 @item("room", crowd)
 def room(h):
     for link in hall.LINK_GBPS:
         loads = [event for event in h.events("link", "LinkLoad") if event["link"] == link]
         times = [event["atS"] for event in loads]
+        rooms = [min(hall.SHARE * event["capacityBytesPerS"],
+                     event["capacityBytesPerS"] - event["tenantBytesPerS"] - event["chatterBytesPerS"])
+                 for event in loads]
         arrivals, reported = Arrivals(h, link, False), None
         for began in arrivals.earliest:
             if reported and began < reported + 1:
                 continue
             grace_s = GIVE_WAY_IN_FAILOVER_S if h.faults_between(began - GIVE_WAY_IN_FAILOVER_S, began) else GIVE_WAY_S
-            recent = loads[max(bisect.bisect(times, began - grace_s) - 1, 0):max(bisect.bisect(times, began + 1), 1)]
-            most = max(room_of(load, clock_gain(h, began)) for load in recent)
+            most = max(rooms[max(bisect.bisect(times, began - grace_s) - 1, 0):max(bisect.bisect(times, began + 1), 1)])
             size = arrivals.surely(began, began + 1)
             fits = size <= most + BURST_S * full_budget(link)
             reported = reported if fits else began
