@@ -47,3 +47,19 @@ Making the caches before a first demo took that demo from about 70 s to 152 s on
 A server makes its own in the background, since a guest may be waiting for even its first start on a new build.
 
 An agent's warm-up took 1.2 s on busy cores while a stopped guest waited. It now comes after the join in that case.
+
+## The commands that talk to a cluster
+
+`waves status` took a second, of which the leader's answer was 10 ms. Means of nine runs against an idle lab, on
+three cores of a busy machine:
+
+| start from | seconds |
+| --- | ---: |
+| the jar, as the archive did | 1.15 |
+| the schedulers' cache (6c9bf04) | 1.05 |
+| a class archive trained on `status` | 0.87 |
+| an ahead-of-time cache trained on `status` | 0.62 |
+
+Sharing the schedulers' cache looked free, since it held the client's classes already. But such a cache loads all its
+classes at the start, and that one has 12,000. The commands now have their own (da21ee9), trained against
+schedulers in another process. picocli is not cached, and still takes over 0.1 s.
