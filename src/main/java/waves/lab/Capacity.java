@@ -26,7 +26,8 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
   /** Both through a hypervisor, an agent, a link, an agent and a hypervisor, at best. */
   private static final double REAL_BYTES_PER_CORE_S = 60e6;
 
-  private static final double FRAMES_PER_CORE_S = 12_000;
+  /** With little to spare for compiling at the start, or for many moves that end together. */
+  private static final double FRAMES_PER_CORE_S = 5500;
 
   static Capacity ofThisMachine() throws IOException {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();

@@ -60,7 +60,7 @@ public final class Jvms {
 
   /**
    * For agents. Most carry too little here to repay the optimising compiler. Those with many
-   * streams each do repay it, as it takes a third off the cost of a frame.
+   * streams each do repay it for TLS and sockets.
    */
   static List<String> forAgents(Site site, Path folder) throws IOException {
     double budget = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
