@@ -60,7 +60,7 @@ JVMs. Whether the optimising compiler would repay itself there was not tried.
 
 That run was stopped after 230 s. It had 622 to 811 moves copying. Bytes flowed again about 3.8, 3.7 and
 2.3 s after the leader was killed, frozen and cut off, and no move started over. The lab now counts frames
-when it judges a machine.
+when it judges a machine. [streams.md](streams.md#six-hundred-streams) tells how the frames became cheap enough.
 
 ## What the faults found
 

@@ -7,7 +7,7 @@ tokens and its unacknowledged bytes share one allowance, which makes the allowan
 ## Where the check goes
 
 Pacing above TLS would miss the handshake, alerts and key updates. At a scale of 1,024 the handshake alone
-is 1.6 MB of modelled bytes. The gate is therefore a socket under the JDK's TLS. A frame is paid for whole
+is 1.6 MB of modelled bytes. The gate therefore lies between the JDK's TLS and the socket. A frame is paid for whole
 before it is encrypted: paying record by record could leave half a frame stuck behind an allowance that
 had just been cut, with no ack possible. A test counts the bytes at a relay and finds exactly what was charged.
 
@@ -50,6 +50,52 @@ Longer frames were expected to win by saving wake-ups, and lost, probably becaus
 the cache. The receiving thread is the limit. Answering up to eight frames at once when it is behind took the
 median from 6.3 to 7.0 Gbps in alternate runs at a load of 54. A 2 MB young generation cost about a
 sixth, so it now grows with the heap.
+
+Those rows are a blocking `SSLSocket`. With `SSLEngine` on one thread at each end (9298a0e), a connection carried 6.9
+to 9.4 Gbps. The guess was that the cipher's intrinsics were not in use. They were, but the JDK decrypts a record in
+place, and then runs the hash and the counter apart instead of its fused routine: the cipher was a third of the
+receiver's time. The rest was copies and wake-ups, with no one large part.
+
+| option | verdict |
+| --- | --- |
+| a cipher provider of our own that decrypts into another array | about 15%, by the profile, for a provider that every connection would use; not built |
+| several lanes, each with a share of the lease | while the shares change, their unacknowledged bytes can add up to more than the allowance; not built |
+| several connections on one bucket (18e804d) | 98.9 to 100% of a 10 Gbps lease on the busy machine; chosen |
+
+## Six hundred streams
+
+A quarter of `six-hundred` (one link, 20 agents) took 8.1 cores, with 69,000 wake-ups a second in its streams' threads.
+The whole site carried a third of its rate on 32 cores. No function stood out. Each JVM has its own copy of the code,
+so every wake-up and nearly every method entry misses the caches, and a frame that costs a few microseconds in a loop
+cost hundreds.
+
+| the quarter, on a busy machine | cores | wake-ups a second, agents' pumps | rate |
+| --- | ---: | ---: | --- |
+| a writer, a reader and a receiver for each lane | 8.1 | | short of its leases |
+| one selector thread for an agent, and batches to and from the hypervisors | 4.8 | 16,400 | not read |
+| the same, sleeping 3 ms between looks (9298a0e) | 5.0 to 5.9 | 7,400 | full |
+
+The sleeps did not pay at 20 agents, whose caches stay warm. At 80 agents on 10 cores a wake-up took 300 µs for two
+frames, and the run fell to 30% of its rate. So a source now reads its acks only when its next frames are due (e52f14f).
+That is safe, since a late look at an ack only withholds tokens. Crediting the ack from the time of the frame would
+not be. Ticks also seemed to cost a hall of fast streams two points of its links (93 to 95% against 95 to 97%, one noisy
+run each), so they are used only where a tick saves three wake-ups of different streams (62a1ef8).
+
+| also tried | result |
+| --- | --- |
+| C1 without profiling | no gain |
+| huge pages for the agents | no gain |
+| C2 for everything | a third off the pumps, but 2 cores of compiling for 40 agents, and more when moves end; kept for TLS and sockets in busy agents |
+| a longer window for slow streams | not built: bursts could then pass the 2% that the `tenants` promise allows |
+
+The whole lab still spends about 160 µs for each frame and its ack, a fifth of that in the link's relay. The aim
+was tens.
+
+Steady copying was then not the limit. As 600 moves ended together, CPU doubled and over 100 switchovers were aborted,
+even on 28 cores (shrunk by 3, so with faults in the same seconds). Moves that waited for their turn cost more than
+moves that copied: the stand-in was asked for pages every 5 ms, each page woke four threads, and one move's urgent poll
+polled all 17 of its host. Late switchovers made more moves wait. After ef8b51c the whole site had no abort on 32
+cores. On 16 it still had 95.
 
 ## The return path
 

@@ -120,12 +120,7 @@ class StreamTest implements OutgoingStream.Listener {
     Route stalled = one.route("one", 0);
     outgoing.lease(Map.of(stalled, FAST));
     await(() -> outgoing.status().silentS() < 1);
-    one.stall();
-    long before = one.sentBytes.get();
-    outgoing.start(source);
-    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
-    assertThat(outgoing.status().lanes().getFirst().carriedBytes())
-        .isLessThanOrEqualTo(before * SCALE + ALLOWANCE);
+    startIntoAStalledLinkAndSendOneAllowance();
 
     outgoing.lease(Map.of(stalled, FAST, two.route("two", 0), FAST));
     awaitWholeStream();
@@ -139,12 +134,7 @@ class StreamTest implements OutgoingStream.Listener {
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
     await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
-    one.stall();
-    long before = one.sentBytes.get();
-    outgoing.start(source);
-    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
-    assertThat(outgoing.status().lanes().getFirst().carriedBytes())
-        .isLessThanOrEqualTo(before * SCALE + ALLOWANCE);
+    startIntoAStalledLinkAndSendOneAllowance();
 
     one.heal();
     await(() -> destination.keptBytes() > 0);
@@ -245,6 +235,15 @@ class StreamTest implements OutgoingStream.Listener {
   @Override
   public void failed(IOException cause) {
     events.add("failed: " + cause);
+  }
+
+  private void startIntoAStalledLinkAndSendOneAllowance() {
+    one.stall();
+    long before = one.sentBytes.get();
+    outgoing.start(source);
+    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
+    assertThat(outgoing.status().lanes().getFirst().carriedBytes())
+        .isLessThanOrEqualTo(before * SCALE + ALLOWANCE);
   }
 
   private void awaitWholeStream() {
