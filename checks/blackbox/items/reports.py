@@ -91,13 +91,19 @@ def bytes_sent(h, arrivals, vm):
             yield max(size - unreported(h, arrivals, host, at), 0), size
 
 
+def running_s(h, vm, began, ended):
+    """A throttle slows a guest only while it runs. The rest is its pause."""
+    return ended - began - sum(max(min(ended, each.ended) - max(began, each.began), 0)
+                               for each in h.pauses if each.vm == vm)
+
+
 def costs(h, arrivals, vm):
     """For each column: the least that it may hold, the true figure, and its slack."""
     sent = list(bytes_sent(h, arrivals, vm))
     pauses = [(each.ended - each.began, each.host == each.source and source_died(h, each.host, each.began, each.ended))
               for each in h.pauses if each.vm == vm]
-    spells = [(share * (ended - began), any(source_died(h, host, began, ended + LEASE_S)
-                                            for host in h.hosts(vm, began, began)))
+    spells = [(share * running_s(h, vm, began, ended),
+               any(source_died(h, host, began, ended + LEASE_S) for host in h.hosts(vm, began, began)))
               for name, share, began, ended in throttles(h) if name == vm]
     return {"sent_gib": (sum(least for least, _ in sent) / GIB, sum(size for _, size in sent) / GIB, 0.1),
             "pause_ms": (max((size for size, lost in pauses if not lost), default=0) * 1000,
