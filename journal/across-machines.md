@@ -29,7 +29,7 @@ won the next election, since its disk had caught up once nothing was being writt
 terms and 5.7 s of link time. With 812084a it stands last for a minute, and the same fault costs 1.7 s.
 
 With all five disks slow there is nobody to hand over to. The leader stops no guest while commits are
-slow, but a throttled disk is quick in bursts. Twice in each run it was taken in, and guests paused
+slow, but a throttled disk is quick in bursts. In both runs with that fault it was taken in twice, and guests paused
 for up to 1.1 s. That is left open.
 
 ## Pauses that no fault explained

@@ -34,7 +34,7 @@ budget.
 The whole hall on eleven machines, shrunk by 40 and with a fixed window of 12 ms, had a ratio of 1.46 for 1.05 in
 bytes, with about 25 s of faults in it. On one busy machine, late acknowledgements cost 4.4% of the leased bytes at
 5 ms and 2.5% at 10 ms. The leader already hears what each lane carried, so it now widens the window while busy lanes
-forgo more than the window costs (9b077b9). The run on eleven machines was not repeated with it.
+forgo more than the window costs (9b077b9). [across-machines](across-machines.md) has the later runs.
 
 ## Wrong guesses
 
