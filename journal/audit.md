@@ -41,7 +41,7 @@ again 7.9 s after the last fault had ended, where 5 s are allowed. Its agent and
 restarted JVMs were taking 15 to 30 s to start. The checker had started them in its own Unix session, so they
 shared one turn on the CPU with its clients. It now starts them under `setsid`, as the lab does, and no limit
 changed. Seed 1 then passed at loads up to 421. The cause is likely and not proved, since a seed does not fix
-the timing. Nor was it the whole cause: [a later run](../docs/checking.md#results) failed `pause` at a load of 32,
+the timing. Nor was it the whole cause: a later run failed `pause` at a load of 32,
 because schedulers took 4.7 s to start.
 
 ## A lab that people steer
