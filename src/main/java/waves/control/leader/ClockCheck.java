@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /**
  * How fast this leader's clock runs beside the agents'. The links' counters are timed by it, so one
@@ -15,8 +16,13 @@ final class ClockCheck {
   /** More than this was a leap or a freeze, which is over. */
   private static final double MOST_PACE = 1.25;
 
-  private final double[] latest = {1, 1, 1};
-  private int next;
+  /** A few spans show a change at once. Many keep it in sight while some reports are held up. */
+  private static final int FEW = 3;
+
+  private static final int MANY = 15;
+
+  /** The newest first. */
+  private final double[] latest = DoubleStream.generate(() -> 1).limit(MANY).toArray();
 
   /** Takes the report that a host has just made. */
   void hear(Session session) {
@@ -27,16 +33,20 @@ final class ClockCheck {
     }
     session.timed = session.latest;
     if (theirsS > 0 && oursS < MOST_PACE * theirsS) {
-      latest[next] = oursS / theirsS;
-      next = (next + 1) % latest.length;
+      System.arraycopy(latest, 0, latest, 1, MANY - 1);
+      latest[0] = oursS / theirsS;
     }
   }
 
   /** Seconds of this clock to one of most agents', or 1 unless it is plainly fast. */
   double pace() {
-    double[] sorted = latest.clone();
+    double pace = Math.max(median(FEW), median(MANY));
+    return pace > 1 + LEAST_EXCESS ? pace : 1;
+  }
+
+  private double median(int spans) {
+    double[] sorted = Arrays.copyOf(latest, spans);
     Arrays.sort(sorted);
-    double median = sorted[sorted.length / 2];
-    return median > 1 + LEAST_EXCESS ? median : 1;
+    return sorted[spans / 2];
   }
 }
