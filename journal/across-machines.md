@@ -18,8 +18,8 @@ That it is the handover of a rate is inferred from this and from the protocol; n
 At a shrink of 40 it is 19% of the floor, and faults that last real seconds are 5% more. That accounts
 for 1.32. The rest of 1.458 cannot be assigned without the records; that run's window could not grow.
 
-Logging the next move's allowance before its turn would save a commit in each handover. It was not
-built: it would hold budget all night, to gain on a cost that is 0.4% of a real one.
+The last run already had the next move's allowance [logged before its turn](leases.md#cheaper-handovers),
+which saves a commit in each handover. What is left would be 0.4% of a real night.
 
 ## A slow disk
 
@@ -45,5 +45,6 @@ near the head of the queue (0162b25).
 
 The last run's 14.9 s ended before any leader served, so its commit was already in the log. It waited
 for a scheduler to start on two cores, be elected or repaired, apply the log and reach the destination.
-A destination does not know that its guest is waiting, so it dials no sooner than any other. That is
-left open too.
+A destination does not know that its guest is waiting, so it dialled no sooner than any other. One that
+is receiving a guest and has lost every scheduler now dials as often as such a source. That has not been
+tried on separate machines.

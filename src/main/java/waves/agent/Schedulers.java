@@ -58,10 +58,14 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     open.values().forEach(connection -> connection.send(message));
   }
 
-  /** Such a guest waits for a decision, so this agent should be among the first to get through. */
+  /**
+   * Such a guest waits for a decision, so this agent should be among the first to get through. A
+   * destination is not told of the stop, and any one scheduler can give it the decision.
+   */
   private void noteStoppedGuests(ToScheduler message) {
     for (AttemptReport attempt : message.getReport().getAttemptsList()) {
-      if (attempt.getStep() == Step.READY) {
+      if (attempt.getStep() == Step.READY
+          || (attempt.getStep() == Step.PREPARED && open.isEmpty())) {
         pressedUntilNanos = System.nanoTime() + PRESSED_NANOS;
       }
     }
