@@ -14,12 +14,28 @@ one, since each needs about 20,000 threads.
 | whole, shrunk 10 | 32 cores at a load of 150 to 300 | Stopped after 6 minutes, heading for about 1.25. Each scheduler held 1.1 to 1.2 GiB, which led to the small default heap. |
 | whole, shrunk 10, drawn faults and restless clients | 32 cores at a load of 200 to 300 | Stopped after 4 minutes, with 2% moved, and not audited. Elections took up to 25 s, through many terms. The schedulers had under half a core each. |
 | whole, shrunk 10 | 32 cores at a load of 30 to 60 | 1.084, all held. |
+| whole, shrunk 10, a fault every 30 s | 22 to 28 cores shared with other work, then 16 | Two runs, stopped after 1.5 and 5 minutes at half speed, and not audited. The hall needs 12 cores when steady, and twice that while 990 agents shake hands with a restarted scheduler. |
+| whole, shrunk 10 | 24 cores alone | Stopped after 5 minutes, with 95.4% of the budget flowing. See below. |
+| whole, shrunk 10 | 24 cores alone | 1.074, all held. |
 
 ## Choosing the scale
 
-The lab's own choice for this site is the largest scale that it allows, at which frames are a few kilobytes and TLS
-and framing take about 2.5%. Frames cost CPU and bytes hardly do, and the number of frames does not depend on the
-scale, so 128 was used.
+At the largest scale that the lab allows, frames are a few kilobytes and TLS and framing take about 2.5%. Frames cost
+CPU and bytes hardly do, so the lab now takes 128 for this site on 32 cores.
+
+## Where the last points went
+
+In the stopped run 98.3% of the budget was leased and 95.4% flowed.
+
+| guess | how it was checked | result |
+| --- | --- | --- |
+| full collections in mid-stream | the collectors' logs of 40 agents | Wrong: young ones took 1.4 ms, and full ones came only after a move. |
+| something periodic | the flow, folded on 2 s | One 50 ms slot had 78%. All agents drew the same identity hash for the phase of their keep-alives, so a thousand woke at once. Worth 0.5%. |
+| large groups | the flow around each stop | 75 to 85% for 0.2 s after 16 or more stopped, since no rate changed hands meanwhile. Now only admissions wait. |
+| handovers | status polled beside the flow | Dips go with members being parked, at about 60 ms of one stream each. Left as it is. |
+
+Releasing a lease at the last byte sent, and not at the confirmation, might give 0.3% more. It was not built: it would be
+0.03% of a real night, and a lane that then had to send a frame again would have no rate.
 
 ## Wrong guesses
 
@@ -28,8 +44,3 @@ scale, so 128 was used.
   carried 8% over its budget, and the lab could not show it, since its links leave headers out by the same rule. It
   was found while writing down what the figures assume. A real path now pays for 1,500-byte packets unless the site
   says otherwise.
-
-## Open
-
-Election timeouts of 400 to 600 ms give quick failover, and unsteady leadership when the schedulers are short of CPU.
-Longer ones have not been tried at this size.
