@@ -105,15 +105,20 @@ def settings(h):
                          lambda: f"{path} at {call['replica']} fits no state of the history {h.when(call['sent'])}")
 
 
-def calls_off_split(h, command):
-    """A cancel or an exclusion may be refused if all that it names is split."""
+def calls_off_split(h, place):
+    """An exclusion may be refused if all that it names is split, and a cancel if it has nothing else to call off."""
+    command = h.commands[h.log[place]["id"]]
     kind, body = model.parts(command["request"])
-    return ((kind == "cancel" or kind == "exclude" and body["excluded"]) and not command["invalid"] and body.get("vms")
-            and all(h.splits_between(vm, command["sent"], command["done"]) for vm in body["vms"]))
+    if command["invalid"] or not (kind == "cancel" or kind == "exclude" and body["excluded"]):
+        return False
+    span, named = (command["sent"], command["done"]), body.get("vms", [])
+    whole = [vm for vm in named if not h.splits_between(vm, *span)]
+    return len(whole) < len(named) and all(
+        kind == "cancel" and h.settings[place]["due"][vm] & (h.halls(vm, *span) | {None}) for vm in whole)
 
 
 def refuse_split_wrongly(h):
-    next(action for action in h.log if not action["accepted"] and calls_off_split(h, h.commands[action["id"]])
+    next(action for place, action in enumerate(h.log) if not action["accepted"] and calls_off_split(h, place)
          ).update(message="no")
 
 
@@ -124,7 +129,7 @@ def refusals(h):
         if command and "resolve_vm" not in command["request"]:
             named = command["request"].get("move", {}).get("vms", [])
             wrong = bool(command["invalid"] or set(named) & h.settings[place]["excluded"])
-            yield unless((action["accepted"] != wrong or calls_off_split(h, command) and "split" in action["message"])
+            yield unless((action["accepted"] != wrong or calls_off_split(h, place) and "split" in action["message"])
                          and (action["accepted"] or action["message"]),
                          lambda: f"wrongly taken or refused: {action}")
 

@@ -5,9 +5,12 @@ from .guests import RECOVERY_S
 
 def lost_at(h, *steps):
     """The pauses in which the lab killed the destination's copy at one of these steps."""
-    hits = [fault for fault in h.faults if fault["action"] == "kill-hypervisor" and fault["row"].step in steps]
-    return [pause for pause in h.pauses
-            if h.crash(pause) and any(0 <= h.crash(pause) - fault["began"] < 1 for fault in hits)]
+    def step(pause):
+        hits = [fault for fault in h.faults if fault["action"] == "kill-hypervisor"
+                and pause.receiver in fault["names"] and 0 <= h.crash(pause) - fault["began"] < 1]
+        return hits and max(hits, key=lambda fault: fault["began"])["row"].step
+
+    return [pause for pause in h.pauses if h.crash(pause) and step(pause) in steps]
 
 
 def resume_of(h, pause):
