@@ -92,3 +92,10 @@ An outside check gave two members of a split, staged group a pause limit of 1 ms
 being stopped, and the group stayed split for 98 s where 40 were allowed. The member had rate and little left, so it
 never counted as stalled. A member now does once it is 2 s later than half as long again as predicted. The same reading
 showed that a group past its last chance never turned back at all, nor did one that was split on its way home.
+
+## What it came to
+
+On the twenty halls that this was tuned on, the median gap to the limit fell from 5.2% to 4.0%, and the worst from 16.9% to
+15.1%. Their throttle seconds fell from 29,900 to 20,700. A fixed count is still faster on six of them, where it was on seven.
+Twenty new halls have a median of 4.9% and a worst of 19.7%. Their worst three are held up by destination racks, which
+points at placement: it fills hosts evenly and knows nothing of which rack will set the end until that rack is 60% booked.
