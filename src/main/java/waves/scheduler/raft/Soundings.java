@@ -20,9 +20,13 @@ final class Soundings {
     long answeredMs = Long.MIN_VALUE;
     long refusedMs = Long.MIN_VALUE;
 
-    /** The worst is left out: one slow answer is a handshake, or a process that was frozen. */
+    /** The median, and never the worst: a few slow answers are handshakes, or thaws. */
     long slownessMs() {
-      return roundTripsMs.stream().sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+      return roundTripsMs.stream()
+          .sorted(Comparator.reverseOrder())
+          .skip(Math.max(1, roundTripsMs.size() / 2))
+          .findFirst()
+          .orElse(0L);
     }
   }
 

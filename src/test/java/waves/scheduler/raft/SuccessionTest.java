@@ -54,6 +54,14 @@ class SuccessionTest {
   }
 
   @Test
+  void twoThawsAmongQuickAnswersAreNoSlowMachine() {
+    for (long roundTripMs : new long[] {1, 1, 900, 1, 900, 1}) {
+      hear("c", LEADING, roundTripMs);
+    }
+    assertThat(soundings.patienceMs(nowMs)).isEqualTo(LEAST_PATIENCE_MS);
+  }
+
+  @Test
   void aLeaderThatTheOthersStillHearIsLeftAlone() {
     Report following = leaderless(7).toBuilder().setLeaderless(false).build();
     assertThat(standsAfter(() -> hear("c", following, 1))).isEqualTo(NEVER);
