@@ -32,6 +32,11 @@ A guard that grows with the group would turn the 333 ms into an abort. But the m
 to 220 ms in all three runs, so most switchovers on such a machine would abort, and an abort needs the same commit
 and the same forty resumes.
 
+## After the data path was rebuilt
+
+With frames served from shared threads, the same site on eight cores paused for 110 ms at most. Holding back every
+handover then cost the whole hall about 1%, so since 7a10aa8 only admissions wait (whole-hall.md).
+
 ## Still open
 
 The resumes take 60 to 110 ms from first to last, when ten agents share eight cores with the rest of the lab. Hosts
