@@ -68,7 +68,8 @@ final class Prover {
       }
       flight.unlogged = false;
       for (LaneLease lane : flight.lanes) {
-        if (lane.allowanceToLogBytes() != lane.loggedAllowanceBytes) { lane.loggingAllowanceBytes = lane.allowanceToLogBytes();
+        if (lane.allowanceToLogBytes() != lane.loggedAllowanceBytes) {
+          lane.loggingAllowanceBytes = lane.allowanceToLogBytes();
           lanes.add(lane);
           proof.addAllowances(
               Allowance.newBuilder()
