@@ -17,7 +17,8 @@ class NightReportTest {
       """
       {"status": {"state": "MOVING", "epoch_ms": 1030000, "from_hall": "a", "to_hall": "b",
         "acknowledged_epoch_ms": 1000000, "deadline_epoch_ms": 2000000, "finish_epoch_ms": 1060000,
-        "vms": {"due": 2, "moved": 1, "waiting": 1}, "hosts": {"cordoned": []}, "links": [],
+        "vms": {"due": 2, "moved": 1, "waiting": 1}, "links": [],
+        "hosts": {"cordoned": [], "unlisted": []},
         "stopped": [], "moving": [], "splits": [], "warnings": [],
         "waiting": [{"vms": 1, "example": "wiki", "reason": "%s"}]},
        "vms": [
