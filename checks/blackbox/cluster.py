@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import suppress, suppress
 from pathlib import Path
 
 from .history import lines
@@ -157,8 +157,9 @@ class Cluster:
             self.children.pop(name).wait()
         # The first thread is a zombie before the last has let go of its files.
         tasks = Path(f"/proc/{self.processes[name]['pid']}/task")
-        while self.running(name) or len(list(tasks.glob("*"))) > 1:
-            time.sleep(0.01)
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while self.running(name) or len(list(tasks.iterdir())) > 1:
+                time.sleep(0.01)
 
     def start(self, name):
         process = self.processes[name]

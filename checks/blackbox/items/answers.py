@@ -12,7 +12,7 @@ DOORS = {"viewer:eve": ({200}, {403}), "token": ({200}, {403}), "probe": ({200},
 
 
 def read_stale(h):
-    vm = h.staged("emptied", "/v1/vms")["body"][0]
+    vm = next(vm for vm in h.staged("emptied", "/v1/vms")["body"] if vm["state"] == "MOVED")
     vm["host"] = h.vms[vm["vm"]].host
 
 

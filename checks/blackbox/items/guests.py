@@ -197,7 +197,8 @@ def obeyed(h):
                      lambda: f"{pause.vm} went to {pause.host} against the operator's word {h.when(pause.began)}")
 
 
-@item("arrives", lambda h: h.staged("settled", "/v1/vms")["body"][0].update(state="WAITING"))
+@item("arrives", lambda h: next(vm for vm in h.staged("settled", "/v1/vms")["body"]
+                                if vm["state"] != "GONE").update(state="WAITING"))
 def arrives(h):
     call = h.staged("settled", "/v1/vms")
     now = h.settings_between(call["sent"], call["done"])[-1]

@@ -22,7 +22,7 @@ def rows(h, stage="restarted"):
 
 
 def spoil(column, value):
-    return lambda h: rows(h)["shop-1"].update({column: value})
+    return lambda h: next(row for row in rows(h).values() if row["state"] == "moved").update({column: value})
 
 
 def seen(h, name, vm):

@@ -171,7 +171,7 @@ final class SurveyCommand extends SteeringCommand {
         client.vms(VmStatus.State.GONE).stream().map(VmStatus::vm).toList());
     if (measured.guests().size() < measured.wanted()) {
       problems.add(
-          "%,d guests were not measured. See their agents' logs."
+          "%,d guests were not measured. Try a longer --for, then see their agents' logs."
               .formatted(measured.wanted() - measured.guests().size()));
     }
     return problems;
