@@ -17,6 +17,7 @@ one, since each needs about 20,000 threads.
 | whole, shrunk 10, a fault every 30 s | 22 to 28 cores shared with other work, then 16 | Two runs, stopped after 1.5 and 5 minutes at half speed, and not audited. The hall needs 12 cores when steady, and twice that while 990 agents shake hands with a restarted scheduler. |
 | whole, shrunk 10 | 24 cores alone | Stopped after 5 minutes, with 95.4% of the budget flowing. See below. |
 | whole, shrunk 10 | 24 cores alone | 1.074, all held. |
+| whole, shrunk 10, a fault every 30 s | 24 cores alone | 1.163, all held. |
 
 ## Choosing the scale
 

@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import threading
 import time
-from contextlib import suppress, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from .history import lines
