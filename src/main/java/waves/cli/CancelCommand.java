@@ -1,6 +1,5 @@
 package waves.cli;
 
-import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,18 +25,13 @@ final class CancelCommand extends SteeringCommand {
   boolean all;
 
   @Override
-  void ask(Builder command, ApiClient client) throws IOException {
+  void ask(Builder command, ApiClient client) {
     if (all == (!vms.isEmpty() || group != null)) {
       throw new BadInput("Say what to cancel: VMs or a --group, or else --all.");
     }
     Cancel.Builder cancel = Cancel.newBuilder().addAllVms(vms).setEverything(all);
     if (group != null) {
-      cancel.addVms(
-          client.vms().stream()
-              .filter(vm -> !vm.group().isEmpty() && vm.group().equals(group))
-              .findFirst()
-              .orElseThrow(() -> new BadInput("There is no declared group " + group + "."))
-              .vm());
+      cancel.addGroups(group);
     }
     command.setCancel(cancel);
   }

@@ -48,7 +48,7 @@ final class EvacuateCommand extends SteeringCommand {
    * What came of it.
    *
    * @param ack null if the hall does not fit, so that nothing was asked for
-   * @param plan null if it was not needed
+   * @param plan null if it was not needed, or the cluster answered otherwise
    */
   record Outcome(@Nullable Ack ack, @Nullable Assessment plan) {}
 
@@ -63,7 +63,9 @@ final class EvacuateCommand extends SteeringCommand {
       request.setStartEpochMs(When.epochMs(start));
     }
     Assessment plan = anyway ? null : Preview.of(site, client).ofNewWork(request.build());
-    if (plan != null && !plan.fits()) {
+    boolean fits = plan == null || plan.fits();
+    // An id that was given may have an answer already, or be repeated: the log must decide.
+    if (plan != null && !fits && givenId == null) {
       print(
           new Outcome(null, plan),
           out -> {
@@ -72,13 +74,14 @@ final class EvacuateCommand extends SteeringCommand {
           });
       return Exit.DOES_NOT_FIT;
     }
-    request.setInventory(Inventories.encode(site)).setAnyway(true);
+    request.setInventory(Inventories.encode(site)).setAnyway(fits);
     Ack ack = send(client);
+    Assessment borneOut = fits == ack.accepted() ? plan : null;
     print(
-        new Outcome(ack, plan),
+        new Outcome(ack, borneOut),
         out -> {
-          if (plan != null) {
-            PlanText.printVerdict(site, plan, out);
+          if (borneOut != null) {
+            PlanText.printVerdict(site, borneOut, out);
           }
           describe(ack, out);
           if (ack.accepted() && !watch) {

@@ -3,6 +3,7 @@ package waves.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import waves.control.proto.Command;
 import waves.lab.client.ByHand;
@@ -16,7 +17,7 @@ abstract class SteeringCommand extends ClientCommand {
       names = "--id",
       paramLabel = "ID",
       description = "A repeat with the same id changes nothing. Default: a new one.")
-  String id = UUID.randomUUID().toString();
+  @Nullable String givenId;
 
   /** Fills in what to ask for. */
   abstract void ask(Command.Builder command, ApiClient client) throws IOException;
@@ -29,6 +30,7 @@ abstract class SteeringCommand extends ClientCommand {
   }
 
   final Ack send(ApiClient client) throws IOException {
+    String id = givenId == null ? UUID.randomUUID().toString() : givenId;
     Command.Builder command = Command.newBuilder().setId(id);
     ask(command, client);
     try {
@@ -43,7 +45,10 @@ abstract class SteeringCommand extends ClientCommand {
   }
 
   static int exitStatus(Ack ack) {
-    return ack.accepted() ? Exit.OK : Exit.BAD_INPUT;
+    if (ack.accepted()) {
+      return Exit.OK;
+    }
+    return ack.message().startsWith(Ack.MISFIT) ? Exit.DOES_NOT_FIT : Exit.BAD_INPUT;
   }
 
   static void describe(Ack ack, PrintWriter out) {

@@ -116,10 +116,10 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> command(Command command) {
+  public CompletableFuture<Reply> command(Command command, String veto) {
     var reply = new CompletableFuture<Reply>();
     intakes.prepare(command, reply);
-    loop.post(() -> core.command(command, reply::complete, clock.nowS()));
+    loop.post(() -> core.command(command, veto, reply::complete, clock.nowS()));
     return reply;
   }
 

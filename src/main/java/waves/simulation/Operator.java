@@ -68,6 +68,7 @@ final class Operator {
         (replica, core) ->
             core.command(
                 command,
+                "",
                 reply -> {
                   if (reply.getResult() != Reply.Result.NOT_LEADER) {
                     carry(replica.node, node, () -> once.accept(reply));

@@ -52,12 +52,36 @@ class OperatorIT {
   }
 
   @Test
-  void aHallThatWillNotFitNeedsAnywayAndARepeatKeepsTheClock() throws IOException {
+  void theFirstAnswerToAnIdStandsWhateverHasChanged() throws IOException {
+    String tight = tight().toString();
+    assertThat(run("evacuate", tight, "--id", "no").exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(run("evacuate", SITE, "--id", "no").exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(run("cancel", "--group", "shop", "--id", "early").exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(json("status").get("state").asText()).isEqualTo("NO_INVENTORY");
+
+    ok("evacuate", SITE, "--id", "yes");
+    assertThat(run("cancel", "--group", "shop", "--id", "early").exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("cancel", "--group", "shpo").text()).contains("no affinity group shpo");
+    ok("cancel", "--all");
+    ok("schedule", "--deadline", "+10s");
+    assertThat(ok("evacuate", tight, "--id", "yes"))
+        .contains("for 14 VMs")
+        .doesNotContain("not fit");
+    assertThat(ok("status", "--list", "waiting")).doesNotContain("mail");
+  }
+
+  private Path tight() throws IOException {
     Path tight = folder.resolve("tight");
     var evacuation = new Evacuation("hall-a", "hall-b", 10.0, null);
     SiteWriter.write(
         new Site(site.links(), site.limits(), evacuation, site.hosts(), site.vms(), site.traffic()),
         tight);
+    return tight;
+  }
+
+  @Test
+  void aHallThatWillNotFitNeedsAnywayAndARepeatKeepsTheClock() throws IOException {
+    Path tight = tight();
 
     Run refused = run("evacuate", tight.toString());
     assertThat(refused.exit()).isEqualTo(Exit.DOES_NOT_FIT);

@@ -224,10 +224,10 @@ public final class Leader {
     }
   }
 
-  public void command(Command command, Consumer<Reply> replyTo, double nowS) {
+  public void command(Command command, String veto, Consumer<Reply> replyTo, double nowS) {
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
-    Entry.Builder entry = Entry.newBuilder().setCommand(command);
+    Entry.Builder entry = Entry.newBuilder().setCommand(command).setVeto(veto);
     if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
       entry.setVeto(
           "the destination of %s has not reported it gone; if that host is off, resolve the host"

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import com.google.common.base.Ascii;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,7 @@ import waves.site.Units;
 final class Commands {
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
+  private static final int MOST_REASON_CHARS = 4_000;
   private static final Pattern REVOCABLE = Pattern.compile("(agent|operator|viewer):.{1,255}");
   private static final Set<Command.BodyCase> SETTINGS_ALONE =
       EnumSet.of(
@@ -68,7 +70,9 @@ final class Commands {
       }
       moves.abortUnwanted("%s by %s".formatted(kind, command.getUser()));
     } catch (Refusal refusal) {
-      reply = Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(refusal.getMessage());
+      // It may quote the command, and the history keeps it.
+      String why = Ascii.truncate(String.valueOf(refusal.getMessage()), MOST_REASON_CHARS, "...");
+      reply = Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(why);
     }
     Action action =
         Action.newBuilder()
@@ -175,9 +179,7 @@ final class Commands {
   }
 
   private void allowStaging(AllowStaging change) throws Refusal {
-    if (ledger.fleet().members(change.getGroup()).isEmpty()) {
-      throw new Refusal("the inventory has no affinity group " + change.getGroup());
-    }
+    requests.members(change.getGroup());
     Set<String> groups =
         toggled(ledger.controls().stagingGroups(), change.getGroup(), change.getAllowed());
     ledger.changeSettings(s -> s.clearStagingGroups().addAllStagingGroups(groups));

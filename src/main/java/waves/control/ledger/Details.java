@@ -49,6 +49,7 @@ final class Details {
       case CANCEL ->
           "cancel"
               + only(command.getCancel().getEverything(), " --all")
+              + each(" --group ", command.getCancel().getGroupsList())
               + each(" ", command.getCancel().getVmsList());
       case SET_PAUSED -> command.getSetPaused() ? "pause" : "resume";
       case SET_SCHEDULE -> schedule(command.getSetSchedule());

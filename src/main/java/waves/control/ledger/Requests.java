@@ -117,9 +117,7 @@ final class Requests {
   Reply.Builder cancel(Cancel request) throws Refusal {
     Fleet fleet = ledger.fleet();
     List<Tracked> named =
-        request.getEverything()
-            ? List.copyOf(fleet.all())
-            : withMates(lookUp(request.getVmsList()));
+        request.getEverything() ? List.copyOf(fleet.all()) : withMates(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
     List<String> stopping = new ArrayList<>();
     for (Tracked vm : named) {
@@ -146,6 +144,22 @@ final class Requests {
       ledger.changeSettings(settings -> settings.clearWholeHall().clearEmptyingHosts());
     }
     return reply;
+  }
+
+  private List<String> namedBy(Cancel request) throws Refusal {
+    List<String> vms = new ArrayList<>(request.getVmsList());
+    for (String group : new LinkedHashSet<>(request.getGroupsList())) {
+      vms.addAll(members(group));
+    }
+    return vms;
+  }
+
+  List<String> members(String group) throws Refusal {
+    List<String> members = ledger.fleet().members(group);
+    if (members.isEmpty()) {
+      throw new Refusal("the inventory has no affinity group " + group);
+    }
+    return members;
   }
 
   Reply.Builder exclude(Exclude request) throws Refusal {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import waves.audit.evidence.Event.Action;
+import waves.control.proto.Cancel;
 import waves.control.proto.CommandOrBuilder;
 import waves.control.proto.Evacuate;
 import waves.control.proto.SetBudget;
@@ -35,10 +36,7 @@ final class Asks {
           one(
               command.getMove().getBack() ? Action.MOVE_BACK : Action.MOVE,
               command.getMove().getVmsList());
-      case CANCEL ->
-          one(
-              Action.CANCEL,
-              command.getCancel().getEverything() ? List.of() : command.getCancel().getVmsList());
+      case CANCEL -> cancel(command.getCancel(), site);
       case EXCLUDE ->
           one(
               command.getExclude().getExcluded() ? Action.CANCEL : Action.INCLUDE,
@@ -58,6 +56,20 @@ final class Asks {
       case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
       case SURVEY, RESOLVE_VM, REVOKE, BODY_NOT_SET -> List.of();
     };
+  }
+
+  private static List<Ask> cancel(Cancel asked, Supplier<Site> site) {
+    if (asked.getEverything()) {
+      return one(Action.CANCEL, List.of());
+    }
+    List<String> vms = new ArrayList<>(asked.getVmsList());
+    for (String group : asked.getGroupsList()) {
+      site.get().vms().stream()
+          .filter(vm -> vm.affinityGroup().equals(group))
+          .forEach(vm -> vms.add(vm.name()));
+    }
+    // To the audit, no names would mean all.
+    return vms.isEmpty() ? List.of() : one(Action.CANCEL, vms);
   }
 
   private static List<Ask> one(Action action, List<String> names) {

@@ -12,6 +12,9 @@ import waves.control.proto.Reply;
  */
 public record Ack(
     String id, boolean accepted, String message, int vms, long epochMs, List<String> continuing) {
+  /** How the refusal of an evacuation that would not fit begins. */
+  public static final String MISFIT = "the hall does not fit";
+
   public static Ack of(String id, Reply reply) {
     return new Ack(
         id,

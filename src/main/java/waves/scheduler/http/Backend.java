@@ -17,8 +17,12 @@ import waves.scheduler.view.Picture;
  * or is empty because this scheduler does not lead.
  */
 public interface Backend {
-  /** Completes once the command is committed, or this scheduler is known not to lead. */
-  CompletableFuture<Reply> command(Command command);
+  /**
+   * Completes once the command is committed, or this scheduler is known not to lead.
+   *
+   * @param veto unless empty, the command is logged as refused for this reason
+   */
+  CompletableFuture<Reply> command(Command command, String veto);
 
   CompletableFuture<Optional<Picture>> picture();
 

@@ -205,7 +205,7 @@ class ApiIT {
               + "Content-Length: %d\r\n\r\n";
       socket
           .getOutputStream()
-          .write(head.formatted(Routes.MAX_BODY_BYTES + 1).getBytes(StandardCharsets.US_ASCII));
+          .write(head.formatted(Bodies.MAX_BYTES + 1).getBytes(StandardCharsets.US_ASCII));
       assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
           .isEqualTo("HTTP/1.1 413");
     }
@@ -224,6 +224,24 @@ class ApiIT {
     assertThat(client.vms()).hasSize(14);
     String repeat = "{\"id\": \"again\", \"evacuate\": {}}";
     assertThat(send(OPERATOR, post(leader("/v1/commands"), repeat)).statusCode()).isEqualTo(200);
+
+    var fitting = Evacuate.newBuilder().setInventory(Inventories.encode(demo));
+    for (boolean anyway : List.of(false, true)) {
+      var late = Command.newBuilder().setId(refused.id()).setEvacuate(fitting.setAnyway(anyway));
+      assertThat(client.command(late)).isEqualTo(refused);
+    }
+  }
+
+  @Test
+  void aRefusalForAnUnknownRackIsLogged() throws IOException {
+    var evacuate = Evacuate.newBuilder().addRacks("nowhere" + "!".repeat(100_000));
+    Ack refused = client.command(Command.newBuilder().setId("rack").setEvacuate(evacuate));
+
+    assertThat(refused.message()).contains("no rack nowhere").hasSizeLessThan(5_000);
+    assertThat(client.actions())
+        .filteredOn(action -> action.id().equals("rack"))
+        .extracting(Action::accepted)
+        .containsExactly(false);
   }
 
   @Test

@@ -83,11 +83,11 @@ class LimitsIT {
         "POST /v1/commands HTTP/1.1\r\nHost: s\r\nContent-Type: application/json\r\n"
             + "Content-Length: %d\r\n\r\n";
 
-    var answers = send(3, post.formatted(Routes.MAX_BODY_BYTES) + "{");
+    var answers = send(3, post.formatted(Bodies.MAX_BYTES) + "{");
 
     assertThat(first(answers)).startsWith("HTTP/1.1 429");
     closeSockets();
-    String whole = post.formatted(Routes.MAX_BODY_BYTES) + " ".repeat(Routes.MAX_BODY_BYTES);
+    String whole = post.formatted(Bodies.MAX_BYTES) + " ".repeat(Bodies.MAX_BYTES);
     await()
         .atMost(Duration.ofSeconds(60))
         .ignoreExceptions()

@@ -1,0 +1,39 @@
+package waves.scheduler.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+
+/** Bounds the requests' bodies, each alone and all together. */
+final class Bodies {
+  static final int MAX_BYTES = 48 << 20;
+
+  private static final String JSON = "application/json";
+
+  private final Quota mib = new Quota(128, "MiB of requests");
+
+  /** Room for this request's body, to be taken before it is read. */
+  Quota.Share admit(Context context) {
+    return mib.take(length(context) >> 20);
+  }
+
+  /** A page on another site cannot make a browser send this type. */
+  static void requireJson(Context context) {
+    String type = context.contentType();
+    if (type == null || !type.startsWith(JSON)) {
+      throw new Refusal(HttpStatus.UNSUPPORTED_MEDIA_TYPE, "Send Content-Type: " + JSON + ".");
+    }
+  }
+
+  private static int length(Context context) {
+    long length = context.req().getContentLengthLong();
+    if (length < 0) {
+      throw new Refusal(HttpStatus.LENGTH_REQUIRED, "Send a Content-Length.");
+    }
+    if (length > MAX_BYTES) {
+      throw new Refusal(
+          HttpStatus.CONTENT_TOO_LARGE,
+          "A request may have " + MAX_BYTES + " bytes, and this has " + length + ".");
+    }
+    return (int) length;
+  }
+}

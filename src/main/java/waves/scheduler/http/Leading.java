@@ -1,0 +1,44 @@
+package waves.scheduler.http;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Paths;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.raft.ReplicaHealth;
+import waves.scheduler.view.Picture;
+
+/** What only a leader can tell. Elsewhere each call ends with {@link Refusal.NotLeader}. */
+final class Leading {
+  private final Backend backend;
+
+  Leading(Backend backend) {
+    this.backend = backend;
+  }
+
+  void require() {
+    if (backend.log().health().state() != ReplicaHealth.State.LEADER) {
+      throw new Refusal.NotLeader();
+    }
+  }
+
+  Picture picture() {
+    return led(backend.picture());
+  }
+
+  VmStatus vm(String name) {
+    return led(backend.vm(name));
+  }
+
+  Measurements measurements() {
+    return led(backend.measurements());
+  }
+
+  Paths paths() {
+    return led(backend.paths());
+  }
+
+  private static <T> T led(CompletableFuture<Optional<T>> read) {
+    return Waits.await(read, Waits.COMMIT).orElseThrow(Refusal.NotLeader::new);
+  }
+}

@@ -1,0 +1,63 @@
+package waves.scheduler.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import waves.net.Address;
+import waves.scheduler.EventLog;
+import waves.scheduler.api.Replica;
+import waves.site.BadInput;
+import waves.site.Json;
+
+/** Changes which schedulers take part in the log. */
+final class Membership {
+  private static final Duration REPLACE_WAIT = Duration.ofMinutes(5);
+
+  private final Backend backend;
+  private final Leading leader;
+  private final Bodies bodies;
+
+  Membership(Backend backend, Leading leader, Bodies bodies) {
+    this.backend = backend;
+    this.leader = leader;
+    this.bodies = bodies;
+  }
+
+  Replica vouch(Context context) {
+    Bodies.requireJson(context);
+    EventLog.warn("vouched", "user", Gate.caller(context).name());
+    backend.log().vouch();
+    return backend.replica();
+  }
+
+  Replica.Members replace(Context context) throws IOException {
+    Bodies.requireJson(context);
+    leader.require();
+    JsonNode body;
+    Address raft;
+    try (Quota.Share _ = bodies.admit(context)) {
+      body = Json.MAPPER.readTree(context.bodyInputStream());
+      raft = Address.parse(body.path("raft").asText());
+    } catch (JsonProcessingException | IllegalArgumentException e) {
+      throw new BadInput("This is not a replacement: " + e.getMessage(), e);
+    }
+    String dead = body.path("dead").asText();
+    String id = body.path("id").asText();
+    EventLog.warn("replacing", "dead", dead, "new", id, "user", Gate.caller(context).name());
+    var members =
+        backend
+            .log()
+            .replace(dead, id, raft)
+            .exceptionally(error -> {
+              Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+              throw new Refusal(
+                  HttpStatus.CONFLICT,
+                  "Not replaced: " + (cause == null ? error : cause).getMessage());
+            });
+    return new Replica.Members(Waits.await(members, REPLACE_WAIT));
+  }
+}

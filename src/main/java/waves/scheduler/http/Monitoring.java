@@ -1,0 +1,43 @@
+package waves.scheduler.http;
+
+import io.javalin.http.HttpStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import waves.scheduler.view.Picture;
+
+/** Metrics and health checks, which every scheduler answers for itself. */
+final class Monitoring {
+  private static final Duration PROBE_WAIT = Duration.ofSeconds(2);
+
+  private final Backend backend;
+  private final Supplier<String> processMetrics;
+
+  Monitoring(Backend backend, Supplier<String> processMetrics) {
+    this.backend = backend;
+    this.processMetrics = processMetrics;
+  }
+
+  String metrics() {
+    Optional<Picture> picture =
+        backend
+            .picture()
+            .copy()
+            .completeOnTimeout(Optional.empty(), PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    return processMetrics.get() + picture.map(p -> StatusMetrics.scrape(p.status())).orElse("");
+  }
+
+  String healthy() {
+    Waits.await(backend.ping(), PROBE_WAIT);
+    return "ok\n";
+  }
+
+  String ready() {
+    if (!backend.log().health().ready()) {
+      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "Not ready: see `waves replicas`.");
+    }
+    return healthy();
+  }
+}

@@ -1,0 +1,89 @@
+package waves.scheduler.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Reply;
+import waves.planner.Assessment;
+import waves.scheduler.api.Ack;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Paths;
+import waves.scheduler.api.Preview;
+import waves.scheduler.view.Picture;
+import waves.site.BadInput;
+import waves.site.Site;
+
+/** Takes an operator's commands. Only the log answers one, so a repeat gets the same answer. */
+final class Steering {
+  private final Quota plans = new Quota(1, "check that a hall fits");
+  private final Backend backend;
+  private final Leading leader;
+  private final Bodies bodies;
+
+  Steering(Backend backend, Leading leader, Bodies bodies) {
+    this.backend = backend;
+    this.leader = leader;
+    this.bodies = bodies;
+  }
+
+  Ack command(Context context) throws IOException {
+    boolean json = !ApiClient.PROTOBUF.equals(context.contentType());
+    if (json) {
+      Bodies.requireJson(context);
+    }
+    try (Quota.Share _ = bodies.admit(context)) {
+      byte[] body = context.bodyInputStream().readAllBytes();
+      leader.require();
+      Command command = CommandReader.read(body, json, Gate.caller(context).name());
+      String veto = "";
+      if (command.hasEvacuate()) {
+        veto = command.getEvacuate().getAnyway() ? "" : misfit(command);
+        Command.Builder logged = command.toBuilder();
+        logged.getEvacuateBuilder().clearAnyway();
+        if (!veto.isEmpty()) {
+          logged.getEvacuateBuilder().clearInventory();
+        }
+        command = logged.build();
+      }
+      Reply reply = Waits.await(backend.command(command, veto), Waits.COMMIT);
+      if (reply.getResult() == Reply.Result.NOT_LEADER) {
+        throw new Refusal.NotLeader();
+      }
+      Ack ack = Ack.of(command.getId(), reply);
+      context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
+      return ack;
+    }
+  }
+
+  Paths paths(Context context) {
+    Bodies.requireJson(context);
+    return leader.paths();
+  }
+
+  /** Why the evacuation would not fit. Empty if it would, or the log has the answer. */
+  private String misfit(Command command) {
+    try (Quota.Share _ = plans.take(1)) {
+      Picture picture = leader.picture();
+      Evacuate asked = command.getEvacuate();
+      Site site = asked.hasInventory() ? Inventories.decode(asked.getInventory()) : picture.site();
+      if (site == null
+          || picture.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
+        return "";
+      }
+      Assessment plan =
+          new Preview(site, picture.status(), picture.vms(), leader.measurements())
+              .ofNewWork(asked);
+      return plan == null || plan.fits() ? "" : words(plan);
+    } catch (BadInput unknownPlace) {
+      return String.valueOf(unknownPlace.getMessage());
+    }
+  }
+
+  private static String words(Assessment plan) {
+    return "%s. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\". Either way, use a new id"
+        .formatted(Ack.MISFIT, String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
+  }
+}

@@ -1,0 +1,38 @@
+package waves.scheduler.http;
+
+import io.javalin.http.HttpStatus;
+import java.time.Duration;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Waits on the scheduler for a request, and turns a failure into its HTTP answer. */
+final class Waits {
+  static final Duration COMMIT = Duration.ofSeconds(20);
+
+  private Waits() {}
+
+  static <T> T await(CompletableFuture<T> result, Duration limit) {
+    try {
+      return result.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw switch (e.getCause()) {
+        case Refusal refusal -> refusal;
+        case NoSuchElementException unknown ->
+            new Refusal(HttpStatus.NOT_FOUND, String.valueOf(unknown.getMessage()));
+        case null, default -> new IllegalStateException(e);
+      };
+    } catch (TimeoutException e) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE,
+          "No answer within "
+              + limit.toSeconds()
+              + " s. It may yet take effect: repeat it unchanged.");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is stopping.");
+    }
+  }
+}
