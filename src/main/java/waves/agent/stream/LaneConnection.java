@@ -5,7 +5,6 @@ import java.net.ProtocolException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +15,8 @@ import waves.agent.stream.Outbox.Piece;
  * tokens allow, and reads the replies. Guarded by the stream's lock.
  */
 final class LaneConnection implements Pump.Client {
-  private static final double PING_S = 0.05;
   private static final double STALLED_S = 0.05;
   private static final double DEAD_S = 3;
-
-  /** A frame goes beside another lane's once this much of it is paid for. */
-  private static final double EARLY_SHARE = 0.5;
 
   /** A lane this patient loses nothing if new bytes wait for the pump's next tick. */
   private static final double SLOW_LANE_S = 0.005;
@@ -29,22 +24,11 @@ final class LaneConnection implements Pump.Client {
   /** Then the replies are read, and the pump's other lanes have their turn. */
   private static final int MOST_FRAMES_A_TURN = 8;
 
-  /**
-   * How long the hypervisor gets to fill a frame before a short one goes. A held guest has only a
-   * trickle to send, and each frame costs the same work. The final copy does not wait.
-   */
-  private static final double REFILL_S = 0.02;
-
-  /** The guest is stopped for the last bytes, so they go in parts of a frame, on every lane. */
-  private static final int LAST_FRAME_PARTS = 8;
-
   /** The TCP handshake's two packets, and the reset at the end. */
   private static final int BARE_PACKETS = 3;
 
   private static final Piece NOTHING = new Piece(0, 0);
   private static final ByteBuffer[] NO_FRAME = {};
-
-  private record Unanswered(Piece piece, double spentBytes, double sentAtS) {}
 
   private final Lane lane;
   private final OutgoingStream stream;
@@ -53,7 +37,7 @@ final class LaneConnection implements Pump.Client {
   private final TlsChannel channel;
   private final TlsChannel.Reader reader = this::takeReplies;
   private final ByteBuffer ack = ByteBuffer.allocate(Frames.ACK_BYTES);
-  private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>();
+  private final Unanswered unanswered;
   private volatile Pump.@Nullable Seat seat;
 
   /** What sealed bytes cost beyond their frame, as a TLS key update does. */
@@ -62,14 +46,8 @@ final class LaneConnection implements Pump.Client {
   /** It has nothing to do until so many bytes are ready. */
   private int hungryForBytes;
 
-  private double spentBytes;
-  private double settledBytes;
-  private double sentAtS;
   private boolean open;
   private boolean closed;
-
-  /** What is unanswered has been offered to other lanes, and no more goes until it is answered. */
-  private boolean stalled;
 
   LaneConnection(Strand strand, TlsChannel channel) {
     this.strand = strand;
@@ -77,6 +55,7 @@ final class LaneConnection implements Pump.Client {
     this.stream = lane.stream;
     this.pacer = lane.pacer;
     this.channel = channel;
+    this.unanswered = new Unanswered(lane);
   }
 
   /** Opens the connection and gives it to a pump. Called without the lock. */
@@ -88,7 +67,7 @@ final class LaneConnection implements Pump.Client {
       channel.handshake(gate);
       channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index).toBytes());
       locked(() -> {
-        sent(NOTHING, stream.settings.nowS());
+        unanswered.sent(NOTHING, stream.settings.nowS());
         seat = stream.settings.pumps.seat(channel, this);
       });
     } catch (IOException e) {
@@ -98,7 +77,7 @@ final class LaneConnection implements Pump.Client {
 
   /** Whether the destination has accepted it and keeps answering. */
   boolean isOpen() {
-    return open && !stalled && !closed;
+    return open && !unanswered.isGivenBack() && !closed;
   }
 
   /** Since when it has waited for the destination: infinite if it waits for nothing. */
@@ -106,15 +85,12 @@ final class LaneConnection implements Pump.Client {
     if (!open) {
       return diallingSinceS;
     }
-    if (unanswered.isEmpty()) {
-      return closed ? sentAtS : Double.POSITIVE_INFINITY;
-    }
-    return unanswered.element().sentAtS();
+    return closed && unanswered.isEmpty() ? unanswered.lastSentAtS() : unanswered.sinceS();
   }
 
   void giveBackIfStalled(double nowS) {
-    if (overdue(STALLED_S, nowS)) {
-      giveBack();
+    if (nowS >= unanswered.sinceS() + STALLED_S) {
+      unanswered.giveBack();
     }
   }
 
@@ -140,7 +116,7 @@ final class LaneConnection implements Pump.Client {
   void close() {
     closed = true;
     channel.close();
-    giveBack();
+    unanswered.giveBack();
     poke();
     stream.wakeLanes();
   }
@@ -153,15 +129,14 @@ final class LaneConnection implements Pump.Client {
     }
   }
 
-  /** Frees its part of the allowance, once nothing of it can still arrive. */
   void writeOff() {
-    settle(spentBytes);
+    unanswered.writeOff();
   }
 
   @Override
   public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     // After a freeze the timer comes first, and the answers that are waiting must count.
-    if (readable || overdue(DEAD_S, stream.settings.nowS())) {
+    if (readable || stream.settings.nowS() >= unanswered.sinceS() + DEAD_S) {
       channel.read(reader);
     }
     for (int frames = 0; frames < MOST_FRAMES_A_TURN; frames++) {
@@ -213,8 +188,9 @@ final class LaneConnection implements Pump.Client {
       seat.expect(
           1 / (lane.frameGapS() * stream.laneCount()), stream.ended() ? 0 : lane.patienceS());
       int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
-      double earliestS = waitS(ready, EARLY_SHARE, nowS);
-      double dueS = waitS(ready, 1, nowS);
+      double earliestS =
+          Cadence.waitS(lane, ready, Cadence.EARLY_SHARE, unanswered.lastSentAtS(), nowS);
+      double dueS = Cadence.waitS(lane, ready, 1, unanswered.lastSentAtS(), nowS);
       if ((early ? earliestS : dueS) <= 0) {
         return frame(lane.cost.payloadFor(pacer.tokens(nowS), ready), nowS);
       }
@@ -226,22 +202,6 @@ final class LaneConnection implements Pump.Client {
     }
   }
 
-  /** How long until this share of a frame is due, with so many bytes ready. */
-  private double waitS(int readyBytes, double share, double nowS) {
-    int wantedBytes = lane.fullPayloadBytes();
-    double notBeforeS = nowS;
-    if (readyBytes == 0) {
-      notBeforeS = sentAtS + share * PING_S;
-    } else if (stream.ended()) {
-      wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
-    } else if (readyBytes < wantedBytes) {
-      notBeforeS = stream.takenAtS() + share * REFILL_S;
-    }
-    double wireBytes =
-        lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
-    return Math.max(notBeforeS - nowS, lane.waitS(wireBytes, nowS));
-  }
-
   private ByteBuffer[] frame(int length, double nowS) {
     List<ByteBuffer> parts = new ArrayList<>(4);
     parts.add(ByteBuffer.allocate(Frames.HEADER_BYTES));
@@ -249,25 +209,10 @@ final class LaneConnection implements Pump.Client {
     // A ping's offset has the destination write all that it has.
     long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
     parts.getFirst().putLong(0, Frames.header(offset, length, length > 0 && stream.bulk()));
-    spend(lane.cost.ofFrame(length));
-    sent(piece, nowS);
+    unanswered.spend(lane.cost.ofFrame(length));
+    unanswered.sent(piece, nowS);
     stream.wantMore();
     return parts.toArray(NO_FRAME);
-  }
-
-  private void spend(double wireBytes) {
-    pacer.spend(wireBytes);
-    spentBytes += wireBytes;
-  }
-
-  private void settle(double upToBytes) {
-    lane.settle(upToBytes - settledBytes);
-    settledBytes = upToBytes;
-  }
-
-  private void sent(Piece piece, double nowS) {
-    sentAtS = nowS;
-    unanswered.add(new Unanswered(piece, spentBytes, nowS));
   }
 
   /** The last step before the kernel gets any byte: it is paid for, and the lease is live now. */
@@ -280,7 +225,7 @@ final class LaneConnection implements Pump.Client {
       double backAtS = waitS == 0 ? deadAtS : Math.min(deadAtS, nowS + waitS);
       seat.comeBack(backAtS, backAtS);
       if (waitS == 0) {
-        spend(owedBytes);
+        unanswered.spend(owedBytes);
         owedBytes = 0;
       }
       return waitS == 0;
@@ -296,10 +241,10 @@ final class LaneConnection implements Pump.Client {
       double nowS = stream.settings.nowS();
       double waitS = lane.waitS(wireBytes, nowS);
       if (waitS == 0) {
-        spend(wireBytes);
+        unanswered.spend(wireBytes);
         return;
       }
-      if (pacer.live(nowS) && spentBytes + wireBytes > pacer.allowanceBytes()) {
+      if (pacer.live(nowS) && unanswered.spentBytes() + wireBytes > pacer.allowanceBytes()) {
         throw new IOException("the allowance is too small for the TLS handshake");
       }
       lane.await(waitS);
@@ -323,20 +268,12 @@ final class LaneConnection implements Pump.Client {
 
   private void acknowledged(int frames, long delivered) throws IOException {
     requireNotClosed();
-    if (frames > unanswered.size()) {
-      throw new ProtocolException("an ack for " + frames + " of " + unanswered.size() + " frames");
-    }
+
     boolean wasOpen = isOpen();
     stream.outbox.delivered(delivered);
     if (frames > 0) {
-      Unanswered frame = unanswered.remove();
-      for (int more = 1; more < frames; more++) {
-        frame = unanswered.remove();
-      }
-      settle(frame.spentBytes());
+      stream.answered(unanswered.answer(frames));
       open = true;
-      stalled &= !unanswered.isEmpty();
-      stream.answered(frame.sentAtS());
     }
     if (wasOpen) {
       stream.wantMore();
@@ -348,23 +285,11 @@ final class LaneConnection implements Pump.Client {
   /** Returns when it will count as dead, unless it is answered. */
   private double requireAlive(double nowS) throws IOException {
     requireNotClosed();
-    if (overdue(DEAD_S, nowS)) {
+    double deadAtS = unanswered.sinceS() + DEAD_S;
+    if (nowS >= deadAtS) {
       throw new SocketTimeoutException("no answer for " + DEAD_S + " s");
     }
-    return unanswered.isEmpty()
-        ? Double.POSITIVE_INFINITY
-        : unanswered.element().sentAtS() + DEAD_S;
-  }
-
-  private boolean overdue(double afterS, double nowS) {
-    return !unanswered.isEmpty() && nowS >= unanswered.element().sentAtS() + afterS;
-  }
-
-  private void giveBack() {
-    if (!stalled) {
-      stalled = true;
-      unanswered.forEach(frame -> stream.outbox.giveBack(frame.piece()));
-    }
+    return deadAtS;
   }
 
   private void requireNotClosed() throws SocketException {

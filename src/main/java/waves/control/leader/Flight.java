@@ -136,7 +136,7 @@ final class Flight implements Move {
   /** From the order to stop until the guest runs at its destination, or is given up on. */
   boolean isSwitching() {
     return undecided()
-        ? orderedAtS < NEVER
+        ? orderedAtS < NEVER || stopped()
         : attempt.getOutcome() == Outcome.COMMITTED && destinationStep != Step.DONE;
   }
 

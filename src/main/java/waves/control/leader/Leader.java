@@ -65,6 +65,7 @@ public final class Leader {
   private final Flights flights;
   private final Prover prover;
   private final Granter granter;
+  private final Turns turns;
   private final Switchovers switchovers;
   private final Steering steering;
   private final UsageRecorder usage;
@@ -98,8 +99,8 @@ public final class Leader {
     flights = new Flights(term, ledger, outbox, leases, roll, landings, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
-    switchovers =
-        new Switchovers(ledger, outbox, leases, landings, new Turns(speed, lull), toGrant, nowS);
+    turns = new Turns(speed, lull);
+    switchovers = new Switchovers(ledger, outbox, leases, landings, turns, toGrant, nowS);
     steering = new Steering(ledger, outbox, flights, switchovers, toGrant, effects);
     usage = new UsageRecorder(ledger, outbox, leases);
     tickAtS = nowS;
@@ -331,7 +332,7 @@ public final class Leader {
       flight.held = holding && !ledger.fleet().isSplit(flight.vm.affinityGroup());
     }
     double usableBytesPerS = leases.review(link -> steerer.roomBytesPerS(link, nowS), nowS);
-    boolean mayAdmit = steering.mayAdmit() && !switchovers.callsForHush(nowS);
+    boolean mayAdmit = steering.mayAdmit() && !turns.callsForHush(nowS);
     steering.follow(steerer.steer(flights.undecided(), usableBytesPerS, mayAdmit, nowS), holding);
     leases.route(nowS);
     return leases.outgrown();

@@ -54,12 +54,12 @@ final class Lull {
   }
 
   void review(Collection<Flight> undecided, double nowS) {
-    if (handOver != null && undecided.stream().noneMatch(Lull::isSwitching)) {
+    if (handOver != null && undecided.stream().noneMatch(Flight::isSwitching)) {
       handOver.run();
     }
     if (waiting.isEmpty()
         || (nowS - waiting.getFirst().sinceS < LONGEST_WAIT_S
-            && undecided.stream().anyMatch(Lull::isSwitching))) {
+            && undecided.stream().anyMatch(Flight::isSwitching))) {
       return;
     }
     for (Waiting next : waiting) {
@@ -71,9 +71,5 @@ final class Lull {
           });
     }
     waiting.clear();
-  }
-
-  private static boolean isSwitching(Flight flight) {
-    return flight.stopped() || flight.orderedAtS < Flight.NEVER;
   }
 }

@@ -41,11 +41,6 @@ final class Switchovers {
 
   private static final double FRESH_S = 0.75 * Timing.JUST_HEARD_S;
 
-  /** A switchover of this many VMs waits for the slowest of many hosts. */
-  private static final int CROWD = 16;
-
-  private static final double MOST_HUSH_S = 0.5;
-
   private final Ledger ledger;
   private final Outbox outbox;
 
@@ -54,8 +49,6 @@ final class Switchovers {
   private final Turns turns;
   private final Set<Session> toGrant;
   private final double rollCallEndsAtS;
-  private List<Flight> crowd = List.of();
-  private double crowdUntilS;
 
   Switchovers(
       Ledger ledger,
@@ -82,8 +75,7 @@ final class Switchovers {
     for (Flight flight : undecided) {
       abortIfBroken(flight, nowS);
       flight.deferred = false;
-      if (flight.deciding
-          || !(flight.stopped() || flight.orderedAtS < Flight.NEVER || flight.near())) {
+      if (flight.deciding || !(flight.isSwitching() || flight.near())) {
         continue;
       }
       if (flight.commitsAlone()) {
@@ -104,15 +96,6 @@ final class Switchovers {
       }
     }
     return dueAtS;
-  }
-
-  /**
-   * Whether a large group is stopped. Its hosts should not be given new moves to begin just then,
-   * since their handshakes would compete with its final copies and resumes.
-   */
-  boolean callsForHush(double nowS) {
-    return nowS < crowdUntilS
-        && crowd.stream().anyMatch(flight -> !flight.attempt.getDestinationSettled());
   }
 
   private void abortIfBroken(Flight flight, double nowS) {
@@ -176,10 +159,7 @@ final class Switchovers {
         flight.giveUpS = landings.giveUpS(limitS, nowS);
         toGrant.add(flight.sender);
       }
-      if (unit.size() >= CROWD) {
-        crowd = unit;
-        crowdUntilS = nowS + Math.min(limitS, MOST_HUSH_S);
-      }
+
       return nowS + landings.giveUpS(limitS, nowS);
     }
     if (nowS - unit.getFirst().slowLogSinceS > SLOW_LOG_S) {

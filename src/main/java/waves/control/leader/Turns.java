@@ -14,11 +14,14 @@ final class Turns {
   /** A switchover that has taken this long is waiting for a failed node, and holds up no other. */
   private static final double STUCK_S = 0.5;
 
+  /** A switchover of this many VMs waits for the slowest of many hosts. */
+  private static final int CROWD = 16;
+
   private final LogSpeed log;
   private final Lull lull;
   private final List<Turn> taken = new ArrayList<>();
 
-  private record Turn(Flight flight, double atS) {
+  private record Turn(Flight flight, double atS, boolean inCrowd) {
     boolean isOver(double nowS) {
       return nowS - atS > STUCK_S || !flight.isSwitching();
     }
@@ -38,10 +41,23 @@ final class Turns {
       flight.deferred = !may;
       flight.slowLogSinceS = quick ? Flight.NEVER : Math.min(flight.slowLogSinceS, nowS);
       if (may) {
-        taken.add(new Turn(flight, nowS));
+        taken.add(new Turn(flight, nowS, unit.size() >= CROWD));
       }
     }
     return may;
+  }
+
+  /**
+   * Whether a large group is stopped. Its hosts should not be given new moves to begin just then,
+   * since their handshakes would compete with its final copies and resumes.
+   */
+  boolean callsForHush(double nowS) {
+    for (Turn turn : taken) {
+      if (turn.inCrowd && !turn.isOver(nowS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   double commitS(double nowS) {

@@ -1,0 +1,36 @@
+package waves.agent.stream;
+
+/** When a connection's next frame is due: a full one, a short one or a ping. */
+final class Cadence {
+  /** A frame goes beside another lane's once this much of it is paid for. */
+  static final double EARLY_SHARE = 0.5;
+
+  private static final double PING_S = 0.05;
+
+  /**
+   * How long the hypervisor gets to fill a frame before a short one goes. A held guest has only a
+   * trickle to send, and each frame costs the same work. The final copy does not wait.
+   */
+  private static final double REFILL_S = 0.02;
+
+  /** The guest is stopped for the last bytes, so they go in parts of a frame, on every lane. */
+  private static final int LAST_FRAME_PARTS = 8;
+
+  private Cadence() {}
+
+  /** How long until this share of a frame is due, with so many bytes ready. */
+  static double waitS(Lane lane, int readyBytes, double share, double lastSentAtS, double nowS) {
+    int wantedBytes = lane.fullPayloadBytes();
+    double notBeforeS = nowS;
+    if (readyBytes == 0) {
+      notBeforeS = lastSentAtS + share * PING_S;
+    } else if (lane.stream.ended()) {
+      wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
+    } else if (readyBytes < wantedBytes) {
+      notBeforeS = lane.stream.takenAtS() + share * REFILL_S;
+    }
+    double wireBytes =
+        lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
+    return Math.max(notBeforeS - nowS, lane.waitS(wireBytes, nowS));
+  }
+}
