@@ -4,6 +4,7 @@
   <files>
     <file><source>target/waves.jar</source></file>
     <file><source>README.md</source></file>
+    <file><source>CHANGELOG.md</source></file>
     <file>
       <source>packaging/bin/waves</source>
       <outputDirectory>bin</outputDirectory>

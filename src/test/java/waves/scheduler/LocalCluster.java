@@ -40,13 +40,18 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, Scheduler> running = new HashMap<>();
 
   public LocalCluster(Path folder, int size) throws IOException {
+    this(folder, "s", size);
+  }
+
+  /** The schedulers' ids are the prefix and a number from 0. */
+  public LocalCluster(Path folder, String prefix, int size) throws IOException {
     this.folder = folder;
     List<Address> free = freeAddresses(3 * size);
     List<ClusterFile.Scheduler> schedulers = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       schedulers.add(
           new ClusterFile.Scheduler(
-              "s" + i, free.get(3 * i), free.get(3 * i + 1), free.get(3 * i + 2)));
+              prefix + i, free.get(3 * i), free.get(3 * i + 1), free.get(3 * i + 2)));
     }
     file = new ClusterFile(schedulers, folder.resolve("credentials"));
     authority = CertificateAuthority.open(file.credentials());

@@ -54,11 +54,16 @@ final class Commands {
 
   Reply apply(Command command, String veto, @Nullable Intake intake) {
     long fingerprint = Details.fingerprint(command);
+    String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Action earlier = ledger.history().action(command.getId());
     if (earlier != null && !command.getId().isEmpty()) {
-      return earlier.getFingerprint() == fingerprint ? earlier.getReply() : idTaken(earlier);
+      // The oldest snapshots have no fingerprints.
+      boolean repeat =
+          earlier.getFingerprint() == 0
+              ? earlier.getKind().equals(kind)
+              : earlier.getFingerprint() == fingerprint;
+      return repeat ? earlier.getReply() : idTaken(earlier);
     }
-    String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Reply.Builder reply;
     try {
       if (!veto.isEmpty()) {
