@@ -1,9 +1,10 @@
-# Example alerts. They assume that the schedulers are scraped as the job "waves".
+# Example alerts. They assume that the schedulers are scraped as the job "waves". Only the leader
+# reports on the evacuation, so those rules drop the instance, which changes at a failover.
 groups:
   - name: waves
     rules:
       - alert: WavesGuestStopped
-        expr: waves_longest_stop_seconds > 5
+        expr: max(waves_longest_stop_seconds) > 5
         labels: {severity: page}
         annotations: {summary: "A guest runs nowhere. `waves status` names it first."}
       - alert: WavesNoLeader
@@ -12,12 +13,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No scheduler leads, so nothing moves. See `waves replicas`."}
       - alert: WavesDeadlineAtRisk
-        expr: waves_late == 1 unless ignoring(state) waves_state{state="DONE"} == 1
+        expr: max(waves_late) == 1 unless max(waves_state{state="DONE"}) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The hall will not be empty in time. See `waves status`."}
       - alert: WavesGroupSplit
-        expr: waves_longest_split_seconds > 300
+        expr: max(waves_longest_split_seconds) > 300
         labels: {severity: page}
         annotations: {summary: "A declared group has been in both halls for five minutes."}
       - alert: WavesSchedulerDown
@@ -26,21 +27,21 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} takes no part. See `waves replicas`."}
       - alert: WavesVmsBlocked
-        expr: waves_vms{state="blocked"} > 0
+        expr: max(waves_vms{state="blocked"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} VMs cannot move. See `waves status --list blocked`."}
       - alert: WavesHostsSilent
-        expr: waves_hosts_silent > 0
+        expr: max(waves_hosts_silent) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} agents do not answer. Their racks are not known empty."}
       - alert: WavesVmsGone
-        expr: delta(waves_gone_vms[10m]) > 0
+        expr: max(waves_gone_vms) > min(min_over_time(waves_gone_vms[10m]))
         labels: {severity: warning}
         annotations: {summary: "VMs have stopped running. See `waves status --list gone`."}
       - alert: WavesCountersStale
-        expr: waves_link_counters_age_seconds > 60
+        expr: max by (link) (waves_link_counters_age_seconds) > 60
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.link }} has no fresh counters, so room is held back."}

@@ -1,0 +1,51 @@
+# For `promtool test rules`. Scheduler a leads until minute 2, and b from then on.
+rule_files: [../../../packaging/prometheus/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: trouble that lasts through a failover fires on time, and clears
+    interval: 30s
+    input_series:
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1x3 0x30}
+      - {series: 'waves_scheduler_leader{instance="b"}', values: 0x3 1x30}
+      - {series: 'waves_vms{instance="a",state="blocked"}', values: 0 0 3 3 stale}
+      - {series: 'waves_vms{instance="b",state="blocked"}', values: _x4 3x5 0x24}
+      - {series: 'waves_hosts_silent{instance="a"}', values: 0 0 1 1 stale}
+      - {series: 'waves_hosts_silent{instance="b"}', values: _x4 1x5 0x24}
+      - {series: 'waves_late{instance="a"}', values: 0 0 0 1 stale}
+      - {series: 'waves_late{instance="b"}', values: _x4 1x30}
+      - {series: 'waves_state{instance="b",state="DONE"}', values: _x4 0x5 1x24}
+      - {series: 'waves_link_counters_age_seconds{instance="a",link="north"}', values: 0 30 60 90 stale}
+      - {series: 'waves_link_counters_age_seconds{instance="b",link="north"}', values: _x4 120+30x5 0x24}
+      - {series: 'waves_longest_split_seconds{instance="b"}', values: _x4 250+30x5 0x24}
+      - {series: 'waves_longest_stop_seconds{instance="b"}', values: _x4 0 0 20 0x27}
+      - {series: 'waves_gone_vms{instance="a"}', values: 0x3 stale}
+      - {series: 'waves_gone_vms{instance="b"}', values: _x4 2x30}
+    promql_expr_test:
+      - {eval_time: 90s, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {value: 1, labels: '{alertname="WavesCountersStale"}'}
+          - {value: 1, labels: '{alertname="WavesDeadlineAtRisk"}'}
+          - {value: 1, labels: '{alertname="WavesGroupSplit"}'}
+          - {value: 1, labels: '{alertname="WavesGuestStopped"}'}
+          - {value: 1, labels: '{alertname="WavesHostsSilent"}'}
+          - {value: 1, labels: '{alertname="WavesVmsBlocked"}'}
+          - {value: 1, labels: '{alertname="WavesVmsGone"}'}
+      - {eval_time: 5m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsGone"}'}]}
+      - {eval_time: 12m, expr: *firing, exp_samples: []}
+
+  - name: schedulers that are down, and then back
+    interval: 30s
+    input_series:
+      - {series: 'up{job="waves",instance="a"}', values: 1 0x5 1x5}
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1 stale _x5 1x5}
+      - {series: 'waves_scheduler_ready{job="waves",instance="b"}', values: 1 0x5 1x5}
+    promql_expr_test:
+      - {eval_time: 30s, expr: *firing, exp_samples: []}
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {value: 1, labels: '{alertname="WavesNoLeader"}'}
+          - {value: 2, labels: '{alertname="WavesSchedulerDown"}'}
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
