@@ -6,11 +6,9 @@ import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 import static waves.site.Units.MBPS;
 
-import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import waves.site.Problems.Place;
@@ -29,7 +27,7 @@ public final class SiteCheck {
   private final Set<String> halls = new LinkedHashSet<>();
   private final Set<String> hostNames = new LinkedHashSet<>();
   private final Set<String> vmNames = new LinkedHashSet<>();
-  private final Map<String, String> groupSpellings = new HashMap<>();
+  private final Map<String, Spellings> spellings = new HashMap<>();
 
   SiteCheck(Problems problems, Places places) {
     this.problems = problems;
@@ -80,6 +78,7 @@ public final class SiteCheck {
       Place place = Places.of(places.hosts, "hosts", i);
       unique(place, "host", host.name(), hostNames);
       name(place, "rack", host.rack());
+      spelledOnce(place, "rack", host.rack(), "rack in " + host.hall());
       // A mistyped hall would leave its VMs behind without a word.
       if (name(place, "hall", host.hall())
           && !halls.isEmpty()
@@ -172,19 +171,17 @@ public final class SiteCheck {
       return;
     }
     label(place, column, group);
-    String first =
-        groupSpellings.putIfAbsent(
-            column + Normalizer.normalize(group, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT),
-            group);
-    if (first != null && !first.equals(group)) {
+    spelledOnce(place, column, group, column);
+  }
+
+  /** Two spellings of one name would silently be two things. */
+  private void spelledOnce(Place place, String column, String name, String among) {
+    String first = spellings.computeIfAbsent(among, _ -> new Spellings()).first(name);
+    if (!first.equals(name)) {
       problems.add(
           place,
-          column
-              + " "
-              + quote(group)
-              + " differs from "
-              + quote(first)
-              + " only in letter case or form");
+          "%s %s differs from %s only in letter case, spacing or form"
+              .formatted(column, quote(name), quote(first)));
     }
   }
 

@@ -62,7 +62,9 @@ public final class SiteReader {
 
     var hosts = rows(HOSTS, folder.resolve("hosts.csv"), problems, places.hosts, SiteReader::host);
     hosts.ifPresent(check::hosts);
-    var vms = rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> vm(row, defaults));
+    var apps = new Spellings();
+    var vms =
+        rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> vm(row, defaults, apps));
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
     check.traffic(traffic, vms.isPresent());
@@ -123,7 +125,7 @@ public final class SiteReader {
         row.number("migration_gbps") * GBPS);
   }
 
-  private static Vm vm(Row row, Limits defaults) {
+  private static Vm vm(Row row, Limits defaults, Spellings apps) {
     long memoryBytes = Math.round(row.number("memory_gib") * GIB);
     Double downtimeMs = row.optional("max_downtime_ms", 1);
     Double throttlePct = row.optional("max_throttle_pct", 1);
@@ -134,7 +136,7 @@ public final class SiteReader {
         row.text("host"),
         memoryBytes,
         row.number("vcpus"),
-        row.text("app"),
+        apps.first(row.text("app")),
         row.text("affinity_group"),
         row.text("spread_group"),
         downtimeMs == null ? defaults.maxDowntimeS() : downtimeMs / 1000,

@@ -83,6 +83,33 @@ class ImportCommandTest {
   }
 
   @Test
+  void skipsAQuarantinedHostAndTellsTwinsApartByUuid() throws IOException {
+    try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
+        var workbook = new Workbook(out, "test", "1.0")) {
+      fill(
+          workbook.newWorksheet("vInfo"),
+          """
+          VM|Powerstate|CPUs|Memory|Provisioned MiB|VM UUID|Host
+          web|poweredOn|2|4096|51200|4201|esx-1
+          web|poweredOn|2|2048|51200|4202|esx-1
+          """);
+      fill(
+          workbook.newWorksheet("vHost"),
+          """
+          Host|Cluster|in Maintenance Mode|in Quarantine Mode|#CPU|Cores per CPU|# Cores|# Memory|Memory usage %
+          esx-1|old|False|False|2|16|32|262144|40
+          esx-2|new|False|False|2|32|64|524288|3
+          esx-3|new|False|True|2|32|64|524288|3
+          """);
+    }
+    assertThat(waves(RVTOOLS + "old")).isZero();
+    assertThat(site().hosts())
+        .extracting(Host::name, Host::cores, Host::memoryBytes)
+        .containsExactly(tuple("esx-1", 32.0, 256L << 30), tuple("esx-2", 64.0, 512L << 30));
+    assertThat(site().vms()).extracting(Vm::name).containsExactly("web-4201", "web-4202");
+  }
+
+  @Test
   void aServersHostIsItsHypervisorWithOrWithoutTheDomain() throws IOException {
     writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");
     write(

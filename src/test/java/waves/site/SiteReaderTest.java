@@ -94,6 +94,30 @@ class SiteReaderTest {
   }
 
   @Test
+  void anAppIsOneHoweverItIsSpelled() throws IOException {
+    String rows =
+        "a,a-1,1,1,Web shop\nb,a-1,1,1,WEB  SHOP \nc,a-1,1,1,web\u00a0shop\nd,a-1,1,1,webshop\n";
+    assertThat(vms("vm,host,memory_gib,vcpus,app\n" + rows).vms())
+        .extracting(Vm::app)
+        .containsExactly("Web shop", "Web shop", "Web shop", "webshop");
+  }
+
+  @Test
+  void aRackIsNotSplitByItsSpelling() throws IOException {
+    Files.writeString(
+        folder.resolve("hosts.csv"),
+        """
+        host,hall,rack,memory_gib,cores,migration_gbps
+        a-1,hall-a,row 1,64,8,10
+        a-2,hall-a,Row  1,64,8,10
+        b-1,hall-b,ROW 1,64,8,10
+        """);
+    assertThatThrownBy(() -> SiteReader.read(folder))
+        .hasMessageContaining("hosts.csv:3: rack \"Row  1\" differs from \"row 1\"")
+        .hasMessageNotContaining("hosts.csv:4");
+  }
+
+  @Test
   void anUnquotedDecimalCommaDoesNotShiftARowUnnoticed() {
     assertThatThrownBy(() -> vms("vm,host,memory_gib,vcpus,app\na,a-1,1,5,2,\nb,a-1,1,2,\n"))
         .hasMessageContaining("vms.csv:2: has more cells");

@@ -136,7 +136,7 @@ public final class RvTools {
         row.text("vsan_fault_domain_name"),
         Math.round(row.whole("memory") * Units.MIB),
         row.whole("cores"),
-        !isTrue(row, "in_maintenance_mode"));
+        !isTrue(row, "in_maintenance_mode") && !isTrue(row, "in_quarantine_mode"));
   }
 
   private Guest vm(Row row) {
@@ -168,7 +168,7 @@ public final class RvTools {
     String ip = row.text("primary_ip_address");
     return new Guest(
         row.text("vm"),
-        row.text("vm_id"),
+        row.text("vm_id").isEmpty() ? row.text("vm_uuid") : row.text("vm_id"),
         row.text("host"),
         within(row),
         live,

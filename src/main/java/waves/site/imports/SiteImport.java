@@ -80,7 +80,7 @@ public final class SiteImport {
       throw new BadInput("no host in service is left to move to. " + choices());
     }
     note(
-        "Destinations left out, as down, in maintenance or of unknown size",
+        "Destinations left out, as down, in maintenance, in quarantine or of unknown size",
         export.hosts().stream()
             .filter(receiving)
             .filter(host -> !host.inService())
