@@ -10,9 +10,14 @@ final class Arrivals {
   private static final int PERIODS = 256;
 
   /** A host or rack that is busy for more of the night than this risks being the last to end. */
-  private static final double SAFE_SHARE = 0.6;
+  static final double SAFE_SHARE = 0.6;
 
   private static final double TAIL_COST = 20;
+
+  /**
+   * A host that would slow a move is kept for guests that write less than this share of its rate.
+   */
+  private static final double CALM_SHARE = 0.15;
 
   /** The share in use of a host's or a rack's rate: by period, and over the whole night. */
   private static final class Load {
@@ -44,6 +49,14 @@ final class Arrivals {
     double hostShare = host.overNight + leg.bytes / berth.host.migrationBytesPerS() / nightS;
     double tail = Math.max(0, Math.max(hostShare, rack.overNight) - SAFE_SHARE);
     return busy / (last - first + 1) + Math.log(leg.topBytesPerS / rate) + TAIL_COST * tail;
+  }
+
+  /** Whether the host is worth taking for its rack's sake, in a night of that length. */
+  boolean keepsUp(Berth berth, Leg leg, double lengthS) {
+    double port = berth.host.migrationBytesPerS();
+    double busyS = host(berth).overNight * nightS + leg.bytes / port;
+    return (port >= rackBytesPerS || busyS <= SAFE_SHARE * lengthS)
+        && (port >= leg.topBytesPerS || leg.leastBytesPerS < CALM_SHARE * port);
   }
 
   void add(Berth berth, Leg leg, double endS) {

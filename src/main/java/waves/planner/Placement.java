@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Job.Leg;
 import waves.site.Host;
@@ -18,7 +19,8 @@ import waves.site.Vm;
 /**
  * The place step, for one hall. The hardest VMs choose first, each among a few hosts that fit it,
  * by how fast the host is, how busy it and its rack are at that time of night, and how full it is.
- * Hosts so fill evenly, and {@link Reshuffle} finds room for the last few.
+ * Where racks are thin, it first looks in the one that the {@link Allotment} gave it. Hosts so fill
+ * evenly, and {@link Reshuffle} finds room for the last few.
  */
 final class Placement {
   private static final int CANDIDATES = 12;
@@ -42,9 +44,11 @@ final class Placement {
   private final Set<Shape> misfits = new HashSet<>();
   private final Arrivals arrivals;
   private final Reshuffle reshuffle;
+  private final double rackBytesPerS;
   private long spareBytes;
   private double spareVcpus;
   private int cursor;
+  private boolean allotted;
 
   private Placement(Backlog backlog, Destinations book, String hallName, List<Job> jobs) {
     this.book = book;
@@ -56,6 +60,7 @@ final class Placement {
       spareVcpus += Math.max(0, berth.freeVcpus());
     }
     arrivals = new Arrivals(backlog.site().limits(), jobs.getLast().endS);
+    rackBytesPerS = backlog.site().limits().rackBudgetBytesPerS();
     long vms = jobs.stream().mapToLong(job -> job.legs.size()).sum();
     reshuffle = new Reshuffle(book, this::suits, Math.max(LEAST_TRIALS, TRIALS_PER_VM * vms));
   }
@@ -71,13 +76,35 @@ final class Placement {
       byHall.computeIfAbsent(job.legs.getFirst().goal.hall(), _ -> new ArrayList<>()).add(job);
     }
     Map<Job, Vm> homeless = new LinkedHashMap<>();
-    byHall.forEach(
-        (hall, jobs) -> homeless.putAll(new Placement(backlog, book, hall, jobs).fill(jobs)));
+    byHall.forEach((hall, jobs) -> homeless.putAll(place(backlog, book, hall, jobs)));
     return homeless;
   }
 
+  /** Sharing out by racks packs a little less tightly, and is given up if that leaves more out. */
+  private static Map<Job, Vm> place(
+      Backlog backlog, Destinations book, String hall, List<Job> jobs) {
+    var first = new Placement(backlog, book, hall, jobs);
+    Map<Job, Vm> homeless = first.fill(jobs, true);
+    if (homeless.isEmpty() || !first.allotted) {
+      return homeless;
+    }
+    Map<Vm, Berth> before = first.withdrawAll(jobs);
+    var second = new Placement(backlog, book, hall, jobs);
+    Map<Job, Vm> others = second.fill(jobs, false);
+    if (vms(others) < vms(homeless)) {
+      return others;
+    }
+    second.withdrawAll(jobs);
+    before.forEach(book::plan);
+    return homeless;
+  }
+
+  private static int vms(Map<Job, Vm> homeless) {
+    return homeless.keySet().stream().mapToInt(job -> job.legs.size()).sum();
+  }
+
   /** Where not all fit, the urgent jobs get room first, then those that can cross, in order. */
-  private Map<Job, Vm> fill(List<Job> jobs) {
+  private Map<Job, Vm> fill(List<Job> jobs, boolean byRacks) {
     Map<Job, Vm> homeless = new LinkedHashMap<>();
     List<Job> deserving =
         jobs.stream()
@@ -91,15 +118,22 @@ final class Placement {
         homeless.put(job, job.legs.getFirst().vm);
       }
     }
+    List<List<Leg>> byEnd =
+        jobs.stream()
+            .filter(job -> byRacks && !homeless.containsKey(job))
+            .map(this::waiting)
+            .toList();
+    var racks = new Allotment(hall, byEnd, rackBytesPerS, jobs.getLast().endS);
+    allotted = !racks.isEmpty();
     for (Item item : hardestFirst(taken)) {
-      if (!homeless.containsKey(item.job) && !put(item.job, item.leg, true)) {
+      if (!homeless.containsKey(item.job) && !put(item.job, item.leg, racks, true)) {
         homeless.put(item.job, item.leg.vm);
         withdraw(item.job);
       }
     }
     for (Job job : deserving) {
       if (homeless.containsKey(job)) {
-        if (waiting(job).stream().allMatch(leg -> put(job, leg, false))) {
+        if (waiting(job).stream().allMatch(leg -> put(job, leg, racks, false))) {
           homeless.remove(job);
         } else {
           withdraw(job);
@@ -155,19 +189,23 @@ final class Placement {
     return items;
   }
 
-  private boolean put(Job job, Leg leg, boolean mayReshuffle) {
+  private boolean put(Job job, Leg leg, Allotment racks, boolean mayReshuffle) {
     if (misfits.contains(Shape.of(leg.vm))) {
       return false;
     }
     Berth berth = book.berth(leg.goal.home());
     if (berth == null || !berth.host.hall().equals(leg.goal.hall()) || !berth.fits(leg.vm)) {
-      berth = choose(job, leg);
+      Predicate<Berth> keepsUp = each -> arrivals.keepsUp(each, leg, racks.nightS);
+      berth = racks.berth(leg, rack -> choose(job, leg, rack, keepsUp));
+    }
+    if (berth == null) {
+      berth = choose(job, leg, hall, _ -> true);
     }
     if (berth == null && mayReshuffle) {
       berth = reshuffle.makeRoom(leg.vm);
     }
     if (berth == null && wantedBytesPerS.remove(leg.vm.name()) != null) {
-      return put(job, leg, mayReshuffle);
+      return put(job, leg, racks, mayReshuffle);
     }
     if (berth == null) {
       misfits.add(Shape.of(leg.vm));
@@ -178,18 +216,18 @@ final class Placement {
     return true;
   }
 
-  private @Nullable Berth choose(Job job, Leg leg) {
+  private @Nullable Berth choose(Job job, Leg leg, List<Berth> hosts, Predicate<Berth> usable) {
     double wanted = wantedBytesPerS.getOrDefault(leg.vm.name(), 0.0);
     Berth best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     int found = 0;
-    for (int tried = 0; tried < hall.size(); tried++) {
+    for (int tried = 0; tried < hosts.size(); tried++) {
       if (found >= (bestCost < GOOD_COST ? CANDIDATES : MOST_CANDIDATES)) {
         break;
       }
-      cursor = (cursor + 1) % hall.size();
-      Berth berth = hall.get(cursor);
-      if (berth.fits(leg.vm) && berth.host.migrationBytesPerS() >= wanted) {
+      cursor = (cursor + 1) % hosts.size();
+      Berth berth = hosts.get(cursor);
+      if (berth.fits(leg.vm) && berth.host.migrationBytesPerS() >= wanted && usable.test(berth)) {
         found++;
         double cost = arrivals.cost(berth, leg, job.endS) + berth.fillWith(leg.vm);
         if (cost < bestCost) {
@@ -209,6 +247,20 @@ final class Placement {
     return job.inFlight
         ? job.legs.stream().filter(leg -> !book.isPinned(leg.vm)).toList()
         : job.legs;
+  }
+
+  /** Returns where the VMs were to go. */
+  private Map<Vm, Berth> withdrawAll(List<Job> jobs) {
+    Map<Vm, Berth> planned = new LinkedHashMap<>();
+    for (Job job : jobs) {
+      for (Leg leg : waiting(job)) {
+        Berth berth = book.drop(leg.vm);
+        if (berth != null) {
+          planned.put(leg.vm, berth);
+        }
+      }
+    }
+    return planned;
   }
 
   private void withdraw(Job job) {

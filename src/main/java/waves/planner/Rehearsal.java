@@ -43,15 +43,25 @@ final class Rehearsal {
     double usedBytesPerS;
     double bytes;
 
+    /** Of the moves that have not ended. */
+    double leftBytes;
+
     Port(double bytesPerS) {
       this.bytesPerS = bytesPerS;
+    }
+
+    double leftS() {
+      return leftBytes / bytesPerS;
     }
   }
 
   private static final class Stream {
     final Job job;
     final Leg leg;
+
+    /** Each end's host, and then its rack. */
     final List<Port> ports = new ArrayList<>(4);
+
     double bytesPerS;
     double endS;
 
@@ -59,10 +69,22 @@ final class Rehearsal {
       this.job = job;
       this.leg = leg;
     }
+
+    boolean waitsForRack() {
+      for (int rack = 1; rack < ports.size(); rack += 2) {
+        if (ports.get(rack).usedBytesPerS > (1 - CRUMB_SHARE) * ports.get(rack).bytesPerS) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   /** Stale once its stream has been given more rate. */
   private record Ending(double atS, double bytesPerS, Stream stream) {}
+
+  /** Stale once one of the rack's moves has ended. */
+  private record Queued(double leftS, Port rack) {}
 
   private final Trunk trunk;
   private final Cut cut;
@@ -75,6 +97,16 @@ final class Rehearsal {
   private final PriorityQueue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingDouble(Ending::atS));
   private final List<Forecast.Spell> spells = new ArrayList<>();
+  private final PriorityQueue<Queued> busiest =
+      new PriorityQueue<>(Comparator.comparingDouble(queued -> -queued.leftS));
+  private double leftBytes;
+
+  /** While the links can idle, moves run ahead only for a port that needs this long; else 0. */
+  private double criticalS;
+
+  /** How many moves that wait for a rack have been passed over in this round. */
+  private int passed;
+
   private double nowS;
   private double roomBytesPerS;
   private double usedBytesPerS;
@@ -154,11 +186,29 @@ final class Rehearsal {
         }
       }
       stream.ports.forEach(port -> port.bytes += leg.bytes);
+      owe(stream, leg.bytes);
       queue.add(stream);
     }
   }
 
+  private void owe(Stream stream, double bytes) {
+    leftBytes += bytes;
+    stream.ports.forEach(port -> port.leftBytes += bytes);
+  }
+
+  private double busiestRackS() {
+    while (busiest.element().leftS != busiest.element().rack.leftS()) {
+      Port rack = busiest.remove().rack;
+      busiest.add(new Queued(rack.leftS(), rack));
+    }
+    return busiest.element().leftS;
+  }
+
   private void run() {
+    if (queue.isEmpty()) {
+      return;
+    }
+    racks.values().forEach(rack -> busiest.add(new Queued(rack.leftS(), rack)));
     feed();
     while (!endings.isEmpty()) {
       Ending ending = endings.remove();
@@ -186,6 +236,7 @@ final class Rehearsal {
 
   private void finish(Stream stream) {
     use(stream, -stream.bytesPerS);
+    owe(stream, -stream.leg.bytes);
     hungry.remove(stream);
     Job job = stream.job;
     if (--job.copying == 0) {
@@ -201,6 +252,10 @@ final class Rehearsal {
         trunk.roomBytesPerS(0) <= 0
             ? working
             : Math.max(CHOKED_SHARE * working, trunk.usableBytesPerS(cut.bytesPerS()));
+    double rackS = busiestRackS();
+    criticalS =
+        Lookahead.linksCanIdle(leftBytes / roomBytesPerS, rackS) ? Lookahead.IDLE_SHARE * rackS : 0;
+    passed = 0;
     hungry.removeIf(this::topUp);
     while (!queue.isEmpty() && hungry.size() < LOOKAHEAD && linksHaveRoom()) {
       Stream stream = queue.remove();
@@ -216,6 +271,9 @@ final class Rehearsal {
 
   /** Returns whether the stream now has all the rate that it can use. */
   private boolean topUp(Stream stream) {
+    if (stream.bytesPerS == 0 && passed >= Lookahead.NEAR && !mayRunAhead(stream)) {
+      return false;
+    }
     double wanted = stream.leg.topBytesPerS - stream.bytesPerS;
     double more = Math.min(wanted, roomBytesPerS - usedBytesPerS);
     for (int i = 0; i < stream.ports.size() && more > 0; i++) {
@@ -229,7 +287,21 @@ final class Rehearsal {
       stream.job.startS = Math.min(stream.job.startS, nowS);
       endings.add(new Ending(stream.endS, stream.bytesPerS, stream));
     }
+    passed += stream.bytesPerS == 0 && stream.waitsForRack() ? 1 : 0;
     return more >= wanted;
+  }
+
+  /** A group does not begin out of turn for the sake of one member. */
+  private boolean mayRunAhead(Stream stream) {
+    if (stream.job.legs.size() > 1 && stream.job.startS > nowS) {
+      return false;
+    }
+    for (Port port : stream.ports) {
+      if (criticalS == 0 || port.leftS() >= criticalS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void use(Stream stream, double bytesPerS) {

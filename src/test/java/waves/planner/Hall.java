@@ -26,6 +26,7 @@ final class Hall {
   final List<Flow> flows = new ArrayList<>();
   final Map<String, Writes> measured = new HashMap<>();
   double withinS = 3600;
+  Limits limits = LIMITS;
 
   /** Roomy hosts a0, a1, ... and b0, b1, ..., each in a rack of its own. */
   static Hall of(int sources, int destinations) {
@@ -48,6 +49,14 @@ final class Hall {
     hosts.add(new Host(name, name.substring(0, 1), name, (long) (gib * GIB), cores, gbps * GBPS));
   }
 
+  /** Hosts NAME0, NAME1, ... in one rack, whose uplink carries half of what the link does. */
+  void thinRack(String name, int count, double gib) {
+    limits = Limits.usual(20 * GBPS);
+    for (int i = 0; i < count; i++) {
+      hosts.add(new Host(name + i, name.substring(0, 1), name, (long) (gib * GIB), 96, 25 * GBPS));
+    }
+  }
+
   void add(String name, String host, double gib, String group) {
     vms.add(vm(name, host, gib, 2, group, ""));
   }
@@ -63,7 +72,7 @@ final class Hall {
 
   Site site() {
     List<Link> links = List.of(new Link("link", "a", "b", 40 * GBPS, 0));
-    return new Site(links, LIMITS, new Evacuation("a", "b", withinS, null), hosts, vms, flows);
+    return new Site(links, limits, new Evacuation("a", "b", withinS, null), hosts, vms, flows);
   }
 
   Plan plan() {

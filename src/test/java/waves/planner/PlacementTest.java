@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.site.Host;
+import waves.site.Limits;
 import waves.site.Site;
+import waves.site.Units;
 import waves.site.Vm;
 
 class PlacementTest {
@@ -28,6 +30,28 @@ class PlacementTest {
   void aHallThatEnds98PercentFullOfMemoryAndVcpusTakesEveryVm(int hosts, int smallestSize) {
     for (int seed = 0; seed < 800 / hosts; seed++) {
       Hall hall = planted(hosts, smallestSize, 0.98, seed);
+      Plan plan = hall.plan();
+      assertThat(plan.blocked()).as("seed %d", seed).isEmpty();
+      assertWithinRoom(hall.site(), plan.destinations()::get);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 6", "40, 16", "40, 37"})
+  void thinRacksThatEnd98PercentFullTakeEveryVmToo(int hosts, int hostsPerRack) {
+    for (int seed = 0; seed < 400 / hosts; seed++) {
+      Hall hall = planted(hosts, 0, 0.98, seed);
+      hall.limits = Limits.usual(20 * Units.GBPS);
+      hall.hosts.replaceAll(host -> {
+        String rack = "r" + Integer.parseInt(host.name().substring(1)) / hostsPerRack;
+        return new Host(
+            host.name(),
+            host.hall(),
+            rack,
+            host.memoryBytes(),
+            host.cores(),
+            host.migrationBytesPerS());
+      });
       Plan plan = hall.plan();
       assertThat(plan.blocked()).as("seed %d", seed).isEmpty();
       assertWithinRoom(hall.site(), plan.destinations()::get);

@@ -38,6 +38,7 @@ final class Berthing {
   static List<Member> faster(List<Member> members, Destinations book, Estate estate) {
     Map<String, Double> taken = new HashMap<>();
     List<Member> placed = new ArrayList<>();
+    double rackBytesPerS = estate.inventory().limits().rackBudgetBytesPerS();
     Comparator<Member> busiestFirst = Comparator.comparingDouble(m -> -m.writes().bytesPerS());
     for (Member member : members.stream().sorted(busiestFirst).toList()) {
       var free = new Member(member.vm(), member.writes(), member.from(), null);
@@ -45,8 +46,11 @@ final class Berthing {
           Math.min(
               RATE_MARGIN * member.writes().bytesPerS(),
               free.topBytesPerS(estate.inventory().limits()));
+      // A host that is as fast as its rack holds up no one, however many it takes.
       Predicate<Host> suits =
-          host -> host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
+          host ->
+              host.migrationBytesPerS() >= rackBytesPerS
+                  || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
       String vm = member.vm().name();
       Host to = book.hostOf(vm);
       if (to == null || !suits.test(to)) {

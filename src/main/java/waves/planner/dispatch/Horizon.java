@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
+import waves.planner.Lookahead;
 import waves.planner.PreCopy;
 import waves.site.Vm;
 
@@ -63,6 +64,7 @@ final class Horizon {
   private List<Ticket> lengthy = List.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
   private double countedPortS;
+  private double countedRackS;
   private double countedLeftS = Double.POSITIVE_INFINITY;
   private double bytes;
   private double atS;
@@ -100,7 +102,6 @@ final class Horizon {
       Count count = counting != null ? counting : begin(convoys, usableBytesPerS);
       counting = goOn(count, usableBytesPerS) ? null : count;
       if (counting == null) {
-        supply.closeBacklogs();
         countedAtS = nowS;
         uncountedS = 0;
         count.lengthy.sort(Comparator.comparingDouble(ticket -> -ticket.longestS));
@@ -108,6 +109,8 @@ final class Horizon {
         bytes = count.bytes;
         countedPortS = count.portS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
+        supply.closeBacklogs(CRITICAL_PORT_SHARE * countedLeftS);
+        countedRackS = supply.busiestRackS();
       }
     }
     leftS =
@@ -220,6 +223,12 @@ final class Horizon {
   /** Whether some host or rack has no time to lose. */
   boolean isPortBound() {
     return countedPortS >= CRITICAL_PORT_SHARE * countedLeftS;
+  }
+
+  /** Whether some rack needs so much longer than the links that they can idle. */
+  boolean linksCanIdle() {
+    return Lookahead.linksCanIdle(
+        bytes / supply.usableBytesPerS(), countedRackS - (atS - countedAtS));
   }
 
   boolean isCritical(Supply.Path path) {

@@ -6,6 +6,7 @@ import java.util.List;
 import waves.planner.Estate;
 import waves.planner.Finale;
 import waves.planner.GroupCopy.Member;
+import waves.planner.Lookahead;
 import waves.planner.dispatch.Planning.Current;
 
 /**
@@ -129,15 +130,16 @@ final class Launcher {
 
   private void launchInTurn(Current plan, boolean idle, double nowS) {
     int passes = LOOKAHEAD;
+    int passed = 0;
     if ((idle || horizon.isPortBound()) && nowS - lookedAtAllS >= LOOK_AT_ALL_EVERY_S) {
       lookedAtAllS = nowS;
       passes = Integer.MAX_VALUE;
     }
     Ticket ticket = lineup.ready().isEmpty() ? null : lineup.ready().first();
     while (ticket != null && passes > 0 && (wantedBytesPerS > 0 || horizon.isPortBound())) {
-
-      if (!hasPorts(ticket, wantedBytesPerS <= 0)) {
+      if (!mayPass(ticket, passed)) {
         passes--;
+        passed++;
       } else if (!bides(ticket, plan, nowS) && start(ticket, plan, nowS) && passes >= LOOKAHEAD) {
         wave = Math.max(wave, ticket.wave);
       }
@@ -147,6 +149,16 @@ final class Launcher {
       // No quiet spell is worth an idle host or rack that sets the end.
       lineup.endFirstWait(waiting -> hasPorts(waiting, true), nowS);
     }
+  }
+
+  /** Whether the unit has ports to start on, and reason to go before that many which have none. */
+  private boolean mayPass(Ticket ticket, int passed) {
+    int members = ticket.paths.size();
+    boolean far = passed >= Lookahead.NEAR;
+    boolean early = (far || (members > 1 && passed > 0)) && horizon.linksCanIdle();
+    // Some member of a large group always has ports.
+    return hasPorts(ticket, wantedBytesPerS <= 0 || early)
+        && (!far || 2 * ticket.paths.stream().filter(supply::hasPorts).count() > members);
   }
 
   /** Whether the unit has been set aside to wait for a quiet spell. */

@@ -73,8 +73,11 @@ final class Supply {
     /** The fastest that the move could go with the links to itself. */
     final double topBytesPerS;
 
+    private final double streamBytesPerS;
+
     private Path(Port[] ports, double streamBytesPerS) {
       this.ports = ports;
+      this.streamBytesPerS = streamBytesPerS;
       double top = streamBytesPerS;
       for (Port port : ports) {
         top = Math.min(top, port.bytesPerS);
@@ -134,6 +137,7 @@ final class Supply {
   private double usableBytesPerS;
   private double linksBytesPerS;
   private boolean linksWereIdle;
+  private double criticalS = Double.POSITIVE_INFINITY;
 
   /** Changes to a new plan's ports. Every path in use must then be looked up again. */
   void use(Ports ports) {
@@ -205,10 +209,15 @@ final class Supply {
         && hasPorts(path);
   }
 
-  /** Whether the path's hosts and racks have enough left to begin on. */
+  /**
+   * Whether the path's hosts and racks have enough left to begin on. A crumb is the same size for
+   * all, or it would go to a slow host's move from far down the order.
+   */
   boolean hasPorts(Path path) {
-    double share = linksWereIdle ? CRUMB_SHARE : PORT_SHARE;
-    return portsBytesPerS(path) > share * Math.min(path.topBytesPerS, usableBytesPerS);
+    double free = portsBytesPerS(path);
+    return free > PORT_SHARE * Math.min(path.topBytesPerS, usableBytesPerS)
+        || (free > CRUMB_SHARE * Math.min(path.streamBytesPerS, usableBytesPerS)
+            && (linksWereIdle || path.portsBusyFor(criticalS) > 0));
   }
 
   /** Begins a tally, in which growth leaves each port at least the given share of its rate. */
@@ -216,11 +225,24 @@ final class Supply {
     return new Tally(leastShare);
   }
 
-  /** Puts the count of the ports' backlogs in force, and leaves the next one at nothing. */
-  void closeBacklogs() {
+  /**
+   * Puts the count of the ports' backlogs in force, and leaves the next one at nothing.
+   *
+   * @param criticalS a port that needs this long has no rate to waste
+   */
+  void closeBacklogs(double criticalS) {
+    this.criticalS = criticalS;
     for (Port port : Iterables.concat(known.hosts.values(), known.racks.values())) {
       port.backlogBytes = port.countedBytes;
       port.countedBytes = 0;
     }
+  }
+
+  /** How long the busiest rack needs for all that it has yet to carry, as last counted. */
+  double busiestRackS() {
+    return known.racks.values().stream()
+        .mapToDouble(rack -> rack.backlogBytes / rack.bytesPerS)
+        .max()
+        .orElse(0);
   }
 }

@@ -1,0 +1,294 @@
+package waves.planner;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import waves.planner.Job.Leg;
+import waves.site.Vm;
+
+/**
+ * Shares the moves out among a destination's racks, where their uplinks may set the end.
+ *
+ * <p>The racks should carry the same bytes, over the night and in each stretch of it. One that is
+ * too small for its share has time to spare, and its memory is best spent on the guests that resend
+ * most. So those choose first, each the rack that is expected to carry least, counting the moves
+ * that have yet to choose as spread over the room that is left.
+ */
+final class Allotment {
+  /** The lengths of the stretches, in moves for each rack that it takes to carry the night. */
+  private static final int[] STRETCH_MOVES = {8, 48};
+
+  /** Against 1 for each stretch and for a declared group. */
+  private static final double NIGHT_WEIGHT = 2;
+
+  /** A group converges only while no rack has too much of its writes. */
+  private static final double WRITES_WEIGHT = 3;
+
+  /** Where the links are full anyway, a small rack may take this many times its even share. */
+  private static final double SMALL_RACK_LEEWAY = 2;
+
+  private static final int CANDIDATES = 16;
+  private static final int LEVELLINGS = 64;
+
+  /** One rack, and the room that has not been shared out. */
+  private static final class Rack {
+    final List<Berth> berths = new ArrayList<>();
+    final Map<String, Integer> spreadGroups = new HashMap<>();
+    double freeBytes;
+    double freeVcpus;
+
+    /** Its share of the moves that have yet to choose. */
+    double share;
+
+    /** The share of its uplink that the links can fill, once the larger racks are fed. */
+    double reach = 1;
+
+    /** The memory of the VMs that it was given and had no host for. */
+    double vacantBytes;
+
+    boolean holds(Vm vm) {
+      return vm.memoryBytes() <= freeBytes
+          && vm.vcpus() <= freeVcpus
+          && (vm.spreadGroup().isEmpty()
+              || spreadGroups.getOrDefault(vm.spreadGroup(), 0) < berths.size());
+    }
+  }
+
+  /** Moves that are under way at about the same time. */
+  private static final class Stretch {
+    final Map<Rack, Double> carried = new HashMap<>();
+    double bytes;
+    double openBytes;
+    int moves;
+
+    void add(double more, int count) {
+      bytes += more;
+      openBytes += more;
+      moves += count;
+    }
+
+    double carriedBy(Rack rack) {
+      return carried.getOrDefault(rack, 0.0);
+    }
+
+    double expectedShare(Rack rack) {
+      return (carriedBy(rack) + rack.share * openBytes) / bytes;
+    }
+  }
+
+  /**
+   * A move that has yet to choose.
+   *
+   * @param mates by rack, the share of its uplink that the group's writes take so far
+   */
+  private record Claim(Leg leg, double heat, List<Stretch> stretches, Map<Rack, Double> mates) {}
+
+  private final List<Rack> racks;
+  private final double rackBytesPerS;
+  private final Stretch night = new Stretch();
+  private final Map<Leg, Rack> chosen = new HashMap<>();
+  private final Deque<Rack> vacant = new ArrayDeque<>();
+  private double openMemoryBytes;
+  private int cursor;
+
+  /** How long the busiest rack needs, or the links if that is longer. */
+  final double nightS;
+
+  /**
+   * Gives each move a rack, or none of them if no rack risks being the last to end.
+   *
+   * @param byEnd the moves of each job that need a host
+   * @param linksS how long the links need for them
+   */
+  Allotment(List<Berth> hall, List<List<Leg>> byEnd, double rackBytesPerS, double linksS) {
+    this.rackBytesPerS = rackBytesPerS;
+    Map<String, Rack> byName = new LinkedHashMap<>();
+    for (Berth berth : hall) {
+      Rack rack = byName.computeIfAbsent(berth.host.rack(), _ -> new Rack());
+      rack.berths.add(berth);
+      rack.freeBytes += Math.max(0, berth.freeBytes());
+      rack.freeVcpus += Math.max(0, berth.freeVcpus());
+    }
+    racks = List.copyOf(byName.values());
+    for (List<Leg> legs : byEnd) {
+      for (Leg leg : legs) {
+        night.add(leg.bytes, 1);
+        openMemoryBytes += leg.vm.memoryBytes();
+      }
+    }
+    double levelBytes = level();
+    nightS = Math.max(linksS, levelBytes / rackBytesPerS);
+    if (racks.size() > 1 && levelBytes / rackBytesPerS > Arrivals.SAFE_SHARE * linksS) {
+      limitSmallRacks(levelBytes, linksS);
+      List<Claim> claims = claims(byEnd);
+      for (int i = 0; i < claims.size(); i++) {
+        if (i % Math.ceilDiv(claims.size(), LEVELLINGS) == 0) {
+          level();
+        }
+        choose(claims.get(i));
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return chosen.isEmpty();
+  }
+
+  /**
+   * A host in the move's rack, or in a less busy one that another move has left room in.
+   *
+   * @param pick finds a host among a rack's
+   * @return null if there is none, or any rack will do
+   */
+  @Nullable Berth berth(Leg leg, Function<List<Berth>, @Nullable Berth> pick) {
+    Rack own = chosen.get(leg);
+    if (own == null) {
+      return null;
+    }
+    double bytes = (double) leg.vm.memoryBytes();
+    Rack other = vacant.poll();
+    if (other != null) {
+      vacant.add(other);
+      boolean better = other.vacantBytes >= bytes && night.carriedBy(other) < night.carriedBy(own);
+      Berth berth = better ? pick.apply(other.berths) : null;
+      if (berth != null) {
+        other.vacantBytes -= bytes;
+        if (other.vacantBytes == 0) {
+          vacant.removeLast();
+        }
+        return berth;
+      }
+    }
+    Berth berth = pick.apply(own.berths);
+    if (berth == null) {
+      if (own.vacantBytes == 0) {
+        vacant.add(own);
+      }
+      own.vacantBytes += bytes;
+    }
+    return berth;
+  }
+
+  /** What a small rack takes beyond the links' surplus, it takes from a rack that sets the end. */
+  private void limitSmallRacks(double levelBytes, double linksS) {
+    List<Rack> small =
+        racks.stream().filter(rack -> rack.share * night.bytes < 0.999 * levelBytes).toList();
+    double surplusRacks = racksFor(linksS) - (racks.size() - small.size());
+    double shares = small.stream().mapToDouble(rack -> rack.share).sum();
+    for (Rack rack : small) {
+      if (rack.share > 0) {
+        double leeway = Math.max(surplusRacks / shares, SMALL_RACK_LEEWAY * racksFor(nightS));
+        rack.reach = Math.min(1, rack.share * leeway);
+      }
+    }
+  }
+
+  /** How many uplinks carry the night in that time. */
+  private double racksFor(double timeS) {
+    return night.bytes / timeS / rackBytesPerS;
+  }
+
+  /** The moves, those that resend most for their size first. */
+  private List<Claim> claims(List<List<Leg>> byEnd) {
+    List<Claim> claims = new ArrayList<>();
+    Stretch[] current = new Stretch[STRETCH_MOVES.length];
+    double busyRacks = Math.max(2, racksFor(nightS));
+    for (List<Leg> legs : byEnd) {
+      List<Stretch> stretches = new ArrayList<>();
+      for (int i = 0; i < current.length; i++) {
+        if (current[i] == null || current[i].moves >= STRETCH_MOVES[i] * busyRacks) {
+          current[i] = new Stretch();
+        }
+        stretches.add(current[i]);
+      }
+      double bytes = legs.stream().mapToDouble(leg -> leg.bytes).sum();
+      double shared = 0;
+      if (legs.size() > 1) {
+        stretches.add(new Stretch());
+        // A member that goes another way also shortens the wait of its mates.
+        shared = bytes / legs.stream().mapToDouble(leg -> (double) leg.vm.memoryBytes()).sum() - 1;
+      }
+      stretches.forEach(stretch -> stretch.add(bytes, legs.size()));
+      Map<Rack, Double> mates = new HashMap<>();
+      for (Leg leg : legs) {
+        double heat = leg.bytes / (double) leg.vm.memoryBytes() + shared;
+        claims.add(new Claim(leg, heat, stretches, mates));
+      }
+    }
+    claims.sort(Comparator.comparingDouble(claim -> -claim.heat));
+    return claims;
+  }
+
+  /**
+   * Pours the moves that have yet to choose into the racks, so that each ends full or at the same
+   * level, and returns that level in bytes carried.
+   */
+  private double level() {
+    double resendFactor = night.openBytes / Math.max(1, openMemoryBytes);
+    double low = 0;
+    double high = night.bytes;
+    while (high - low > 1e-9 * night.bytes) {
+      double level = (low + high) / 2;
+      double poured = 0;
+      for (Rack rack : racks) {
+        double more = Math.min(level - night.carriedBy(rack), resendFactor * rack.freeBytes);
+        rack.share = Math.max(0, more) / Math.max(1, night.openBytes);
+        poured += rack.share;
+      }
+      if (poured < 1 - 1e-6) {
+        low = level;
+      } else {
+        high = level;
+      }
+    }
+    return high;
+  }
+
+  private void choose(Claim claim) {
+    Leg leg = claim.leg;
+    openMemoryBytes -= leg.vm.memoryBytes();
+    night.openBytes -= leg.bytes;
+    claim.stretches.forEach(stretch -> stretch.openBytes -= leg.bytes);
+    Rack best = leastLoaded(claim);
+    if (best != null) {
+      chosen.put(leg, best);
+      best.freeBytes -= leg.vm.memoryBytes();
+      best.freeVcpus -= leg.vm.vcpus();
+      best.spreadGroups.merge(leg.vm.spreadGroup(), 1, Integer::sum);
+      night.carried.merge(best, leg.bytes, Double::sum);
+      claim.stretches.forEach(stretch -> stretch.carried.merge(best, leg.bytes, Double::sum));
+      claim.mates.merge(best, leg.leastBytesPerS / rackBytesPerS, Double::sum);
+    }
+  }
+
+  private @Nullable Rack leastLoaded(Claim claim) {
+    Rack best = null;
+    double least = Double.POSITIVE_INFINITY;
+    int found = 0;
+    for (int tried = 0; tried < racks.size() && found < CANDIDATES; tried++) {
+      cursor = (cursor + 1) % racks.size();
+      Rack rack = racks.get(cursor);
+      if (rack.holds(claim.leg.vm)) {
+        found++;
+        double shares = NIGHT_WEIGHT * night.expectedShare(rack);
+        for (Stretch stretch : claim.stretches) {
+          shares += stretch.expectedShare(rack);
+        }
+        double writes = claim.mates.getOrDefault(rack, 0.0);
+        double load = shares / rack.reach + WRITES_WEIGHT * writes * writes;
+        if (load < least) {
+          best = rack;
+          least = load;
+        }
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,56 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.site.Units.GBPS;
+import static waves.site.Units.GIB;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.site.Flow;
+import waves.site.Host;
+import waves.site.Limits;
+import waves.site.Site;
+import waves.site.Units;
+import waves.world.World;
+
+/**
+ * A night whose end one destination rack sets, while the link and a small rack have time to spare.
+ */
+class ThinRackNightTest {
+  private static final int VMS = 120;
+
+  /**
+   * Each VM talks to the next. The small rack holds 16 of them, and the large one carries 1,750
+   * MB/s.
+   */
+  private static World hall() {
+    Site plain = Drill.hall(VMS).site();
+    List<Host> hosts = new ArrayList<>(plain.hosts().subList(0, VMS));
+    for (int i = 0; i < 9; i++) {
+      hosts.add(new Host("b" + i, "b", i == 0 ? "small" : "large", 64L << 30, 16, 25 * GBPS));
+    }
+    List<Flow> chain =
+        IntStream.range(1, VMS)
+            .mapToObj(i -> new Flow("vm" + (i - 1), "vm" + i, Units.MB))
+            .toList();
+    return World.asGuessed(
+        new Site(
+            plain.links(), Limits.usual(20 * GBPS), plain.evacuation(), hosts, plain.vms(), chain));
+  }
+
+  @Test
+  void theLargeRackIsAlwaysFedAndTheSmallOneDoesNotRunAhead() {
+    Drill drill = new Drill(hall()).evacuate();
+    Summary summary = drill.finish();
+    double largeRackS = summary.bytesRatio() * (VMS - 16) * 4 * GIB / (1750 * Units.MB);
+    assertThat(summary.timeS()).isLessThan(1.02 * largeRackS);
+    assertThat(drill.events(Event.Running.class))
+        .filteredOn(event -> event.host().equals("b0"))
+        .hasSize(16)
+        .anyMatch(event -> event.atS() > 0.6 * summary.timeS());
+  }
+}
