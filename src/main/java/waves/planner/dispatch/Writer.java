@@ -31,6 +31,9 @@ final class Writer {
   private double shortBytes;
   private int averaged;
 
+  /** The long sample of the spell that the short ones are of, or NaN. */
+  private double longBytes = Double.NaN;
+
   /** Unthrottled. Idle until the first sample. */
   Writes writes;
 
@@ -87,7 +90,9 @@ final class Writer {
     boolean agrees = Math.abs(dirtyBytes - shortBytes) <= 3 * Math.sqrt(shortBytes * GRAIN_BYTES);
     averaged = agrees ? Math.min(averaged + 1, MOST_AVERAGED) : 1;
     shortBytes += (dirtyBytes - shortBytes) / averaged;
-    writes = new Writes(rate(shortBytes, SHORT_S, hot), hot);
+    // Once the first short sample fades from the mean, a slow drift would pass for a new hot set.
+    longBytes = agrees && !needsLong && averaged < MOST_AVERAGED ? longBytes : Double.NaN;
+    writes = longBytes >= shortBytes ? fit() : onHotSet(hot);
     double rate = writes.bytesPerS();
     if (!isSampled() || differ(rate, before)) {
       hasChanged |= isSampled();
@@ -101,26 +106,39 @@ final class Writer {
   void sampledLong(double dirtyBytes) {
     needsLong = false;
     hotKnown = true;
-    double surelyShort = shortBytes - Math.sqrt(shortBytes * GRAIN_BYTES);
+    longBytes = dirtyBytes;
     if (dirtyBytes < shortBytes) {
-      needsLong = surelyShort > 2 * dirtyBytes; // It went quiet in between.
-      double hot = needsLong ? writes.hotBytes() : shortBytes;
-      writes = new Writes(rate(shortBytes, SHORT_S, hot), hot);
-    } else if (dirtyBytes / LONG_S >= surelyShort / SHORT_S) {
-      writes = new Writes(rate(dirtyBytes, LONG_S, memoryBytes), memoryBytes);
+      needsLong = surelyShortBytes() > 2 * dirtyBytes; // It went quiet in between.
+      writes = onHotSet(needsLong ? writes.hotBytes() : shortBytes);
     } else {
-      double low = dirtyBytes;
-      double high = memoryBytes;
-      for (int i = 0; i < BISECTIONS; i++) {
-        double hot = Math.sqrt(low * high);
-        if (new Writes(rate(shortBytes, SHORT_S, hot), hot).dirtyAfter(LONG_S) < dirtyBytes) {
-          low = hot;
-        } else {
-          high = hot;
-        }
-      }
-      writes = new Writes(rate(shortBytes, SHORT_S, high), high);
+      writes = fit();
     }
+  }
+
+  /** The writes that explain both windows. The hot set magnifies any error of the short one. */
+  private Writes fit() {
+    if (longBytes / LONG_S >= surelyShortBytes() / SHORT_S) {
+      return new Writes(rate(longBytes, LONG_S, memoryBytes), memoryBytes);
+    }
+    double low = longBytes;
+    double high = memoryBytes;
+    for (int i = 0; i < BISECTIONS; i++) {
+      double hot = Math.sqrt(low * high);
+      if (onHotSet(hot).dirtyAfter(LONG_S) < longBytes) {
+        low = hot;
+      } else {
+        high = hot;
+      }
+    }
+    return onHotSet(high);
+  }
+
+  private Writes onHotSet(double hotBytes) {
+    return new Writes(rate(shortBytes, SHORT_S, hotBytes), hotBytes);
+  }
+
+  private double surelyShortBytes() {
+    return shortBytes - Math.sqrt(shortBytes * GRAIN_BYTES / averaged);
   }
 
   /**
@@ -136,6 +154,7 @@ final class Writer {
         || Math.max(dirtyBytes, expected) < 16 * GRAIN_BYTES) {
       return;
     }
+    longBytes = Double.NaN;
     if (dirtyBytes < 0.5 * hot) {
       writes = new Writes(rate(dirtyBytes, lengthS, hot) / (1 - throttle), hot);
     } else {

@@ -47,6 +47,27 @@ class WriterTest {
   }
 
   @Test
+  void laterSamplesMendAHotSetThatWasSolvedFromALowFirstOne() {
+    var truth = new Writes(17 * MB, 134 * MB);
+    double shortBytes = truth.dirtyAfter(Writer.SHORT_S);
+    writer.sampledShort(0.8 * shortBytes, 0);
+    writer.sampledLong(truth.dirtyAfter(Writer.LONG_S));
+    assertThat(writer.writes.hotBytes()).isGreaterThan(1.25 * truth.hotBytes());
+    writer.sampledShort(1.1 * shortBytes, 20);
+    writer.sampledShort(1.1 * shortBytes, 40);
+    assertThat(writer.writes.bytesPerS()).isCloseTo(truth.bytesPerS(), withPercentage(1));
+    assertThat(writer.writes.hotBytes()).isCloseTo(truth.hotBytes(), withPercentage(1));
+  }
+
+  @Test
+  void aSlowDriftInTheRateIsFollowed() {
+    for (int i = 0; i <= 200; i++) {
+      sample(new Writes(Math.max(20, 60 - 0.25 * i) * MB, 16 * GIB), 20 * i);
+    }
+    assertThat(writer.writes.bytesPerS()).isCloseTo(20 * MB, withPercentage(1));
+  }
+
+  @Test
   void aBurstIsToldFromTheQuietSpellBeforeIt() {
     sample(new Writes(20 * MB, 4 * GIB), 0);
     assertThat(writer.isNoisy()).isFalse();
