@@ -14,11 +14,13 @@ import waves.control.proto.GuestState;
 final class Guests {
   private static final Logger LOG = LoggerFactory.getLogger(Guests.class);
 
+  private final Machinery machinery;
   private final Hypervisor hypervisor;
   private final CommandQueues commands;
   private final Loop loop;
 
   Guests(Machinery machinery) {
+    this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
     this.commands = machinery.commands();
     this.loop = machinery.loop();
@@ -69,7 +71,9 @@ final class Guests {
   }
 
   void resume(Attempt attempt) {
-    carryOut(attempt, "resumed", () -> hypervisor.resume(attempt.getVm()));
+    String vm = attempt.getVm();
+    carryOut(
+        attempt, "resumed", () -> machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm)));
   }
 
   void destroy(Attempt attempt) {

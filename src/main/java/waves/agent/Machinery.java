@@ -1,6 +1,21 @@
 package waves.agent;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import waves.agent.hypervisor.Hypervisor;
 
 /** What every effect works with: it queues calls to the hypervisor, and answers on the loop. */
-record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop) {}
+record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop) {
+  /** Runs a stop or a resume, and tells the loop when within that call it took effect. */
+  void turn(String vm, long attempt, CommandQueues.Command command) throws IOException {
+    Instant began = Instant.now();
+    double beganS = loop.clock().nowS();
+    command.run();
+    Instant turned = hypervisor.turnedAt(vm).orElse(Instant.MIN);
+    if (turned.isAfter(began)) {
+      double atS = beganS + (double) Duration.between(began, turned).toNanos() / 1e9;
+      loop.post((core, nowS) -> core.turned(attempt, Math.min(nowS, atS)));
+    }
+  }
+}

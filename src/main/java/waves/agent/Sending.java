@@ -89,7 +89,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void stop() {
     stopping = true;
     stream.hurry();
-    inOrder(() -> host.hypervisor().stopAndFinish(id.vm()));
+    inOrder(() -> host.turn(id.vm(), id.attempt(), () -> host.hypervisor().stopAndFinish(id.vm())));
   }
 
   @Override

@@ -25,8 +25,7 @@ final class Job {
     double topBytesPerS;
     double bytes;
 
-    /** How much longer its final copy is than a calm guest's that moves alone. */
-    double extraPauseS;
+    double finalCopyS;
 
     Leg(Vm vm, Host from, Goal goal) {
       this.vm = vm;

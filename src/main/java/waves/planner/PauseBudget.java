@@ -1,5 +1,7 @@
 package waves.planner;
 
+import waves.site.Vm;
+
 /** How a guest's pause limit is shared between the final copy and the decision. */
 public final class PauseBudget {
   private static final double MOST_GUARD_S = 0.05;
@@ -9,14 +11,23 @@ public final class PauseBudget {
   /** The final copy to aim for: short enough that the rest of the pause is mostly the commit. */
   public static final double SHORT_COPY_S = 0.02;
 
+  /** A source times its polls to land this far inside the mark that the leader is waiting for. */
+  public static final double NEAR_AIM = 0.8;
+
+  /** A group's final copy is aimed at no more than this many short ones. */
+  private static final double MOST_GROUP_STRETCH = 2.5;
+
   /** Above this load, rounds shrink so slowly that a short final copy is no longer cheap. */
   private static final double CHEAP_LOAD = 0.7;
 
   /** Of the longest final copy that the leader accepts, the share that is aimed for at most. */
   private static final double WINDOW_SHARE = 0.9;
 
-  /** A few pages: no hypervisor gets what is left much below this. */
-  private static final double LEAST_FINAL_BYTES = 512 << 10;
+  /** No hypervisor gets what is left much below a few pages, and large guests have large pages. */
+  private static final double LEAST_FINAL_SHARE = 1.0 / 4096;
+
+  private static final double SMALL_FINAL_BYTES = 128 << 10;
+  private static final double LARGE_FINAL_BYTES = 512 << 10;
 
   private PauseBudget() {}
 
@@ -36,18 +47,44 @@ public final class PauseBudget {
   }
 
   /**
+   * Whether a guest gets the longest final copy.
+   *
+   * @param topBytesPerS what its own stream and hosts carry, whatever room the links have
+   */
+  public static boolean needsLongest(Writes writes, double topBytesPerS) {
+    return PreCopy.leastRate(writes, SHORT_COPY_S) > topBytesPerS;
+  }
+
+  /**
    * The shortest final copy that is cheap to reach.
    *
    * @param load the share of its rate that the guest needs to stay ready
    * @param members how many VMs commit together
    */
-  public static double aimS(double load, double bytesPerS, int members, double windowS) {
+  public static double aimS(Vm vm, double load, double bytesPerS, int members, double windowS) {
     double aimS = SHORT_COPY_S;
     if (members > 1) {
-      aimS *= Math.min(load > CHEAP_LOAD ? 2.5 : 2, 1 + members / 4.0);
+      aimS *= Math.min(load > CHEAP_LOAD ? MOST_GROUP_STRETCH : 2, 1 + members / 4.0);
     } else if (load > CHEAP_LOAD) {
       aimS *= (1 - CHEAP_LOAD) / (1 - Math.min(load, PreCopy.MOST_LOAD));
     }
-    return Math.min(longestAimS(windowS), Math.max(aimS, LEAST_FINAL_BYTES / bytesPerS));
+    return Math.min(longestAimS(windowS), Math.max(aimS, leastFinalBytes(vm) / bytesPerS));
+  }
+
+  /** The rate at which a group's member sends the least that it can be left with in good time. */
+  public static double leastMemberBytesPerS(Vm vm) {
+    return leastFinalBytes(vm) / (MOST_GROUP_STRETCH * SHORT_COPY_S);
+  }
+
+  /**
+   * What is usually left when a guest is stopped, as a time. Polls are timed for {@link #NEAR_AIM}
+   * of the mark, and the guest's own writes make them fall short of that.
+   */
+  static double likelyCopyS(double aimS, double load) {
+    return aimS * (NEAR_AIM + (1 - NEAR_AIM) * Math.min(1, load));
+  }
+
+  private static double leastFinalBytes(Vm vm) {
+    return Math.clamp(LEAST_FINAL_SHARE * vm.memoryBytes(), SMALL_FINAL_BYTES, LARGE_FINAL_BYTES);
   }
 }

@@ -99,13 +99,13 @@ public final class Planner {
 
   private Map<String, Double> pausesS() {
     Map<String, Double> pausesS = new HashMap<>();
-    Double usualS = precedent.usualPauseS();
-    if (usualS != null) {
+    Double overheadS = precedent.pauseOverheadS();
+    if (overheadS != null) {
       for (Job job : byStart) {
-        double pauseS =
-            usualS + job.legs.stream().mapToDouble(leg -> leg.extraPauseS).max().orElse(0);
-        job.legs.forEach(
-            leg -> pausesS.put(leg.vm.name(), job.staged ? usualS + leg.extraPauseS : pauseS));
+        double slowestS = job.legs.stream().mapToDouble(leg -> leg.finalCopyS).max().orElse(0);
+        for (Leg leg : job.legs) {
+          pausesS.put(leg.vm.name(), overheadS + (job.staged ? leg.finalCopyS : slowestS));
+        }
       }
     }
     return pausesS;

@@ -168,16 +168,18 @@ final class Predictor {
     double windowS = PauseBudget.copyS(leg.vm.maxDowntimeS());
     double load = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S) / rate;
     double finalS =
-        load > PreCopy.MOST_LOAD
+        PauseBudget.needsLongest(
+                slowed,
+                payloadShare * new Member(leg.vm, slowed, leg.from, leg.to).topBytesPerS(limits))
             ? PauseBudget.longestAimS(windowS)
-            : PauseBudget.aimS(load, rate, together, windowS);
+            : PauseBudget.aimS(leg.vm, load, rate, together, windowS);
     double filled = rates.filledBytes(leg.vm);
     double behind = own.dirtyAfter(filled / rate + waitS);
     double streams = Math.min(roomBytesPerS, limits.rackBudgetBytesPerS()) / rate;
     double resent = PreCopy.predict(behind, slowed, rate, rate * finalS).bytes();
-    leg.bytes =
-        filled + resent * (1 + REMAINDER_COST / Math.max(1, streams) * (1 - Math.min(1, load)));
-    leg.extraPauseS = finalS - PauseBudget.aimS(0, rate, 1, windowS);
+    double remainder = backlog.goals().size() > 1 ? REMAINDER_COST / Math.max(1, streams) : 0;
+    leg.bytes = filled + resent * (1 + remainder * (1 - Math.min(1, load)));
+    leg.finalCopyS = PauseBudget.likelyCopyS(finalS, load);
     return behind;
   }
 }

@@ -62,7 +62,31 @@ class PlannerTest {
         .hasSize(3)
         .allSatisfy(move ->
             assertThat(move.pauseS())
-                .isCloseTo(move.vm().equals("calm") ? 0.05 : 0.06, within(1e-9)));
+                .isCloseTo(move.vm().equals("calm") ? 0.066 : 0.074, within(1e-9)));
+  }
+
+  @Test
+  void aPausesOverheadIsThatOfTheLaterMovesWhateverTheirFinalCopies() {
+    List<Precedent.Switchover> past =
+        List.of(
+            new Precedent.Switchover(5, 0.16, 0.15),
+            new Precedent.Switchover(1, 0.09, 0.02),
+            new Precedent.Switchover(4, 3, 0.02),
+            new Precedent.Switchover(2, 0.06, 0.02),
+            new Precedent.Switchover(3, 0.032, 0.02));
+    assertThat(Precedent.of(0, past).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
+    assertThat(Precedent.of(0, List.of())).isEqualTo(Precedent.NONE);
+  }
+
+  @Test
+  void aLoneMovePaysNothingForSharingTheLinks() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("only", "a0", "", 400, 0);
+    double rate = hall.site().limits().streamBytesPerS() * hall.site().payloadShare();
+    Writes writes = requireNonNull(hall.measured.get("only"));
+    double bytes =
+        PreCopy.predict(writes.hotBytes(), writes, rate, rate * PauseBudget.SHORT_COPY_S).bytes();
+    assertThat(hall.assess().sentBytes()).isCloseTo(bytes, within(1e-6 * bytes));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -74,6 +75,11 @@ public interface Hypervisor extends Closeable {
 
   /** Runs a stopped or fully received guest. Does nothing to one that already runs. */
   void resume(String vm) throws IOException;
+
+  /** When a guest last stopped or resumed here, if the hypervisor times that itself. */
+  default Optional<Instant> turnedAt(String vm) {
+    return Optional.empty();
+  }
 
   /** Discards this host's copy of a VM, if it has one. */
   void destroy(String vm) throws IOException;

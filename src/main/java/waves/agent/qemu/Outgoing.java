@@ -1,6 +1,7 @@
 package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -47,13 +49,22 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   /** How long a throttled copy may go without a look, give or take a poll. */
   private static final double LOOK_EVERY_S = 0.5;
 
+  /**
+   * A QEMU that has caught up writes empty sections without a rest, and keeps the lock that a stop
+   * needs. Left unread for this long it fills its socket, and waits.
+   */
+  private static final Duration REST = Duration.ofMillis(20);
+
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
   private final Qmp qmp;
   private final Rounds rounds;
   private final AtomicLong readBytes = new AtomicLong();
+  private final CountDownLatch stopOrdered = new CountDownLatch(1);
   private volatile boolean stopping;
+  private volatile boolean idle;
+  private boolean drained;
   private volatile int throttlePct;
   private volatile boolean sparing;
   private volatile @Nullable Process watchdog;
@@ -106,6 +117,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
       throw ended("QEMU's migration was cancelled");
     }
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
+    idle = rounds.isIdle();
     prime(migration);
     spareLooks(
         throttlePct > 1
@@ -152,14 +164,22 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   void stopAndFinish() throws IOException {
     requireOpen();
     stopping = true;
-    qmp.call("stop");
+    try {
+      qmp.call("stop");
+    } finally {
+      stopOrdered.countDown();
+    }
   }
 
   @Override
   public int read(ByteBuffer into) throws IOException {
+    if (idle && drained) {
+      var _ = Uninterruptibles.awaitUninterruptibly(stopOrdered, REST);
+    }
     int read;
     try {
       read = socket.read(into);
+      drained = into.hasRemaining();
     } catch (IOException e) {
       requireOpen();
       throw e;

@@ -7,7 +7,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +18,6 @@ import waves.agent.hypervisor.Guest.State;
 final class QemuGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
   private static final Set<String> NOT_MIGRATING = Set.of("", "completed", "failed", "cancelled");
-  private static final double MIB = 1 << 20;
-
-  /** How many pages a sample aims to hash, which is also the most that QEMU takes for a GiB. */
-  private static final int SAMPLED_PAGES = 16_384;
-
-  private static final int LEAST_SAMPLED_PAGES_A_GIB = 128;
 
   private final String vm;
   private final QemuFolder folder;
@@ -32,6 +26,7 @@ final class QemuGuest {
   private volatile @Nullable Incoming incoming;
   private volatile boolean throttleExpected;
   private volatile double sampledBytesPerS;
+  private volatile @Nullable Instant turnedAt;
 
   /** False once a cancel has seen QEMU idle, which spares the resume that follows from asking. */
   private volatile boolean maySend = true;
@@ -74,22 +69,7 @@ final class QemuGuest {
   long sample(double windowS) throws IOException {
     Qmp qmp = requireRunning();
     long memoryBytes = memoryBytes(qmp);
-    long pagesAGib = SAMPLED_PAGES * (1L << 30) / memoryBytes;
-    long windowMs = Math.round(windowS * 1000);
-    qmp.call(
-        "calc-dirty-rate",
-        Map.of(
-            "calc-time",
-            windowMs,
-            "calc-time-unit",
-            "millisecond",
-            "sample-pages",
-            Math.clamp(pagesAGib, LEAST_SAMPLED_PAGES_A_GIB, SAMPLED_PAGES)));
-    Monitor.sleep(Duration.ofMillis(windowMs));
-    monitor.await(
-        SETTLE_LIMIT, "finish a sample", () -> qmp.call("query-dirty-rate").has("dirty-rate"));
-    // QEMU rounds down to whole MiB a second.
-    double bytesPerS = (qmp.call("query-dirty-rate").path("dirty-rate").asDouble() + 0.5) * MIB;
+    double bytesPerS = DirtyRate.bytesPerS(monitor, qmp, memoryBytes, windowS);
     sampledBytesPerS = windowS <= 1 ? bytesPerS : Math.max(sampledBytesPerS, bytesPerS);
     return Math.min(memoryBytes, Math.round(bytesPerS * windowS));
   }
@@ -188,6 +168,10 @@ final class QemuGuest {
     }
   }
 
+  Optional<Instant> turnedAt() {
+    return Optional.ofNullable(turnedAt);
+  }
+
   void destroy() throws IOException {
     closeOutgoing();
     try {
@@ -215,6 +199,9 @@ final class QemuGuest {
   }
 
   private void heard(JsonNode event) {
+    if (Qmp.isTurn(event)) {
+      turnedAt = Qmp.timeOf(event);
+    }
     Incoming under = incoming;
     if (under != null) {
       under.heard(event);

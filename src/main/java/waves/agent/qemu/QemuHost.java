@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,11 @@ final class QemuHost implements Hypervisor {
   @Override
   public void resume(String vm) throws IOException {
     of(vm).resume();
+  }
+
+  @Override
+  public Optional<Instant> turnedAt(String vm) {
+    return of(vm).turnedAt();
   }
 
   @Override

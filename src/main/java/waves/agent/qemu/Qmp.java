@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +59,18 @@ public final class Qmp implements Closeable {
       qmp.close();
       throw e;
     }
+  }
+
+  /** Whether an event says that the guest has stopped or resumed. */
+  public static boolean isTurn(JsonNode event) {
+    String name = event.path("event").asText();
+    return name.equals("STOP") || name.equals("RESUME");
+  }
+
+  public static Instant timeOf(JsonNode event) {
+    JsonNode time = event.path("timestamp");
+    return Instant.ofEpochSecond(
+        time.path("seconds").asLong(), 1000 * time.path("microseconds").asLong());
   }
 
   public JsonNode call(String command) throws IOException {

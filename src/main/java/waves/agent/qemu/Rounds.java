@@ -9,29 +9,28 @@ import waves.agent.hypervisor.Progress;
  * leaves out what it has buffered, and what was dirtied since it last looked.
  */
 final class Rounds {
-  /** The pages that QEMU gathers for one write, which it counts neither as sent nor as left. */
-  private static final long GATHERED_BYTES = 128 << 10;
+  /** What goes before each page in the stream. An empty page is one byte after that. */
+  private static final long PAGE_HEADER_BYTES = 8;
 
-  /**
-   * QEMU does not count a write to a page that already waits. So while it looks all the time and
-   * more than this waits, its dirty rate is only the rate of the stream, and is not passed on.
-   */
-  private static final double SHORT_BACKLOG_S = 0.25;
+  /** QEMU looks more often than this only when it finds next to nothing to send. */
+  private static final double IDLE_LOOKS_PER_S = 500;
 
-  private final boolean alwaysLooks;
-  private double dirtyBytesPerS;
+  private final DirtyFigure dirty;
   private long looks = 1;
   private double lookedAtS;
   private long looksInRoundOne = 1;
   private long emptyBytes;
   private boolean pastRoundOne;
+  private long framingBytes;
+  private double readAtS;
+  private boolean idle;
   private Progress latest;
 
   Rounds(long memoryBytes, boolean alwaysLooks, double sampledBytesPerS, double nowS) {
     latest = new Progress(0, memoryBytes, 1, 0);
-    dirtyBytesPerS = sampledBytesPerS;
+    dirty = new DirtyFigure(alwaysLooks, sampledBytesPerS);
     lookedAtS = nowS;
-    this.alwaysLooks = alwaysLooks;
+    readAtS = nowS;
   }
 
   /**
@@ -50,10 +49,13 @@ final class Rounds {
     }
     long pageBytes = ram.path("page-size").asLong();
     long totalBytes = ram.path("total").asLong();
-    if (ram.path("dirty-sync-count").asLong() != looks) {
-      looks = ram.path("dirty-sync-count").asLong();
-      lookedAtS = nowS;
+    long newLooks = ram.path("dirty-sync-count").asLong() - looks;
+    idle = newLooks > 1 + IDLE_LOOKS_PER_S * (nowS - readAtS);
+    if (newLooks > 0) {
+      looks += newLooks;
+      lookedAtS = nowS - (nowS - readAtS) / (double) (newLooks + 1);
     }
+    readAtS = nowS;
     // The first pass visits every page once, whatever is dirtied meanwhile.
     long skippedBytes = ram.path("duplicate").asLong() * pageBytes;
     double passed =
@@ -64,27 +66,47 @@ final class Rounds {
       looksInRoundOne = looks;
       pastRoundOne = passed >= 1;
     }
-    double measuredBytesPerS = ram.path("dirty-pages-rate").asDouble() * (double) pageBytes;
-    if (pastRoundOne && measuredBytesPerS > 0) {
-      dirtyBytesPerS = measuredBytesPerS;
-    }
+    dirty.read(
+        ram.path("dirty-pages-rate").asDouble() * (double) pageBytes,
+        ram.path("remaining").asDouble(),
+        looks,
+        pastRoundOne);
     double unseenBytes =
-        passed * Math.min(dirtyBytesPerS * (nowS - lookedAtS), (double) (totalBytes - emptyBytes));
-    long bufferedBytes = Math.max(0, ram.path("transferred").asLong() - readBytes) + GATHERED_BYTES;
-    boolean masked =
-        alwaysLooks && ram.path("remaining").asDouble() > SHORT_BACKLOG_S * measuredBytesPerS;
+        passed
+            * Math.min(
+                dirty.likelyBytesPerS() * (nowS - lookedAtS), (double) (totalBytes - emptyBytes));
+    long bufferedBytes = Math.max(0, producedBytes(ram) - readBytes);
     latest =
         new Progress(
             readBytes,
             Math.min(totalBytes, ram.path("remaining").asLong() + (long) unseenBytes)
                 + bufferedBytes,
             pastRoundOne ? (int) Math.min(Integer.MAX_VALUE, 2 + looks - looksInRoundOne) : 1,
-            pastRoundOne && !masked ? measuredBytesPerS : 0,
+            pastRoundOne ? dirty.trustedBytesPerS() : 0,
             emptyBytes);
     return latest;
   }
 
-  /** When QEMU was last seen to have looked for dirty pages. */
+  /**
+   * QEMU counts a page when it gathers it for a write, and its bytes only once that write is over.
+   * The difference, at its largest, is the rest of the stream.
+   */
+  private long producedBytes(JsonNode ram) {
+    long fullPages = ram.path("normal-bytes").asLong() / ram.path("page-size").asLong();
+    long pagesBytes =
+        ram.path("normal-bytes").asLong()
+            + PAGE_HEADER_BYTES * fullPages
+            + (PAGE_HEADER_BYTES + 1) * ram.path("duplicate").asLong();
+    framingBytes = Math.max(framingBytes, ram.path("transferred").asLong() - pagesBytes);
+    return pagesBytes + framingBytes;
+  }
+
+  /** Whether QEMU has caught up with its guest, and is spinning. */
+  boolean isIdle() {
+    return idle;
+  }
+
+  /** About when QEMU last looked for dirty pages. */
   double lookedAtS() {
     return lookedAtS;
   }

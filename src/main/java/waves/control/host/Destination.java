@@ -108,7 +108,7 @@ final class Destination extends Side {
   }
 
   private void finish(double nowS) {
-    doneAtS = nowS;
+    doneAtS = Math.min(nowS, turnedAtS);
     effects.closeStream(attempt);
     step = Step.DONE;
   }

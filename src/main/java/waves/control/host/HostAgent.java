@@ -222,6 +222,14 @@ public final class HostAgent {
     answer(attempt, side -> side.inspected(state, nowS), nowS);
   }
 
+  /** The hypervisor's own time for the attempt's stop or resume, on the agent's clock. */
+  public void turned(long attempt, double atS) {
+    Side side = sides.get(attempt);
+    if (side != null) {
+      side.turnedAtS = atS;
+    }
+  }
+
   public void carriedOut(long attempt, boolean ok, double nowS) {
     answer(attempt, side -> side.carriedOut(ok, nowS), nowS);
   }

@@ -27,6 +27,9 @@ abstract sealed class Side permits Source, Destination {
   /** A command's answer is awaited. */
   boolean busy;
 
+  /** When the stop at a source or the resume at a destination took effect, if that is known. */
+  double turnedAtS = NEVER;
+
   private double retryAtS = NEVER;
 
   Side(Attempt attempt, boolean adopted, HostEffects effects) {

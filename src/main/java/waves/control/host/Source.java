@@ -1,5 +1,7 @@
 package waves.control.host;
 
+import static waves.planner.PauseBudget.NEAR_AIM;
+
 import java.util.List;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
@@ -19,9 +21,6 @@ final class Source extends Side {
   private static final double URGENT_REPORT_S = 0.05;
   private static final double URGENT_FOR_S = 2;
   private static final double LEAST_POLL_S = 0.002;
-
-  /** Polls are timed to land this far inside the mark that the leader is waiting for. */
-  private static final double NEAR_AIM = 0.8;
 
   private List<Lane> lanes = List.of();
   private double bytesPerS;
@@ -251,6 +250,7 @@ final class Source extends Side {
     }
     if (stoppedAtS < NEVER) {
       report.setStoppedForS(Math.min(nowS, resumedAtS) - stoppedAtS);
+      report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);
     }
     return report;
   }

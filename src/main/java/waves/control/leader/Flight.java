@@ -75,6 +75,10 @@ final class Flight implements Move {
   double slowLogSinceS = NEVER;
   double orderedAtS = NEVER;
   double giveUpS;
+
+  /** What was left when it was ordered to stop, as a time at its leased rate. */
+  double finalCopyS = Double.NaN;
+
   double committingSinceS = NEVER;
 
   /** Records about it that are on their way through the log. */

@@ -195,7 +195,8 @@ final class Flights {
     if (resumed && flight.committingSinceS < Flight.NEVER) {
       landings.took(resumedAtS - flight.committingSinceS, nowS);
     }
-    settle.addAttempts(pause(flight, resumed ? Math.max(0, resumedAtS - flight.stoppedAtS) : 0));
+    double pauseS = resumedAtS - flight.stoppedAtS - flight.sent.getStopLagS();
+    settle.addAttempts(pause(flight, resumed ? Math.max(0, pauseS) : 0));
   }
 
   private static Cost pause(Flight flight, double pauseS) {

@@ -156,6 +156,7 @@ final class Switchovers {
     if (turns.take(unit, limitS, nowS)) {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
+        flight.finalCopyS = flight.remainingBytes() / flight.leasedBytesPerS();
         flight.giveUpS = landings.giveUpS(limitS, nowS);
         toGrant.add(flight.sender);
       }
@@ -217,6 +218,10 @@ final class Switchovers {
     unit.forEach(flight -> flight.committingSinceS = nowS);
     Commit.Builder commit = Commit.newBuilder();
     unit.forEach(flight -> commit.addAttempts(flight.cost()));
+    double finalCopyS = unit.stream().mapToDouble(flight -> flight.finalCopyS).max().orElseThrow();
+    if (!Double.isNaN(finalCopyS)) {
+      commit.setFinalCopyS(finalCopyS);
+    }
     decide(unit, Entry.newBuilder().setCommit(commit));
   }
 

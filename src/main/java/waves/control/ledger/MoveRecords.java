@@ -98,7 +98,12 @@ final class MoveRecords {
       charge(attempt, commit.getAttempts(i));
       fleet.update(
           attempt.getVm(),
-          state -> state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs));
+          state -> {
+            state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
+            if (commit.hasFinalCopyS()) {
+              state.setFinalCopyS(commit.getFinalCopyS());
+            }
+          });
       groups.add(fleet.get(attempt.getVm()).group());
     }
     groups.forEach(group -> review(group, named.getFirst()));

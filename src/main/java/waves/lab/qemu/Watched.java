@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -114,11 +115,10 @@ final class Watched {
   }
 
   private void heard(JsonNode event) {
-    String name = event.path("event").asText();
-    if (name.equals("STOP") || name.equals("RESUME")) {
-      JsonNode time = event.path("timestamp");
-      double atS = time.path("seconds").asDouble() + time.path("microseconds").asDouble() / 1e6;
-      turns.add(new Turn(this, atS, name.equals("RESUME")));
+    if (Qmp.isTurn(event)) {
+      Instant at = Qmp.timeOf(event);
+      double atS = (double) at.getEpochSecond() + at.getNano() / 1e9;
+      turns.add(new Turn(this, atS, event.path("event").asText().equals("RESUME")));
       onTurn.run();
     }
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.GroupCopy.Member;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
+import waves.planner.PauseBudget;
 import waves.planner.PreCopy;
 import waves.planner.Writes;
 import waves.site.Host;
@@ -249,7 +250,7 @@ final class Mover {
   /** Whether it can only converge with the longest final copy that its limit allows. */
   boolean needsLongPause() {
     return convoy.strikes > 0
-        || (path != null && PreCopy.leastRate(slowed(), SHORT_COPY_S) > path.topBytesPerS);
+        || (path != null && PauseBudget.needsLongest(slowed(), path.topBytesPerS));
   }
 
   Member member() {

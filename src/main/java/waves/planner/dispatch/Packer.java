@@ -235,7 +235,8 @@ final class Packer {
     for (Mover mover : convoy.movers) {
       if (mover.path != null && mover.closing) {
         double top = mover.topBytesPerS(supply);
-        double least = Math.min(LEAST_SHARE * top, evenBytesPerS);
+        double ample = Math.max(LEAST_SHARE * top, PauseBudget.leastMemberBytesPerS(mover.vm));
+        double least = Math.min(ample, evenBytesPerS);
         double margin = (1 + convoy.strikes) * (HOLD_MARGIN * mover.holdBytesPerS() + least);
         mover.bytesPerS += supply.take(mover.path, Math.min(margin, top - mover.bytesPerS));
       }
@@ -311,6 +312,10 @@ final class Packer {
         * (mover.needsLongPause()
             ? PauseBudget.longestAimS(convoy.windowS)
             : PauseBudget.aimS(
-                mover.holdBytesPerS() / rate, rate, convoy.movers.size(), convoy.windowS));
+                mover.vm,
+                mover.holdBytesPerS() / rate,
+                rate,
+                convoy.movers.size(),
+                convoy.windowS));
   }
 }

@@ -3,7 +3,6 @@ package waves.scheduler.api;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ public final class Preview {
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
     this.status = status;
     vms.forEach(vm -> known.put(vm.vm(), vm));
-    precedent = new Precedent(measurements.emptyShare(), usualPauseS(vms));
+    precedent = Precedent.of(measurements.emptyShare(), switchovers(vms));
     measurements
         .guests()
         .forEach(g -> measured.put(g.vm(), new Writes(g.dirtyBytesPerS(), g.hotBytes())));
@@ -70,9 +69,14 @@ public final class Preview {
     return goals.keySet().stream().allMatch(this::isDue) ? null : assess(goals, request);
   }
 
-  private static @Nullable Double usualPauseS(List<VmStatus> vms) {
-    double[] pausesS = vms.stream().mapToDouble(VmStatus::pauseS).filter(s -> s > 0).toArray();
-    return pausesS.length == 0 ? null : Quantiles.median().compute(pausesS);
+  private static List<Precedent.Switchover> switchovers(List<VmStatus> vms) {
+    List<Precedent.Switchover> past = new ArrayList<>();
+    for (VmStatus vm : vms) {
+      if (vm.switchedEpochMs() != null && vm.finalCopyS() != null && vm.pauseS() > 0) {
+        past.add(new Precedent.Switchover(vm.switchedEpochMs(), vm.pauseS(), vm.finalCopyS()));
+      }
+    }
+    return past;
   }
 
   private Site corrected(Site files) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param group its declared group, or empty
  * @param dueIn the hall that it was asked to be in
  * @param pauseS its longest pause, as the schedulers saw it
+ * @param finalCopyS how long its last final copy was to take, by what was left at the stop; in a
+ *     group, the slowest member's
  * @param copy its attempt in flight
  * @param fix the command that would free it
  */
@@ -30,6 +32,7 @@ public record VmStatus(
     double sentBytes,
     double throttleS,
     double pauseS,
+    @Nullable Double finalCopyS,
     double maxDowntimeS,
     double maxThrottle,
     @Nullable Copy copy,

@@ -108,6 +108,7 @@ record VmRows(
         logged.getSentBytes(),
         logged.getThrottleS(),
         logged.getPauseS(),
+        logged.hasFinalCopyS() ? logged.getFinalCopyS() : null,
         vm.vm().maxDowntimeS(),
         vm.vm().maxThrottle(),
         flight != null && flying ? flight.copy() : null,

@@ -32,6 +32,8 @@ import waves.site.Json;
 class QemuDriverTest {
   @TempDir Path folder;
   private volatile String runState = "running";
+  private volatile long memoryBytes = 4096;
+  private int windows;
 
   @ParameterizedTest
   @CsvSource({"7,2,'QEMU 7.2.3, which is too old'", "11,1,'QEMU 11.1.3, which is too new'"})
@@ -57,6 +59,16 @@ class QemuDriverTest {
       assertThatIOException()
           .isThrownBy(() -> host.startSending("web", 1))
           .withMessage("web is not running: QEMU says suspended");
+    }
+  }
+
+  @Test
+  void aShortSampleIsTheMeanOfSeveralWindows() throws IOException {
+    memoryBytes = 1 << 30;
+    try (var _ = pretend("web", QemuFolder.MONITOR, 10, 0);
+        var _ = pretend("web", QemuFolder.FENCE, 10, 0);
+        Hypervisor host = attach("true")) {
+      assertThat(host.sampleDirtyBytes("web", 0.5)).isEqualTo(Math.round(20.5 * 0.5 * (1 << 20)));
     }
   }
 
@@ -128,8 +140,10 @@ class QemuDriverTest {
         String answer =
             switch (command.path("execute").asText()) {
               case "query-status" -> "{\"status\":\"" + runState + "\"}";
-              case "query-memory-size-summary" -> "{\"base-memory\":4096}";
+              case "query-memory-size-summary" -> "{\"base-memory\":%d}".formatted(memoryBytes);
               case "query-cpus-fast" -> "[{},{}]";
+              case "calc-dirty-rate" -> String.valueOf(++windows);
+              case "query-dirty-rate" -> "{\"dirty-rate\":%d}".formatted(10 * windows);
               default -> "{}";
             };
         out.printf("{\"return\":%s,\"id\":%s}%n", answer, command.path("id"));

@@ -95,6 +95,24 @@ class HostAgentTest {
   }
 
   @Test
+  void aSourceReportsHowLateItsHypervisorStoppedTheGuest() {
+    stopped();
+    agent.turned(ID, 1.0625);
+    agent.confirmed(ID, 1.125);
+    assertThat(did.report.getAttempts(0).getStoppedForS()).isEqualTo(0.125);
+    assertThat(did.report.getAttempts(0).getStopLagS()).isEqualTo(0.0625);
+  }
+
+  @Test
+  void aDestinationDatesItsResumeByItsHypervisor() {
+    committedHere();
+    agent.inspected(ID, GuestState.PAUSED, 1);
+    agent.turned(ID, 1.25);
+    agent.carriedOut(ID, true, 2);
+    assertThat(did.report.getAttempts(0).getDoneForS()).isEqualTo(0.75);
+  }
+
+  @Test
   void aStaleOrderStopsNothing() {
     copying();
     order(Order.newBuilder().setStopForS(0.25), 0.5, 1);

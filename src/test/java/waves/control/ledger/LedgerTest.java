@@ -12,6 +12,7 @@ import waves.control.proto.AllowStaging;
 import waves.control.proto.Allowance;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.Commit;
 import waves.control.proto.Cordon;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
@@ -210,6 +211,14 @@ class LedgerTest {
     command.getSetScheduleBuilder().setDeadlineEpochMs(deadline + 2000);
     assertThat(f.command(command)).isEqualTo(first);
     assertThat(ledger.settings().getDeadlineEpochMs()).isEqualTo(deadline + 1000);
+  }
+
+  @Test
+  void aCommitRecordsTheFinalCopyThatItsLeaderExpected() {
+    Cost.Builder cost = Cost.newBuilder().setAttempt(f.admit("lone", "b1", false));
+    f.apply(
+        Entry.newBuilder().setCommit(Commit.newBuilder().addAttempts(cost).setFinalCopyS(0.04)));
+    assertThat(ledger.fleet().get("lone").state().getFinalCopyS()).isEqualTo(0.04);
   }
 
   @Test

@@ -3,6 +3,7 @@ package waves.lab.qemu;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -71,6 +72,8 @@ final class QemuDriverIT extends HypervisorContract {
     destination.awaitFullState(VM);
     destination.resume(VM);
     assertThat(arrival().state()).isZero();
+    assertThat(destination.turnedAt(VM).orElseThrow().toEpochMilli() / 1000.0)
+        .isCloseTo(arrival().atS(), within(0.002));
   }
 
   @Test
