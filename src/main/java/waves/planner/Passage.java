@@ -23,7 +23,7 @@ public record Passage(boolean staged, boolean throttled, @Nullable Obstacle obst
   private static final List<Integer> PAUSES_MS = List.of(500, 1000, 2000, 5000, 10_000, 30_000);
 
   /** A throttled guest's writes are left this share of the rate that could just hold them. */
-  private static final double THROTTLED_LOAD = 0.2;
+  private static final double THROTTLED_LOAD = 0.05;
 
   /**
    * Judges a declared group or a lone VM.

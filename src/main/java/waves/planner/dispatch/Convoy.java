@@ -43,8 +43,15 @@ final class Convoy {
   /** The predicted time to its commit. */
   double toGoS;
 
-  /** How much longer its members take for what they write while they wait. */
-  double stretch = 1;
+  /** By the timetable: the time to its commit, and that for which it would fill the links. */
+  double plannedS;
+
+  double busyS;
+
+  /** The bytes that a second's delay to its commit would add. */
+  double billBytesPerS;
+
+  double beganS = Double.POSITIVE_INFINITY;
 
   // Kept by the corrector.
   double judgedAtS = Double.NEGATIVE_INFINITY;

@@ -15,6 +15,9 @@ import waves.planner.Passage;
 final class Corrector {
   private static final double JUDGE_EVERY_S = 1;
 
+  private static final double FRESH_S = 3;
+  private static final double PARKED_FRESH_S = 12;
+
   /** How long a convoy waits for a member that cannot go on, or for its writes to calm. */
   private static final double PATIENCE_S = 45;
 
@@ -59,11 +62,21 @@ final class Corrector {
       return null;
     }
     convoy.judgedAtS = nowS;
+    sample(convoy, nowS);
     Failure failure = stuck(convoy, nowS);
     if (failure == null) {
       failure = diverging(convoy);
     }
     return failure != null ? failure : judge(convoy, roomBytesPerS, nowS);
+  }
+
+  /** Round one and a wait show nothing of a busy spell that begins in them, until they are over. */
+  private void sample(Convoy convoy, double nowS) {
+    for (Mover mover : convoy.movers) {
+      if (mover.begun && mover.isAble() && !mover.isCatchingUp()) {
+        sampler.refresh(mover.writer, mover.bytesPerS > 0 ? FRESH_S : PARKED_FRESH_S, nowS);
+      }
+    }
   }
 
   private @Nullable Failure stuck(Convoy convoy, double nowS) {

@@ -53,6 +53,14 @@ final class Mover {
   /** How long before the commit it should be through what it has to send now. */
   double spareS;
 
+  /** How long before the commit it should begin or go on, and should begin to catch up. */
+  double leadS;
+
+  double catchUpLeadS;
+
+  /** How long it would need with the links to itself. */
+  double ownS;
+
   /** It needs nearly all the time until the commit, even at its top rate. */
   boolean pressed;
 
@@ -90,6 +98,8 @@ final class Mover {
   // The latest prediction.
   double toGoS;
   double toGoBytes;
+  double unsentBytes;
+  private double dirtyBytes;
   private double predictedAtS = Double.NaN;
   private double predictedTop;
   private @Nullable Writes predictedWrites;
@@ -201,9 +211,32 @@ final class Mover {
     }
   }
 
-  /** How long before the commit it should begin, or go on. */
-  double leadS() {
-    return spareS + toGoS;
+  /** Whether it has been given rate to catch up, or to stay ready. */
+  boolean isCatchingUp() {
+    return closing && bytesPerS > 0;
+  }
+
+  /** What it will have to catch up on, if it begins to after this long. */
+  double behindBytes(double waitS) {
+    Writes writes = convoy.throttlesEarly ? slowed() : writer.writes;
+    return isPastRoundOne()
+        ? writes.dirtyAfter(leftBytes(), waitS)
+        : writes.dirtyAfter(dirtyBytes, waitS);
+  }
+
+  /** What it would have to send for each second that its commit is put off. */
+  double billBytesPerS() {
+    Writes writes = writer.writes;
+    if (!begun || isCatchingUp()) {
+      return begun ? writes.bytesPerS() : 0;
+    }
+    double behind = behindBytes(Math.max(0, convoy.plannedS - catchUpLeadS));
+    return writes.bytesPerS() * Math.max(0, 1 - behind / (1 + writes.hotBytes()));
+  }
+
+  /** How long it takes to catch up on so much. */
+  double catchUpS(double behindBytes, double top) {
+    return rest(behindBytes, 0, slowed(), top).timeS();
   }
 
   /** Whether little enough is left for it to stop. */
@@ -285,6 +318,8 @@ final class Mover {
     if (round <= 1 && visited < memory) {
       unsent = writer.emptiness.unsentBytes(vm, unsent, empty);
     }
+    unsentBytes = unsent;
+    dirtyBytes = dirty;
     PreCopy.Prediction rest = rest(unsent, dirty, writes, top);
     toGoS = rest.timeS();
     toGoBytes = rest.bytes();

@@ -22,6 +22,12 @@ final class Muster {
   /** The links hold a group up if they need this share of its time, and more than any member. */
   private static final double LINK_BOUND_SHARE = 0.6;
 
+  /** In such a group, no member goes sooner than this many of its longest moves before its time. */
+  private static final double MOST_TURNS_EARLY = 3;
+
+  /** A member is nearly ready with no more left than it writes in this time. */
+  private static final double NEARLY_READY_S = 0.5;
+
   /** A member is pressed once it needs this share of the group's time, until it needs the less. */
   private static final double PRESSED_SHARE = 0.8;
 
@@ -51,12 +57,10 @@ final class Muster {
   private final Convoy convoy;
   private final Supply supply;
   private final double nowS;
-  private double toGoBytes;
   private double writesBytesPerS;
   private double slowestS;
-  private double plannedS;
+  private boolean linkBound;
   private boolean whole = true;
-  private boolean begun = true;
   private boolean loaded = true;
 
   private Muster(Convoy convoy, Supply supply, double nowS) {
@@ -91,34 +95,43 @@ final class Muster {
   }
 
   private void time(double flowBytesPerS) {
+    convoy.billBytesPerS = 0;
     convoy.movers.forEach(this::count);
-    plannedS = Timetable.lay(convoy, supply, nowS);
-    convoy.toGoS = Math.max(loaded ? slowestS : plannedS, catchUpS());
+    Timetable.lay(convoy, supply, nowS);
+    convoy.toGoS = Math.max(convoy.closing ? slowestS : convoy.plannedS, catchUpS());
     convoy.loaded = whole && loaded;
     convoy.closing = true;
     // Rate that such a group left unused would go to a new move, which it would then have to park.
-    boolean linkBound =
-        convoy.stretch * toGoBytes
-            > flowBytesPerS * Math.max(slowestS, LINK_BOUND_SHARE * plannedS);
+    linkBound =
+        convoy.busyS * supply.usableBytesPerS()
+            > flowBytesPerS * Math.max(slowestS, LINK_BOUND_SHARE * convoy.plannedS);
     for (Mover mover : convoy.movers) {
       double top = mover.topBytesPerS(supply);
-      double inS = (1 - SLACK_SHARE) * plannedS - mover.leadS() - SLACK_S;
+      double inS = (1 - SLACK_SHARE) * convoy.plannedS - mover.leadS - SLACK_S;
+      inS -= linkBound ? earlyS(mover, flowBytesPerS) : 0;
       if (mover.isPastRoundOne()) {
-        catchUp(mover, top, loaded || (linkBound && begun) || inS <= SLACK_S);
+        catchUp(mover, top, inS <= SLACK_S);
       } else if (mover.begun) {
         mover.wantedBytesPerS = top;
       } else {
-        // It brings the commit forward by more than it costs, if it writes less than its share.
+        // One that writes less than its share takes any stream that would be left over.
         boolean cheap = mover.writer.writes.bytesPerS() * flowBytesPerS <= writesBytesPerS * top;
-        // One that will wait anyway takes a stream up to a turn early, so that none is left over.
-        begin(mover, top, linkBound && cheap ? 0 : inS - Math.min(mover.toGoS, mover.spareS));
+        begin(mover, top, linkBound && cheap ? 0 : inS);
       }
       mover.pressed =
-          mover.toGoS >= (mover.pressed ? RELIEVED_SHARE : PRESSED_SHARE) * convoy.toGoS
+          mover.ownS >= (mover.pressed ? RELIEVED_SHARE : PRESSED_SHARE) * convoy.toGoS
               && (loaded || !mover.closing || nowS < mover.awaitedUntilS);
       convoy.closing &= mover.closing;
     }
     convoy.movers.sort(IN_TURN);
+  }
+
+  /** How long before its time a member may take spare rate, and save the group what that costs. */
+  private double earlyS(Mover mover, double flowBytesPerS) {
+    double bytes = mover.isPastRoundOne() ? mover.leftBytes() : mover.unsentBytes;
+    double savedBytes = convoy.billBytesPerS * bytes / flowBytesPerS;
+    return Math.min(
+        MOST_TURNS_EARLY * slowestS, savedBytes / (1 + mover.writer.writes.bytesPerS()));
   }
 
   private void count(Mover mover) {
@@ -126,9 +139,8 @@ final class Muster {
     mover.predict(top);
     mover.shelve(convoy.toGoS - mover.toGoS, top);
     slowestS = Math.max(slowestS, mover.toGoS);
-    toGoBytes += mover.toGoBytes;
+    convoy.billBytesPerS += mover.billBytesPerS();
     writesBytesPerS += mover.writer.writes.bytesPerS();
-    begun &= mover.begun;
     loaded &= mover.isPastRoundOne();
     whole &= mover.isAble() || (!mover.begun && !mover.stalled && mover.failures == 0);
     whole &= mover.path != null;
@@ -141,14 +153,18 @@ final class Muster {
   }
 
   private void catchUp(Mover mover, double top, boolean due) {
-    if (!mover.closing) {
-      mover.awaitedUntilS = nowS + AWAITED * mover.toGoS;
+    if (!mover.isCatchingUp()) {
+      mover.bytesPerS = 0; // What it had for round one gives it no claim to be held.
+      mover.awaitedUntilS = nowS + AWAITED * Math.max(mover.toGoS, mover.leadS - mover.spareS);
       mover.recededS = RECEDED * convoy.toGoS + LEAST_RECEDED_S;
     }
     mover.closing =
-        whole && (due || convoy.strikes > 0 || (mover.closing && plannedS < mover.recededS));
-    double leftS = Math.max(plannedS, slowestS);
-    double horizonS = Math.max(leftS - mover.spareS, Math.min(leftS, CATCH_UP_S));
+        whole
+            && (due
+                || convoy.strikes > 0
+                || (mover.isCatchingUp() && convoy.plannedS < mover.recededS));
+    double leftS = Math.max(convoy.plannedS, slowestS);
+    double horizonS = Math.max(linkBound ? 0 : leftS - mover.spareS, Math.min(leftS, CATCH_UP_S));
     mover.wantedBytesPerS = mover.closing ? Math.min(top, closingRate(mover, horizonS)) : 0;
   }
 
@@ -173,15 +189,21 @@ final class Muster {
     return Math.max(longestS, tally.linksS());
   }
 
-  /** Whoever has no time to lose goes first, and then round one. */
+  /**
+   * Whoever has no time to lose goes first, then those under way, then those that are due. One that
+   * is nearly ready has its hold rate already, and gets more only when no other wants it.
+   */
   private static int turn(Mover mover) {
-    return mover.pressed ? 0 : mover.isPastRoundOne() ? 3 : mover.begun ? 1 : 2;
+    if (mover.pressed) {
+      return 0;
+    } else if (mover.bytesPerS == 0) {
+      return 2;
+    }
+    return mover.closing && mover.excessBytes() < NEARLY_READY_S * mover.holdBytesPerS() ? 3 : 1;
   }
 
-  /** In catching up, those that fill their hot set soonest lose least by waiting. */
+  /** Those that have rate keep their order. */
   private static double place(Mover mover) {
-    return mover.isPastRoundOne()
-        ? mover.writer.writes.bytesPerS() / (1 + mover.writer.writes.hotBytes())
-        : mover.begun ? 0 : -mover.leadS();
+    return mover.bytesPerS == 0 ? -mover.leadS : 0;
   }
 }

@@ -38,6 +38,9 @@ final class Packer {
   /** The share of delays that last until the move that caused them has ended. */
   private static final double LASTING_SHARE = 0.25;
 
+  /** A group whose hot sets are full loses nothing by a delay, but must not wait all night. */
+  private static final double LEAST_BILLED_SHARE = 0.3;
+
   /** Rate is kept this long for a member of a group whose lanes are not open yet. */
   private static final double PROMISE_S = 0.3;
 
@@ -173,6 +176,9 @@ final class Packer {
       writes += mover.begun ? mover.writer.writes.bytesPerS() : 0;
       wanted += mover.wantedBytesPerS;
       bytes += convoy.movers.size() > 1 ? mover.toGoBytes : mover.leftBytes();
+    }
+    if (convoy.movers.size() > 1) {
+      writes = LEAST_BILLED_SHARE * writes + convoy.billBytesPerS;
     }
     double rate = Math.min(wanted, 1 + horizon.flowBytesPerS());
     return Math.log(writes / rate) + LASTING_SHARE * Math.log(rate / bytes);

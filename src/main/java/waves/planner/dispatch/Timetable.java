@@ -1,91 +1,213 @@
 package waves.planner.dispatch;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import waves.planner.Writes;
+import waves.site.Units;
 
 /**
- * Lays what a group's members have yet to send on the links' streams and their own ports, backwards
- * from the commit. The last places go to whatever would cost most, for each byte, if it were sent
- * sooner: round one starts a guest's bill, and a page that is sent again early may be written yet
- * again. A guest that would fill its hot set anyway loses nothing by going first.
+ * Lays what a group's members have yet to send on the links and their own ports, backwards from the
+ * commit. Each member has two stints: round one, and catching up on what it has written since. It
+ * is parked between them, and held ready after the second, which takes rate from the others.
+ *
+ * <p>The last places go to whatever would cost most, for each byte, if it were sent sooner. A guest
+ * that would fill its hot set anyway loses nothing by going first.
+ *
+ * <p>What a member has to catch up on depends on the timetable, so each is laid from the last.
  */
 final class Timetable {
   /** A bid that has fallen to no less than this share of the next one still wins. */
-  private static final double NEAR_ENOUGH = 0.8;
-
-  private static final double MOST_STRETCH = 2;
+  private static final double NEAR_ENOUGH = 0.9;
 
   /** However much the members that are held ready write, this share of the links is laid out. */
-  private static final double LEAST_SHARE = 0.3;
+  private static final double LEAST_SHARE = 0.1;
 
-  /** A member that has caught up is held from then on, which about doubles the cost. */
+  /**
+   * A round that has begun sends a page twice if it is written meanwhile, which doubles the cost.
+   */
   private static final double CATCH_UP_WEIGHT = 2;
 
-  private record Bid(Mover mover, double cost) {}
+  /** What a second of full throttle is worth in bytes. */
+  private static final double THROTTLE_PRICE_BYTES_PER_S = 200 * Units.MB;
 
-  private static final Comparator<Bid> DEAREST_FIRST = Comparator.comparingDouble(bid -> -bid.cost);
+  /**
+   * A bid is averaged over this share of the places that are left. A small, busy hot set has much
+   * to gain from the very last place, and nothing from any other.
+   */
+  private static final double AHEAD_SHARE = 0.5;
 
-  private Timetable() {}
+  /** A group's first timetable is laid this often, to settle. */
+  private static final int FIRST_DRAFTS = 4;
 
-  /** Sets each member's lead and its time to spare, and returns the time to the commit. */
-  static double lay(Convoy convoy, Supply supply, double nowS) {
-    PriorityQueue<Bid> bids = new PriorityQueue<>(convoy.movers.size(), DEAREST_FIRST);
-    double bytes = 1;
-    double streamS = 0;
-    double free = supply.usableBytesPerS();
-    for (Mover mover : convoy.movers) {
-      if (mover.closing && !mover.pressed) {
-        free -= mover.holdBytesPerS();
-      } else {
-        bids.add(new Bid(mover, cost(mover, 0)));
-        bytes += mover.toGoBytes;
-        streamS += mover.toGoS;
-      }
+  private static final Comparator<Stint> DEAREST_FIRST =
+      Comparator.comparingDouble(stint -> -stint.bid);
+
+  /** One member's catching up, and then its round one. */
+  private static final class Stint {
+    final Mover mover;
+
+    /** Whether round one is being laid. */
+    boolean first;
+
+    double bid;
+
+    /** What it has yet to gain on the guest's writes, and how fast it can. */
+    double bytes;
+
+    double topBytesPerS;
+    double bytesPerS;
+    double holdBytesPerS;
+
+    Stint(Mover mover) {
+      this.mover = mover;
     }
-    double streams = Math.max(LEAST_SHARE * supply.usableBytesPerS(), free) * streamS / bytes;
-    long count = Math.max(1, Math.round(streams));
-    double stretch = convoy.stretch * (double) count / Math.max(1, streams);
-    PriorityQueue<Double> lanes = new PriorityQueue<>();
-    Supply.Tally tally = supply.tally(1);
-    double longestS = 0;
-    double reachedS = 0;
-    double rewritten = 0;
-    while (!bids.isEmpty()) {
-      Mover mover = bids.remove().mover;
-      double spareS = lanes.size() < count ? 0 : stretch * lanes.element();
-      double cost = cost(mover, Math.max(spareS, reachedS));
-      if (!bids.isEmpty() && cost < NEAR_ENOUGH * bids.element().cost) {
-        bids.add(new Bid(mover, cost));
-        continue;
-      }
-      lanes.add(mover.toGoS + (lanes.size() < count ? 0 : lanes.remove()));
-      if (mover.path != null) {
-        double portS = tally.add(mover.path, mover.toGoBytes, 0);
-        spareS = Math.max(spareS, convoy.stretch * (portS - mover.toGoS));
-      }
-      reachedS = spareS;
-      mover.spareS = mover.closing ? 0 : spareS;
-      double awaitedS = mover.closing ? mover.awaitedUntilS - nowS : Double.POSITIVE_INFINITY;
-      longestS = Math.max(longestS, Math.min(mover.leadS(), awaitedS));
-      rewritten += mover.slowed().dirtyAfter(spareS);
-    }
-    convoy.stretch = Math.min(MOST_STRETCH, 1 + rewritten / bytes);
-    return longestS;
   }
 
-  /** What a byte of it costs for each second sooner, if it ends this long before the commit. */
-  private static double cost(Mover mover, double spareS) {
-    if (mover.closing) {
-      return Double.MAX_VALUE;
+  private final Convoy convoy;
+  private final Supply supply;
+  private final Supply.Tally tally;
+
+  /** From the group's start to its commit, by the last timetable. */
+  private final double spanS;
+
+  private final PriorityQueue<Stint> bids = new PriorityQueue<>(DEAREST_FIRST);
+  private final List<Stint> running = new ArrayList<>();
+  private double heldBytesPerS;
+
+  /** How long before the commit the laying has come. */
+  private double atS;
+
+  private double idleBytes;
+
+  private Timetable(Convoy convoy, Supply supply, double nowS) {
+    this.convoy = convoy;
+    this.supply = supply;
+    tally = supply.tally(1);
+    spanS = convoy.plannedS + nowS - convoy.beganS;
+  }
+
+  /** Sets each member's lead and time to spare, and the convoy's planned and busy times. */
+  static void lay(Convoy convoy, Supply supply, double nowS) {
+    convoy.beganS = convoy.isBegun() ? Math.min(convoy.beganS, nowS) : nowS;
+    for (int drafts = convoy.plannedS > 0 ? 1 : FIRST_DRAFTS; drafts > 0; drafts--) {
+      new Timetable(convoy, supply, nowS).draft(nowS);
     }
+  }
+
+  private void draft(double nowS) {
+    convoy.movers.forEach(this::enter);
+    while (!bids.isEmpty() || !running.isEmpty()) {
+      advance(share());
+    }
+    convoy.busyS = atS - idleBytes / supply.usableBytesPerS();
+    convoy.plannedS = 0;
+    for (Mover mover : convoy.movers) {
+      double awaitedS =
+          mover.isCatchingUp() ? mover.awaitedUntilS - nowS : Double.POSITIVE_INFINITY;
+      convoy.plannedS = Math.max(convoy.plannedS, Math.min(mover.leadS, awaitedS));
+    }
+  }
+
+  private void enter(Mover mover) {
+    double top = mover.topBytesPerS(supply);
+    if (top <= 0) {
+      mover.leadS = 0;
+      return;
+    }
+    var stint = new Stint(mover);
+    double firstS = mover.isPastRoundOne() ? 0 : mover.unsentBytes / top;
+    double waitS = (mover.begun ? convoy.plannedS : mover.leadS) - mover.catchUpLeadS;
+    double behind = mover.behindBytes(mover.isCatchingUp() ? 0 : Math.max(firstS, waitS));
+    double catchUpS = mover.catchUpS(behind, top);
+    mover.ownS = firstS + catchUpS;
+    stint.bytes = behind;
+    stint.topBytesPerS = behind > 0 ? behind / catchUpS : top;
+    stint.holdBytesPerS = mover.holdBytesPerS();
+    stint.bid = catchUpBid(mover);
+    heldBytesPerS += stint.holdBytesPerS;
+    bids.add(stint);
+  }
+
+  /** Shares out the links, starting stints while there is rate. Returns what is left. */
+  private double share() {
+    double usable = supply.usableBytesPerS();
+    double free = Math.max(LEAST_SHARE * usable, usable - heldBytesPerS);
+    for (int i = 0; i < running.size() || (free > 0 && start()); i++) {
+      Stint stint = running.get(i);
+      stint.bytesPerS = Math.min(free, stint.topBytesPerS);
+      free -= stint.bytesPerS;
+    }
+    return free;
+  }
+
+  private boolean start() {
+    for (Stint stint = bids.poll(); stint != null; stint = bids.poll()) {
+      Mover mover = stint.mover;
+      if (stint.first && !bids.isEmpty()) {
+        stint.bid = firstBid(mover);
+        if (stint.bid < NEAR_ENOUGH * bids.element().bid) {
+          bids.add(stint);
+          continue;
+        }
+      }
+      if (mover.path != null && stint.bytes > 0) {
+        double heldBytes = stint.holdBytesPerS * (atS + stint.bytes / stint.topBytesPerS);
+        double portS = tally.add(mover.path, stint.bytes + heldBytes, 0) - atS;
+        stint.topBytesPerS = stint.bytes / Math.max(portS, stint.bytes / stint.topBytesPerS);
+      }
+      mover.spareS = atS;
+      running.add(stint);
+      return true;
+    }
+    return false;
+  }
+
+  /** Goes back to where the next stint begins. */
+  private void advance(double idleBytesPerS) {
+    Stint next = running.getFirst();
+    for (Stint stint : running) {
+      next = stint.bytes * next.bytesPerS < next.bytes * stint.bytesPerS ? stint : next;
+    }
+    double stepS = Math.max(0, next.bytes / next.bytesPerS);
+    for (Stint stint : running) {
+      stint.bytes -= stint.bytesPerS * stepS;
+    }
+    atS += stepS;
+    idleBytes += idleBytesPerS * stepS;
+    running.remove(next);
+    Mover mover = next.mover;
+    mover.leadS = atS;
+    if (next.first) {
+      return;
+    }
+    mover.catchUpLeadS = atS;
+    heldBytesPerS -= mover.isCatchingUp() ? 0 : next.holdBytesPerS;
+    if (!mover.isPastRoundOne()) {
+      next.first = true;
+      next.bytes = mover.unsentBytes;
+      next.topBytesPerS = mover.topBytesPerS(supply);
+      next.holdBytesPerS = 0;
+      next.bid = firstBid(mover);
+      bids.add(next);
+    }
+  }
+
+  /** What a byte of catching up costs for each second sooner, in pages and in throttling. */
+  private double catchUpBid(Mover mover) {
     Writes writes = mover.writer.writes;
     double refills = writes.bytesPerS() / (1 + writes.hotBytes());
-    if (mover.isPastRoundOne()) {
-      return CATCH_UP_WEIGHT * refills;
-    }
+    double throttling = mover.neededThrottle * (THROTTLE_PRICE_BYTES_PER_S - writes.bytesPerS());
+    return CATCH_UP_WEIGHT * (refills + throttling / (1 + writes.dirtyAfter(spanS / 2)));
+  }
+
+  /** The same for round one. */
+  private double firstBid(Mover mover) {
+    Writes writes = mover.writer.writes;
     double memory = (double) mover.vm.memoryBytes();
-    double beganS = spareS + memory * mover.toGoS / (1 + mover.toGoBytes);
-    return (1 + StrictMath.exp(-refills * beganS) * writes.bytesPerS()) / memory;
+    double waitS = atS - mover.catchUpLeadS;
+    double soonerS = 1 + AHEAD_SHARE * Math.max(0, spanS - atS);
+    return (1 + (writes.dirtyAfter(waitS + soonerS) - writes.dirtyAfter(waitS)) / soonerS) / memory;
   }
 }
