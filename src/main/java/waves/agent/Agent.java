@@ -60,9 +60,10 @@ public final class Agent implements Closeable {
     while (end == Incarnation.End.HYPERVISOR_LOST) {
       var lost = new CompletableFuture<Boolean>();
       Hypervisor hypervisor = attach(lost);
-      warmUpOnce(hypervisor);
+      boolean awaited = mayHoldStoppedGuest(hypervisor);
+      warmUpOnce(awaited);
       var loop = new Loop(config.clock());
-      var schedulers = new Schedulers(config, settings.credentials(), loop);
+      var schedulers = new Schedulers(config, settings.credentials(), loop, awaited);
       try (var incarnation =
           new Incarnation(
               config.host(), addresses, settings, streams, hypervisor, loop, schedulers)) {
@@ -78,11 +79,11 @@ public final class Agent implements Closeable {
   }
 
   /** A guest that stands stopped is waiting for this agent, so then the warm-up comes later. */
-  private void warmUpOnce(Hypervisor hypervisor) throws IOException, InterruptedException {
+  private void warmUpOnce(boolean awaited) throws IOException, InterruptedException {
     if (warm) {
       return;
     }
-    if (!mayHoldStoppedGuest(hypervisor)) {
+    if (!awaited) {
       warmUp();
       return;
     }

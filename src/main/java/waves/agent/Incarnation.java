@@ -77,6 +77,9 @@ final class Incarnation implements HostEffects, Closeable {
     core.start(clock.nowS());
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), collectAtS));
+      if (core.joined()) {
+        schedulers.press(core.holdsStoppedGuest());
+      }
       collectIfDue(clock.nowS());
     }
     return superseded ? End.SUPERSEDED : End.HYPERVISOR_LOST;

@@ -51,6 +51,7 @@ final class Receiving extends Transfer {
             () -> {
               host.hypervisor().awaitFullState(id.vm());
               open.confirm();
+              host.loop().post((core, _) -> core.arrived(id.attempt()));
             },
             this::failed);
     LOG.info("receiving {} source={}", id, attempt.getSource());

@@ -7,9 +7,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.control.Timing;
-import waves.control.proto.AttemptReport;
-import waves.control.proto.Step;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
@@ -23,7 +20,6 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private static final Logger LOG = LoggerFactory.getLogger(Schedulers.class);
   private static final int MAX_SCHEDULERS = 64;
   private static final int MAX_UNHANDLED = 64;
-  private static final long PRESSED_NANOS = (long) (2 * Timing.QUIET_REPORT_S * 1e9);
 
   private final Loop loop;
   private final Prober prober;
@@ -32,10 +28,11 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
-  private volatile long pressedUntilNanos = System.nanoTime();
+  private volatile boolean pressed;
   private boolean closed;
 
-  Schedulers(AgentConfig config, Credentials credentials, Loop loop) {
+  Schedulers(AgentConfig config, Credentials credentials, Loop loop, boolean pressed) {
+    this.pressed = pressed;
     this.loop = loop;
     prober = new Prober(config.localAddress());
     this.config = config;
@@ -45,7 +42,6 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
 
   @Override
   public void send(String scheduler, ToScheduler message) {
-    noteStoppedGuests(message);
     Connection<ToScheduler> connection = open.get(scheduler);
     if (connection != null) {
       connection.send(message);
@@ -54,21 +50,12 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
 
   @Override
   public void broadcast(ToScheduler message) {
-    noteStoppedGuests(message);
     open.values().forEach(connection -> connection.send(message));
   }
 
-  /**
-   * Such a guest waits for a decision, so this agent should be among the first to get through. A
-   * destination is not told of the stop, and any one scheduler can give it the decision.
-   */
-  private void noteStoppedGuests(ToScheduler message) {
-    for (AttemptReport attempt : message.getReport().getAttemptsList()) {
-      if (attempt.getStep() == Step.READY
-          || (attempt.getStep() == Step.PREPARED && open.isEmpty())) {
-        pressedUntilNanos = System.nanoTime() + PRESSED_NANOS;
-      }
-    }
+  @Override
+  public void press(boolean pressed) {
+    this.pressed = pressed;
   }
 
   @Override
@@ -124,7 +111,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
               config.localAddress(),
               address,
               Connection.handler(ToAgent.parser(), this),
-              () -> System.nanoTime() - pressedUntilNanos < 0));
+              () -> pressed));
     }
   }
 }

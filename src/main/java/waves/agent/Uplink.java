@@ -8,6 +8,9 @@ interface Uplink extends AutoCloseable {
 
   void broadcast(ToScheduler message);
 
+  /** Sets whether a stopped guest here waits for a scheduler's word. */
+  default void press(boolean pressed) {}
+
   @Override
   void close();
 }

@@ -132,7 +132,8 @@ final class SchedulerCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot-entries",
       paramLabel = "N",
-      description = "For rehearsals: the log entries between snapshots. Default: ${DEFAULT-VALUE}.")
+      description =
+          "For rehearsals: the fewest log entries between snapshots. Default: ${DEFAULT-VALUE}.")
   int snapshotEntries = ReplicaConfig.SNAPSHOT_EVERY_ENTRIES;
 
   @Override

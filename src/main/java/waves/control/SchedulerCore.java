@@ -82,6 +82,13 @@ public final class SchedulerCore {
     }
   }
 
+  /** It has won the very next term, so its leases stand, and guests may be stopped again. */
+  public void carryOn() {
+    if (leader != null) {
+      leader.carryOn();
+    }
+  }
+
   public void lostLeadership() {
     Leader former = leader;
     leader = null;

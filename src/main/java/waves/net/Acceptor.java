@@ -6,7 +6,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,19 +18,16 @@ public final class Acceptor implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** However slow the handshakes under way are, the next one begins after this long. */
-  private static final long LONGEST_TURN_MS = 20;
-
   private final ServerSocket server;
   private final int maxConnections;
   private final Set<Socket> open = ConcurrentHashMap.newKeySet();
   private int readAheadBytes = 512;
-  private Semaphore turns;
+  private HandshakeQueue handshakes;
 
   /** Binds the port. Peers wait in the backlog until {@link #start}. */
   public Acceptor(Address address, int maxConnections) throws IOException {
     this.maxConnections = maxConnections;
-    turns = new Semaphore(maxConnections);
+    handshakes = new HandshakeQueue(maxConnections, () -> false);
     server = new ServerSocket();
     try {
       server.setReuseAddress(true);
@@ -52,12 +48,9 @@ public final class Acceptor implements Closeable {
     return this;
   }
 
-  /**
-   * Makes this many handshakes at a time, while the other peers wait in the backlog. Thousands that
-   * were begun together would share the cores until all of them had timed out.
-   */
-  public Acceptor handshakesAtOnce(int count) {
-    turns = new Semaphore(count);
+  /** Makes peers wait their turn for a handshake. */
+  public Acceptor handshakesIn(HandshakeQueue queue) {
+    handshakes = queue;
     return this;
   }
 
@@ -82,8 +75,7 @@ public final class Acceptor implements Closeable {
           tcp.close();
         } else {
           open.add(tcp);
-          boolean hasTurn = awaitTurn();
-          threads.newThread(() -> serve(context, tcp, handler, hasTurn)).start();
+          threads.newThread(() -> serve(context, tcp, handler)).start();
         }
       } catch (IOException e) {
         if (!server.isClosed()) {
@@ -94,25 +86,10 @@ public final class Acceptor implements Closeable {
     }
   }
 
-  private boolean awaitTurn() {
-    try {
-      return turns.tryAcquire(LONGEST_TURN_MS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      return false;
-    }
-  }
-
-  private void serve(
-      SSLContext context, Socket tcp, SecureSocket.Handler handler, boolean hasTurn) {
+  private void serve(SSLContext context, Socket tcp, SecureSocket.Handler handler) {
     try (tcp) {
-      SecureSocket socket;
-      try {
-        socket = server.isClosed() ? null : SecureSocket.accept(context, tcp, readAheadBytes);
-      } finally {
-        turns.release(hasTurn ? 1 : 0);
-      }
-      if (socket != null) {
-        handler.serve(socket);
+      if (!server.isClosed()) {
+        handler.serve(SecureSocket.accept(context, tcp, readAheadBytes, handshakes));
       }
     } catch (IOException e) {
       LOG.info("dropped {}: {}", tcp.getRemoteSocketAddress(), e.toString());

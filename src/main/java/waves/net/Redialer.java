@@ -38,8 +38,8 @@ public final class Redialer implements Closeable {
   }
 
   /**
-   * While {@code pressed}, it tries a closed port far more often than others do. A server takes its
-   * callers in order, and a thousand handshakes take seconds.
+   * While {@code pressed}, it tries a closed port far more often than others do, and asks to go
+   * ahead of them in the server's {@link HandshakeQueue}.
    */
   public static Redialer start(
       SSLContext context,
@@ -71,7 +71,8 @@ public final class Redialer implements Closeable {
     while (true) {
       long dialledAt = System.nanoTime();
       try (SecureSocket socket =
-          SecureSocket.dial(context, new Socket(Proxy.NO_PROXY), from, address)) {
+          SecureSocket.dial(
+              context, new Socket(Proxy.NO_PROXY), from, address, pressed.getAsBoolean())) {
         handler.serve(socket);
         lastFailure = "";
         refusals = 0;

@@ -1,5 +1,7 @@
 package waves.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,9 +10,11 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -18,19 +22,32 @@ import org.slf4j.LoggerFactory;
 /** A TCP connection on which both ends have shown a trusted certificate. */
 public final class SecureSocket implements Closeable {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
-  private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
+  static final int HANDSHAKE_TIMEOUT_MS = 10_000;
+
+  /** Offered as an application protocol, so that it shows in the hello. No server selects it. */
+  private static final String PRESSED = "waves-pressed";
+
+  private static final int RECORD_HEADER_BYTES = 5;
+  private static final int HANDSHAKE_RECORD = 22;
+
+  /** The offer comes well within this much of a hello. */
+  private static final int MOST_PEEKED_BYTES = 512;
 
   private final Socket tcp;
   private final SSLSocket tls;
   private final Identity peer;
 
-  private SecureSocket(Socket tcp, Socket layered) throws IOException {
+  private SecureSocket(Socket tcp, Socket layered, boolean pressed) throws IOException {
     this.tcp = tcp;
     this.tls = (SSLSocket) layered;
     tcp.setTcpNoDelay(true);
     tcp.setSoLinger(true, 0);
     tcp.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-    tls.setSSLParameters(Credentials.parameters());
+    SSLParameters parameters = Credentials.parameters();
+    if (pressed) {
+      parameters.setApplicationProtocols(new String[] {PRESSED});
+    }
+    tls.setSSLParameters(parameters);
     tls.startHandshake();
     peer = Identity.of(tls.getSession());
   }
@@ -42,6 +59,12 @@ public final class SecureSocket implements Closeable {
    */
   public static SecureSocket dial(
       SSLContext context, Socket tcp, @Nullable InetAddress from, Address to) throws IOException {
+    return dial(context, tcp, from, to, false);
+  }
+
+  static SecureSocket dial(
+      SSLContext context, Socket tcp, @Nullable InetAddress from, Address to, boolean pressed)
+      throws IOException {
     try {
       if (from != null) {
         tcp.bind(new InetSocketAddress(from, 0));
@@ -49,17 +72,33 @@ public final class SecureSocket implements Closeable {
       tcp.connect(to.resolve(), CONNECT_TIMEOUT_MS);
       String host = tcp.getInetAddress().getHostAddress();
       return new SecureSocket(
-          tcp, context.getSocketFactory().createSocket(tcp, host, to.port(), true));
+          tcp, context.getSocketFactory().createSocket(tcp, host, to.port(), true), pressed);
     } catch (IOException e) {
       closeQuietly(tcp);
       throw e;
     }
   }
 
-  static SecureSocket accept(SSLContext context, Socket tcp, int readAheadBytes)
-      throws IOException {
+  static SecureSocket accept(
+      SSLContext context, Socket tcp, int readAheadBytes, HandshakeQueue queue) throws IOException {
     var in = new BufferedInputStream(tcp.getInputStream(), readAheadBytes);
-    return new SecureSocket(tcp, context.getSocketFactory().createSocket(tcp, in, true));
+    tcp.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+    return queue.inTurn(
+        isPressed(in),
+        () -> new SecureSocket(tcp, context.getSocketFactory().createSocket(tcp, in, true), false));
+  }
+
+  /** Looks at the hello and leaves it unread. TLS would only tell once it had begun the work. */
+  private static boolean isPressed(BufferedInputStream in) throws IOException {
+    in.mark(MOST_PEEKED_BYTES);
+    byte[] header = in.readNBytes(RECORD_HEADER_BYTES);
+    int length =
+        header.length == RECORD_HEADER_BYTES && header[0] == HANDSHAKE_RECORD
+            ? ByteBuffer.wrap(header).getChar(RECORD_HEADER_BYTES - Character.BYTES)
+            : 0;
+    byte[] hello = in.readNBytes(Math.min(length, MOST_PEEKED_BYTES - RECORD_HEADER_BYTES));
+    in.reset();
+    return new String(hello, ISO_8859_1).contains(PRESSED);
   }
 
   /** Whom the peer's certificate names. */

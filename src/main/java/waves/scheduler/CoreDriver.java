@@ -220,7 +220,9 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final class Effects implements SchedulerEffects {
     @Override
     public void submit(long term, Entry entry) {
-      log.submit(term, intakes.encode(entry));
+      byte[] bytes = intakes.encode(entry);
+      // No other entry relies on a command that is still unanswered.
+      var _ = entry.hasCommand() ? log.submitAside(term, bytes) : log.submit(term, bytes);
     }
 
     @Override
@@ -277,6 +279,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final class FromLog implements LogListener {
     private final CompletableFuture<?> started;
     private long leadingTerm;
+    private double electedAtS;
 
     FromLog(CompletableFuture<?> started) {
       this.started = started;
@@ -308,6 +311,7 @@ final class CoreDriver implements Backend, AutoCloseable {
       loop.post(() -> {
         leading = true;
         leadingTerm = term;
+        electedAtS = clock.nowS();
         core.becameLeader(term, clock.nowS());
       });
     }
@@ -315,10 +319,17 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void windDown(long term, Runnable ready) {
       loop.post(() -> {
-        if (leadingTerm == term) {
+        // A guest that an earlier leader stopped is decided first.
+        if (leadingTerm == term && clock.nowS() - electedAtS >= Opening.DECISION_S) {
           core.windDown(ready, clock.nowS());
         }
       });
+    }
+
+    @Override
+    public void ledOn(long term) {
+      EventLog.info("leading_on", "term", term);
+      loop.post(core::carryOn);
     }
 
     @Override

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import waves.control.Tuning;
 import waves.control.proto.ToScheduler;
 import waves.net.Acceptor;
 import waves.net.Address;
 import waves.net.Connection;
+import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Role;
 import waves.planner.Dispatcher;
@@ -25,13 +27,12 @@ import waves.scheduler.counters.CounterPoller;
 import waves.scheduler.counters.CounterSource;
 import waves.scheduler.http.ApiServer;
 import waves.scheduler.raft.ReplicaConfig;
-import waves.scheduler.raft.ReplicaHealth;
-import waves.scheduler.raft.ReplicatedLog;
 
 /** One running scheduler: its replica of the log, its agents' port, its counters and its API. */
 public final class Scheduler implements AutoCloseable {
   private static final int MAX_AGENTS = 20_000;
   private static final Duration ELECTION_HEAD_START = Duration.ofMillis(1500);
+  private static final Duration DECISION_HEAD_START = Duration.ofSeconds(5);
   private static final Duration HEAD_START_POLL = Duration.ofMillis(20);
   private static final int HANDSHAKES_A_CORE = 4;
 
@@ -79,17 +80,20 @@ public final class Scheduler implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     ReplicaConfig replica = config.replica();
-    var acceptor =
-        new Acceptor(config.agents(), MAX_AGENTS)
-            .handshakesAtOnce(HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors());
+    var acceptor = new Acceptor(config.agents(), MAX_AGENTS);
     parts.push(acceptor);
     var driver = new CoreDriver(config, meters, failure::complete);
     parts.push(driver);
+    var opening = new Opening(() -> driver.log().health().ready(), config.clock()::nowS);
+    int atOnce = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
+    var handshakes = new HandshakeQueue(atOnce, opening::lasts);
+    acceptor.handshakesIn(handshakes);
     acceptor.start(
         replica.credentials().context(peer -> peer.role() == Role.AGENT),
         Thread.ofVirtual().name("agent").factory(),
         Connection.handler(ToScheduler.parser(), driver.agents()));
-    yieldToElection(driver.log());
+    yieldWhile(() -> !driver.log().health().ready(), ELECTION_HEAD_START);
+    yieldWhile(handshakes::yields, DECISION_HEAD_START);
     config
         .counters()
         .forEach(source -> parts.push(new CounterPoller(source, driver::leads, driver::counted)));
@@ -102,9 +106,9 @@ public final class Scheduler implements AutoCloseable {
   }
 
   /** After a restart a stopped guest may be waiting for a leader, so that comes before the API. */
-  private static void yieldToElection(ReplicatedLog log) {
-    long until = System.nanoTime() + ELECTION_HEAD_START.toNanos();
-    while (log.health().state() == ReplicaHealth.State.ELECTING && System.nanoTime() - until < 0) {
+  private static void yieldWhile(BooleanSupplier needed, Duration longest) {
+    long until = System.nanoTime() + longest.toNanos();
+    while (needed.getAsBoolean() && System.nanoTime() - until < 0) {
       LockSupport.parkNanos(HEAD_START_POLL.toNanos());
     }
   }

@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +35,10 @@ class ConnectionTest {
     CertificateAuthority.open(folder).issue(List.of(SERVER, CLIENT));
     clientContext = Credentials.load(folder, CLIENT).context(SERVER::equals);
     acceptor = new Acceptor(new Address("127.0.0.1", 0), 4);
+    serve();
+  }
+
+  private void serve() throws IOException {
     acceptor.start(
         Credentials.load(folder, SERVER).context(CLIENT::equals),
         Thread.ofVirtual().factory(),
@@ -98,6 +104,45 @@ class ConnectionTest {
       kept.send(StringValue.of("still here"));
       assertThat(idle.events.take()).isEqualTo("still here");
     }
+  }
+
+  @Test
+  void aPressedPeerPassesThoseThatWaitForAnUnreadyServer() throws Exception {
+    var heldBack = new CountDownLatch(1);
+    var ready = new CompletableFuture<Boolean>();
+    var queue =
+        new HandshakeQueue(
+            1,
+            () -> {
+              heldBack.countDown();
+              return !ready.join();
+            });
+    acceptor.close();
+    acceptor = new Acceptor(new Address("127.0.0.1", 0), 8).handshakesIn(queue);
+    serve();
+    try (SecureSocket _ = dial()) {
+      server.connections.take();
+      assertThat(heldBack.getCount()).as("nobody waits until a pressed peer has come").isOne();
+    }
+
+    End other = new End();
+    try (Redialer _ = redial(new End(), true)) {
+      server.connections.take();
+      try (Redialer _ = redial(other, false)) {
+        heldBack.await();
+        try (Redialer _ = redial(new End(), true)) {
+          server.connections.take();
+          assertThat(other.connections).isEmpty();
+        }
+        ready.complete(true);
+        assertThat(other.connections.take().peer()).isEqualTo(SERVER);
+      }
+    }
+  }
+
+  private Redialer redial(End client, boolean pressed) {
+    var handler = Connection.handler(StringValue.parser(), client);
+    return Redialer.start(clientContext, null, address(), handler, () -> pressed);
   }
 
   private SecureSocket dial() throws IOException {

@@ -42,6 +42,18 @@ class WindDownTest {
     assertThat(events).containsOnly("ready");
   }
 
+  @Test
+  void itStopsGuestsAgainOnceItHasWon() {
+    drill.evacuate().until(() -> !drill.ledger().attempts().all().isEmpty());
+    windDown();
+    drill.pass(300);
+
+    requireNonNull(requireNonNull(drill.simulation.log.leader()).core()).carryOn();
+    drill.pass(300);
+
+    assertThat(events).endsWith("commit");
+  }
+
   private void windDown() {
     Replica leader = requireNonNull(drill.simulation.log.leader());
     requireNonNull(leader.core()).windDown(() -> events.add("ready"), leader.node.nowS());

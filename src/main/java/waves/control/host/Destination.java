@@ -14,6 +14,7 @@ final class Destination extends Side {
   /** The stopped guest of this name here was made for this attempt. */
   private boolean ours;
 
+  private boolean arrived;
   private boolean mayHaveRun;
   private boolean destroying;
   private double doneAtS = NEVER;
@@ -30,6 +31,15 @@ final class Destination extends Side {
     if (step == Step.ASSIGNED) {
       step = Step.PREPARED;
     }
+  }
+
+  void arrived() {
+    arrived = true;
+  }
+
+  @Override
+  boolean holdsStoppedGuest() {
+    return arrived && outcome == Outcome.UNDECIDED;
   }
 
   @Override

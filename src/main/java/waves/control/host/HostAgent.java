@@ -73,6 +73,16 @@ public final class HostAgent {
     return sides.all().isEmpty();
   }
 
+  /** Whether a guest stands still, here or at its source, until a scheduler is heard. */
+  public boolean holdsStoppedGuest() {
+    for (Side side : sides.all()) {
+      if (side.holdsStoppedGuest()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether waking it would come to nothing for as long as its hypervisor's guests stay. */
   public boolean resting() {
     return member != null
@@ -196,6 +206,13 @@ public final class HostAgent {
   public void prepared(long attempt, double nowS) {
     if (sides.get(attempt) instanceof Destination destination) {
       answer(attempt, _ -> destination.prepared(), nowS);
+    }
+  }
+
+  /** This host has the full state, and has confirmed that to the source. */
+  public void arrived(long attempt) {
+    if (sides.get(attempt) instanceof Destination destination) {
+      destination.arrived();
     }
   }
 

@@ -94,6 +94,9 @@ abstract sealed class Side permits Source, Destination {
 
   void inspected(GuestState state, double nowS) {}
 
+  /** Whether its guest stands still until this host hears the outcome. */
+  abstract boolean holdsStoppedGuest();
+
   /** How soon the leader should hear of this side again. */
   abstract double reportWithinS(double nowS);
 }

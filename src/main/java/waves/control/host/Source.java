@@ -215,6 +215,11 @@ final class Source extends Side {
   }
 
   @Override
+  boolean holdsStoppedGuest() {
+    return step == Step.READY && outcome == Outcome.UNDECIDED;
+  }
+
+  @Override
   double reportWithinS(double nowS) {
     if (step == Step.STOPPED || step == Step.READY) {
       return nowS - stoppedAtS < URGENT_FOR_S ? URGENT_REPORT_S : Timing.REPORT_S;

@@ -180,6 +180,12 @@ public final class Leader {
     lull.review(flights.undecided(), nowS);
   }
 
+  /** Ends a {@link #windDown}. */
+  public void carryOn() {
+    lull.handedOver();
+    roundSoon(Urgency.FOLLOW_UP);
+  }
+
   public void connected(String host) {
     roll.connected(host);
     roundSoon(Urgency.FOLLOW_UP);

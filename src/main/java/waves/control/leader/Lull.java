@@ -48,9 +48,13 @@ final class Lull {
     waiting.add(new Waiting(entry, then, nowS));
   }
 
-  /** Holds for the rest of the term. Runs at each {@link #review} that finds no guest stopped. */
+  /** Holds until {@link #handedOver}. Runs at each {@link #review} that finds no guest stopped. */
   void untilHandOver(Runnable ready) {
     handOver = ready;
+  }
+
+  void handedOver() {
+    handOver = null;
   }
 
   void review(Collection<Flight> undecided, double nowS) {

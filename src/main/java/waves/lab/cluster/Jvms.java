@@ -25,7 +25,11 @@ public final class Jvms {
           "-XX:MaxNewSize=64m",
           "-XX:MaxTenuringThreshold=1",
           "-XX:GCTimeRatio=4",
-          "-Djdk.pollerMode=1");
+          "-Djdk.pollerMode=1",
+          "-XX:Tier4InvocationThreshold=50000",
+          "-XX:Tier4MinInvocationThreshold=6000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=400000");
 
   /** Only the optimising compiler uses the processor's AES instructions. */
   private static final String ONLY_CIPHERS =

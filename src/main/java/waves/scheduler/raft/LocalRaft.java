@@ -188,6 +188,14 @@ final class LocalRaft {
                 REQUEST_TIMEOUT_MS));
   }
 
+  /** If it leads in this term, gives it up and stands for the next. */
+  void standAgain(long term) throws IOException {
+    if (leadsIn(term)) {
+      stepDown();
+      stand(term, term);
+    }
+  }
+
   /** If it still follows in {@code term}, stands at once for the term after {@code highest}. */
   void stand(long term, long highest) throws IOException {
     if (highest > term) {

@@ -12,7 +12,10 @@ import waves.net.ClusterFile;
  */
 public interface LogListener {
 
-  /** A committed entry. Indexes rise, with gaps. {@code term} is the term it was submitted in. */
+  /**
+   * A committed entry. Indexes rise, with gaps. {@code term} is the term it was appended in, or on
+   * the leader the one that it was submitted for.
+   */
   void apply(long index, long term, byte[] entry);
 
   /** This replica leads in {@code term}, and every entry of earlier terms has been applied. */
@@ -25,6 +28,12 @@ public interface LogListener {
   default void windDown(long term, Runnable ready) {
     ready.run();
   }
+
+  /**
+   * It stood again and won this term, the very next. The leadership goes on under the term that it
+   * began in, and has lost no entry.
+   */
+  default void ledOn(long term) {}
 
   /** That leadership is over. Its entries that are not applied yet may still be, or never. */
   void lostLeadership(long term);

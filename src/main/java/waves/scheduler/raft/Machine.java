@@ -1,10 +1,15 @@
 package waves.scheduler.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Machine extends BaseStateMachine {
   private static final long SNAPSHOT_EVERY_BYTES = 64 << 20;
 
+  /** A start replays an entry in about the time that it loads this much of a snapshot. */
+  private static final int SNAPSHOT_BYTES_AN_ENTRY = 1 << 10;
+
   private final LocalRaft raft;
   private final Guard guard;
   private final Delivery delivery;
@@ -40,11 +48,13 @@ final class Machine extends BaseStateMachine {
   private final Consumer<Throwable> onFailure;
 
   // Only Ratis's applying thread touches these.
-  private ByteString unfinished = ByteString.EMPTY;
+  private final List<ByteString> inLine = new ArrayList<>();
+  private final List<ByteString> aside = new ArrayList<>();
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
   private long announcedTerm;
 
+  private volatile long entriesBetweenSnapshots;
   private volatile boolean snapshotting;
   private volatile Snapshots.@Nullable Draft draft;
   private volatile boolean installing;
@@ -61,6 +71,7 @@ final class Machine extends BaseStateMachine {
     this.delivery = delivery;
     this.snapshots = snapshots;
     this.snapshotEveryEntries = snapshotEveryEntries;
+    entriesBetweenSnapshots = snapshotEveryEntries;
     this.onFailure = onFailure;
   }
 
@@ -104,10 +115,11 @@ final class Machine extends BaseStateMachine {
     failOnError(() -> {
       notifyTermIndexUpdated(logged.getTerm(), logged.getIndex());
       Piece piece = new Piece(logged.getTerm(), logged.getStateMachineLogEntry().getLogData());
-      unfinished = unfinished.concat(piece.body());
+      List<ByteString> unfinished = piece.isAside() ? aside : inLine;
+      unfinished.add(piece.body());
       if (piece.isLast()) {
-        byte[] entry = unfinished.toByteArray();
-        unfinished = ByteString.EMPTY;
+        byte[] entry = ByteString.copyFrom(unfinished).toByteArray();
+        unfinished.clear();
         delivery.apply(logged.getIndex(), logged.getTerm(), entry);
         snapshotIfDue(entry.length);
       }
@@ -121,7 +133,7 @@ final class Machine extends BaseStateMachine {
     Preconditions.checkState(index == last.getIndex() + 1, "entry %s follows %s", index, last);
     if (term != last.getTerm()) {
       // The leader fell in the middle of a large entry.
-      unfinished = ByteString.EMPTY;
+      dropUnfinished();
     }
     updateLastAppliedTermIndex(term, index);
   }
@@ -179,7 +191,10 @@ final class Machine extends BaseStateMachine {
     boolean overtaken =
         installing || (latest != null && latest.getIndex() >= written.end().getIndex());
     if (!overtaken) {
-      failOnError(() -> snapshots.publish(written));
+      failOnError(() -> {
+        snapshots.publish(written);
+        spaceBy(requireNonNull(snapshots.getLatestSnapshot()));
+      });
     }
     draft = null;
     snapshotting = false;
@@ -211,16 +226,29 @@ final class Machine extends BaseStateMachine {
       try (InputStream in = Snapshots.open(snapshot)) {
         delivery.restore(in);
       }
-      unfinished = ByteString.EMPTY;
+      dropUnfinished();
       setLastAppliedTermIndex(snapshot.getTermIndex());
+      spaceBy(snapshot);
     }
   }
 
+  private void spaceBy(SingleFileSnapshotInfo latest) throws IOException {
+    long bytes = Files.size(latest.getFile().getPath());
+    entriesBetweenSnapshots = Math.max(snapshotEveryEntries, bytes / SNAPSHOT_BYTES_AN_ENTRY);
+  }
+
+  private void dropUnfinished() {
+    inLine.clear();
+    aside.clear();
+  }
+
+  /** A snapshot holds no pieces, so it waits for an entry that is part way. */
   private void snapshotIfDue(int entryBytes) {
     entriesSinceSnapshot++;
     bytesSinceSnapshot += entryBytes;
     if (snapshotting
-        || (entriesSinceSnapshot < snapshotEveryEntries
+        || !aside.isEmpty()
+        || (entriesSinceSnapshot < entriesBetweenSnapshots
             && bytesSinceSnapshot < SNAPSHOT_EVERY_BYTES)) {
       return;
     }

@@ -39,11 +39,12 @@ public final class RatisLog implements ReplicatedLog {
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
   private static final long LEAST_FREE_BYTES = 1 << 20;
 
+  private final String id;
   private final Path folder;
   private final LocalRaft raft = new LocalRaft();
-  private final Submitter submitter = new Submitter(raft);
+  private final Submitter submitter;
   private final Soundings soundings = new Soundings();
-  private final Tenure tenure = new Tenure(raft, soundings);
+  private final Tenure tenure;
   private final Elections elections;
   private final MarkFile mark;
   private final Guard guard;
@@ -61,7 +62,7 @@ public final class RatisLog implements ReplicatedLog {
   private String lastDetail = "";
 
   private RatisLog(ReplicaConfig config, LogListener listener) throws IOException {
-    String id = config.cluster().scheduler(config.id()).id();
+    id = config.cluster().scheduler(config.id()).id();
     // Under its id, so that another replica's disk looks empty rather than intact.
     folder = Files.createDirectories(config.dataFolder().resolve(id));
     mendTermFile(folder);
@@ -69,6 +70,8 @@ public final class RatisLog implements ReplicatedLog {
     guard = new Guard(id, raft, mark, this::fail);
     this.listener = listener;
     delivery = new Delivery(listener, raft);
+    submitter = new Submitter(raft, delivery);
+    tenure = new Tenure(raft, soundings, submitter, delivery);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
     machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
@@ -129,6 +132,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean submitAside(long term, byte[] entry) {
+    return stoppedBecause.get() == null && submitter.submitAside(term, entry);
+  }
+
+  @Override
   public Optional<String> leaderHint() {
     return stoppedBecause.get() == null ? elections.leader() : Optional.empty();
   }
@@ -163,6 +171,7 @@ public final class RatisLog implements ReplicatedLog {
     }
     return elections
         .leader()
+        .filter(leader -> !leader.equals(id))
         .map(leader -> health(State.FOLLOWER, "following " + leader, List.of()))
         .orElseGet(() -> health(State.ELECTING, "no leader is known", List.of()));
   }
@@ -265,7 +274,7 @@ public final class RatisLog implements ReplicatedLog {
         throw new IOException("the disk of " + folder + " is full or gone");
       }
       peers.follow(guard.members());
-      tenure.review(submitter.spoiledTerm(), peers.refusedTerm(), listener);
+      tenure.review(peers.refusedTerm());
       elections.review();
       peers.hurry(elections.doubts() || tenure.doubts());
       if (machine.hasDraft()) {

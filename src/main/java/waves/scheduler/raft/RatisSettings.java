@@ -90,7 +90,8 @@ final class RatisSettings {
 
   private static void log(RaftProperties properties, Path storage) {
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    // A start reads every file that is left, and only whole files are dropped.
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("2MB"));
     // The Intake orders appends. Ratis's own queue takes two with one first index for the same.
@@ -114,7 +115,7 @@ final class RatisSettings {
     Snapshot.setRetentionFileNum(properties, 2);
     // A dead replica must not keep the others' logs from shrinking.
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgePreservationLogNum(properties, everyEntries / 20);
+    Log.setPurgePreservationLogNum(properties, everyEntries / 2);
     Log.setPurgeGap(properties, 1);
   }
 

@@ -20,7 +20,7 @@ public record ReplicaConfig(
     Path dataFolder,
     Path runtimeFolder,
     int snapshotEveryEntries) {
-  public static final int SNAPSHOT_EVERY_ENTRIES = 20_000;
+  public static final int SNAPSHOT_EVERY_ENTRIES = 2_000;
 
   public ReplicaConfig(
       ClusterFile cluster,

@@ -14,15 +14,21 @@ public interface ReplicatedLog extends AutoCloseable {
   int MAX_ENTRY_BYTES = 64 << 20;
 
   /**
-   * Appends an entry if this replica leads in {@code term}, after all that were submitted before
-   * it. The entry is never forwarded, retried or appended in another term. Success shows as {@link
-   * LogListener#apply}. The entries of one term that commit are a prefix of those accepted here.
-   * The array must not be changed afterwards.
+   * Appends an entry if the leadership that began in {@code term} still lasts, after all that were
+   * submitted before it. The entry is never forwarded, retried or appended by another leadership.
+   * Success shows as {@link LogListener#apply}. The entries of one leadership that commit are a
+   * prefix of those accepted here. The array must not be changed afterwards.
    *
    * @return false if the entry was dropped because that leadership is over; {@link
    *     LogListener#lostLeadership} has been or will be called
    */
   boolean submit(long term, byte[] entry);
+
+  /**
+   * As {@link #submit}, for an entry that may be overtaken. A long one is replicated a piece at a
+   * time between the others, and takes its place in the log when its last piece does.
+   */
+  boolean submitAside(long term, byte[] entry);
 
   /** The scheduler last known to lead. A hint for clients, which proves nothing. */
   Optional<String> leaderHint();

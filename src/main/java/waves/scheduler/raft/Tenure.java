@@ -17,6 +17,8 @@ final class Tenure {
 
   private final LocalRaft raft;
   private final Soundings soundings;
+  private final Submitter submitter;
+  private final Delivery delivery;
   private long term;
   private long sinceMs;
   private int ticksWithoutMajority;
@@ -27,7 +29,9 @@ final class Tenure {
   private DiskLag lag = new DiskLag();
   private volatile long distrustedUntilMs = Long.MIN_VALUE;
 
-  Tenure(LocalRaft raft, Soundings soundings) {
+  Tenure(LocalRaft raft, Soundings soundings, Submitter submitter, Delivery delivery) {
+    this.submitter = submitter;
+    this.delivery = delivery;
     this.soundings = soundings;
     this.raft = raft;
   }
@@ -36,7 +40,8 @@ final class Tenure {
    * Steps down if it cannot commit, and stands again if this term has dropped an entry, or a
    * restarted replica refuses it.
    */
-  void review(long spoiledTerm, long refusedTerm, LogListener listener) {
+  void review(long refusedTerm) {
+    boolean renewing = submitter.renewing();
     if (!raft.leads()) {
       ticksWithoutMajority = 0;
       return;
@@ -59,14 +64,21 @@ final class Tenure {
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
         LOG.warn("stepping down in term {}: its disk is slower than the others'", term);
         stepDownForDisk();
-      } else if (raft.logEnd().getTerm() == term
-          && (term <= spoiledTerm || (term <= refusedTerm && isWoundDown(listener)))) {
-        LOG.info("standing again, since term {} cannot go on", term);
-        raft.stepDown();
-        raft.stand(term, term);
+      } else if (!renewing && raft.logEnd().getTerm() == term) {
+        standAgainIfNeeded(refusedTerm);
       }
     } catch (IOException e) {
       LOG.debug("the leadership ended by itself", e);
+    }
+  }
+
+  private void standAgainIfNeeded(long refusedTerm) throws IOException {
+    if (submitter.isSpoiled(term)) {
+      LOG.info("standing again, since term {} cannot go on", term);
+      raft.standAgain(term);
+    } else if (term <= refusedTerm && isWoundDown()) {
+      LOG.info("standing again, since a restarted replica refuses term {}", term);
+      submitter.renew(term);
     }
   }
 
@@ -81,9 +93,9 @@ final class Tenure {
   }
 
   /** It asks at every tick, since the listener may not know yet that it leads. */
-  private boolean isWoundDown(LogListener listener) {
+  private boolean isWoundDown() {
     CompletableFuture<Boolean> ofThisTerm = woundDown;
-    listener.windDown(term, () -> ofThisTerm.complete(true));
+    delivery.windDown(term, () -> ofThisTerm.complete(true));
     return ofThisTerm.isDone() || ++ticksWindingDown * TICK_MS >= LONGEST_WIND_DOWN_MS;
   }
 

@@ -163,6 +163,30 @@ class HostAgentTest {
   }
 
   @Test
+  void aSourceHoldsAStoppedGuestFromReadyUntilTheOutcome() {
+    stopped();
+    assertThat(agent.holdsStoppedGuest()).as("it can still resume the guest alone").isFalse();
+    agent.confirmed(ID, 1.1);
+    agent.wake(100);
+    assertThat(agent.holdsStoppedGuest()).isTrue();
+    tell(true, Outcome.COMMITTED, 101);
+    assertThat(agent.holdsStoppedGuest()).isFalse();
+  }
+
+  @Test
+  void aDestinationHoldsAStoppedGuestFromItsConfirmationUntilTheOutcome() {
+    welcome();
+    tell(false, Outcome.UNDECIDED, 0);
+    agent.prepared(ID, 0);
+    assertThat(agent.holdsStoppedGuest()).isFalse();
+    agent.arrived(ID);
+    agent.wake(100);
+    assertThat(agent.holdsStoppedGuest()).isTrue();
+    tell(false, Outcome.COMMITTED, 101);
+    assertThat(agent.holdsStoppedGuest()).isFalse();
+  }
+
+  @Test
   void anOldAbortResumesNothing() {
     welcome();
     tell(Assignments.newBuilder().addAttempts(attempt(true, 1, Outcome.ABORTED)), 1);

@@ -147,8 +147,6 @@ final class Cluster implements AutoCloseable {
 
   private Optional<String> currentLeader() {
     long term = running.values().stream().mapToLong(r -> r.log().health().term()).max().orElse(0);
-    return running.keySet().stream()
-        .filter(id -> term > 0 && journal(id).leadingTerm() == term)
-        .findFirst();
+    return running.keySet().stream().filter(id -> journal(id).leadsIn(term)).findFirst();
   }
 }

@@ -15,6 +15,8 @@ final class Journal implements LogListener {
   private final List<String> entries = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private long leadingTerm;
+  private long latestTerm;
+  private int snapshots;
   private long woundDownTerm;
 
   static String describe(byte[] entry) {
@@ -45,6 +47,16 @@ final class Journal implements LogListener {
   public synchronized void becameLeader(long term) {
     events.add("leads after " + entries.size());
     leadingTerm = term;
+    latestTerm = term;
+  }
+
+  @Override
+  public synchronized void ledOn(long term) {
+    latestTerm = term;
+  }
+
+  synchronized boolean leadsIn(long term) {
+    return leadingTerm != 0 && latestTerm == term;
   }
 
   synchronized long woundDownTerm() {
@@ -65,8 +77,13 @@ final class Journal implements LogListener {
     leadingTerm = 0;
   }
 
+  synchronized int snapshots() {
+    return snapshots;
+  }
+
   @Override
-  public Snapshot snapshot() {
+  public synchronized Snapshot snapshot() {
+    snapshots++;
     List<String> captured = entries();
     return out -> out.write(String.join("\n", captured).getBytes(UTF_8));
   }

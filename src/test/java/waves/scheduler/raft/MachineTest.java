@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MachineTest {
+  private static final int SNAPSHOT_EVERY = 10;
+
   private final Journal journal = new Journal();
   private final MarkFile mark;
   private final Machine machine;
@@ -28,7 +30,7 @@ class MachineTest {
             new Guard("s0", raft, mark, journal::failed),
             new Delivery(journal, raft),
             new Snapshots(folder),
-            1000,
+            SNAPSHOT_EVERY,
             journal::failed);
   }
 
@@ -48,10 +50,31 @@ class MachineTest {
   }
 
   @Test
-  void anEntryOfANewerFormatStopsTheReplica() {
-    Piece newer = new Piece(1, ByteString.copyFrom(new byte[] {2, 0}));
+  void anEntrySetAsideTakesThePlaceOfItsLastPieceInOneTerm() {
+    byte[] large = new byte[Piece.MAX_BODY_BYTES + 1];
+    apply(0, Piece.aside(1, "abandoned".repeat(large.length).getBytes(UTF_8), 0));
+    apply(1, Piece.aside(2, large, 0));
+    apply(2, Piece.split(2, "between".getBytes(UTF_8)).getFirst());
+    apply(3, Piece.aside(2, large, Piece.MAX_BODY_BYTES));
 
-    assertThatThrownBy(() -> apply(0, newer)).hasMessageContaining("format 2");
+    assertThat(journal.entries()).containsExactly("between", Journal.describe(large));
+  }
+
+  @Test
+  void noSnapshotIsTakenAmongThePiecesOfAnEntrySetAside() {
+    apply(0, Piece.aside(1, new byte[1 << 20], 0));
+    for (int index = 1; index <= SNAPSHOT_EVERY; index++) {
+      apply(index, Piece.split(1, new byte[1]).getFirst());
+    }
+
+    assertThat(journal.snapshots()).isZero();
+  }
+
+  @Test
+  void anEntryOfANewerFormatStopsTheReplica() {
+    Piece newer = new Piece(1, ByteString.copyFrom(new byte[] {3, 0}));
+
+    assertThatThrownBy(() -> apply(0, newer)).hasMessageContaining("format 3");
 
     assertThat(journal.failure).isDone();
     assertThat(journal.entries()).isEmpty();

@@ -9,6 +9,8 @@ import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -115,14 +117,72 @@ class ReplicatedLogIT {
       assertThat(cluster.log(follower).leaderHint()).contains(leader);
       assertThat(cluster.log(follower).submit(term, new byte[1])).isFalse();
 
-      cluster.stop(follower);
-      cluster.network.wipe(follower);
+      // Only this replica has the entry, so it alone can lead the two when the other is back.
+      cluster.stop(cluster.followers().toArray(String[]::new));
+      cluster.log(leader).submit(term, new byte[1]);
+      await().until(() -> cluster.journal(leader).leadingTerm() == 0);
       cluster.start(follower);
       cluster.awaitAgreement();
 
-      assertThat(cluster.journal(leader).woundDownTerm()).isEqualTo(term);
       assertThat(cluster.journal(cluster.leader()).leadingTerm()).isGreaterThan(term);
       assertThat(cluster.log(cluster.leader()).submit(term, new byte[1])).isFalse();
+      assertThat(cluster.log(leader).submit(term, new byte[1])).isFalse();
+    }
+  }
+
+  @Test
+  void aLeadershipOutlastsTheElectionThatRepairsAReplica() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String leader = cluster.leader();
+      Journal journal = cluster.journal(leader);
+      long term = journal.leadingTerm();
+      long raftTerm = cluster.log(leader).health().term();
+      List<String> events = journal.events();
+      String follower = cluster.followers().getFirst();
+      cluster.stop(follower);
+      cluster.network.wipe(follower);
+      cluster.start(follower);
+
+      List<String> inLine = new ArrayList<>();
+      List<String> aside = new ArrayList<>();
+      await()
+          .until(() -> {
+            inLine.add("entry " + inLine.size());
+            assertThat(cluster.log(leader).submit(term, inLine.getLast().getBytes(UTF_8))).isTrue();
+            if (journal.entries().containsAll(aside)) {
+              byte[] large = Arrays.copyOf(inLine.getLast().getBytes(UTF_8), 2 << 20);
+              aside.add(Journal.describe(large));
+              assertThat(cluster.log(leader).submitAside(term, large)).isTrue();
+            }
+            return cluster.log(leader).health().term() > raftTerm && !journal.leadsIn(raftTerm);
+          });
+      await().until(() -> journal.entries().size() == inLine.size() + aside.size());
+      cluster.awaitAgreement();
+
+      assertThat(journal.woundDownTerm()).isEqualTo(term);
+      assertThat(journal.events()).isEqualTo(events);
+      assertThat(journal.entries()).containsSubsequence(inLine).containsSubsequence(aside);
+    }
+  }
+
+  @Test
+  void entriesOvertakeALongOneThatIsSetAside() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String leader = cluster.leader();
+      Journal journal = cluster.journal(leader);
+      byte[] large = new byte[8 << 20];
+      new Random(1).nextBytes(large);
+      cluster.log(leader).submitAside(journal.leadingTerm(), large);
+      cluster.write(Cluster.SNAPSHOT_EVERY + 1);
+      await().until(() -> journal.entries().contains(Journal.describe(large)));
+      assertThat(journal.entries().getFirst()).isEqualTo(cluster.acknowledged.getFirst());
+      cluster.awaitAgreement();
+
+      // A snapshot fell due among its pieces.
+      cluster.stop(leader);
+      cluster.start(leader);
+      cluster.awaitAgreement();
+      assertThat(cluster.journal(leader).entries()).containsOnlyOnce(Journal.describe(large));
     }
   }
 

@@ -8,12 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import javax.net.ssl.SSLContext;
+import waves.control.proto.Attempt;
 import waves.control.proto.ToAgent;
 import waves.net.ClusterFile;
 import waves.net.Connection;
@@ -28,7 +30,8 @@ import waves.world.World;
 
 /**
  * A process full of {@link PaperHost}s, which share one thread. It prints the newest term that has
- * leased any bytes and the rate that is leased, and ends when its input does.
+ * leased any bytes, the rate that is leased and the guests that wait for an outcome, and ends when
+ * its input does.
  */
 public final class Crowd {
   private static final double PRINT_EVERY_S = 0.02;
@@ -39,6 +42,8 @@ public final class Crowd {
   private final Semaphore dialling = new Semaphore(MOST_DIALLING);
   private final long beganNanos = System.nanoTime();
   private final World world;
+  private final Map<String, PaperHost> byName = new ConcurrentHashMap<>();
+  private final Set<Long> stopped = new HashSet<>();
 
   private Crowd(World world) {
     this.world = world;
@@ -50,7 +55,7 @@ public final class Crowd {
     Thread.ofPlatform().start(Crowd::endWithInput);
     var crowd =
         new Crowd(new BigHall(Integer.parseInt(args[1]), Integer.parseInt(args[2])).world());
-    var _ = crowd.after(0, crowd::print);
+    crowd.keepPrinting(0);
     crowd.start(
         ClusterFile.read(Path.of(args[0])), Integer.parseInt(args[3]), Integer.parseInt(args[4]));
   }
@@ -70,11 +75,13 @@ public final class Crowd {
     for (int i = index; i < hosts.size(); i += crowds) {
       String name = hosts.get(i).name();
       var host = new PaperHost(this, name, byHost.getOrDefault(name, List.of()));
+      byName.put(name, host);
       SSLContext tls =
           Credentials.load(cluster.credentials(), Identity.agent(name)).context(_ -> true);
       for (ClusterFile.Scheduler to : cluster.schedulers()) {
         dialling.acquireUninterruptibly();
-        Redialer.start(tls, null, to.agent(), Connection.handler(ToAgent.parser(), host));
+        Redialer.start(
+            tls, null, to.agent(), Connection.handler(ToAgent.parser(), host), host::pressed);
       }
       host.start();
     }
@@ -82,6 +89,20 @@ public final class Crowd {
 
   void opened() {
     dialling.release();
+  }
+
+  /** The final copy is through. Only a destination in this process learns of it. */
+  void confirmed(Attempt attempt, double nowS) {
+    PaperHost destination = byName.get(attempt.getDestination());
+    if (destination != null) {
+      destination.arrived(attempt);
+      stopped.add(attempt.getId());
+      print(nowS);
+    }
+  }
+
+  void resumed(Attempt attempt) {
+    stopped.remove(attempt.getId());
   }
 
   double nowS() {
@@ -113,7 +134,16 @@ public final class Crowd {
       bytesPerS += leased;
       term = leased > 0 ? Math.max(term, host.term()) : term;
     }
-    System.out.println(term + " " + bytesPerS);
-    var _ = after(PRINT_EVERY_S, this::print);
+    System.out.println(term + " " + bytesPerS + " " + stopped.size());
+  }
+
+  private void keepPrinting(double delayS) {
+    var _ =
+        after(
+            delayS,
+            nowS -> {
+              print(nowS);
+              keepPrinting(PRINT_EVERY_S);
+            });
   }
 }

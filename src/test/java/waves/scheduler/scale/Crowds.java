@@ -13,6 +13,7 @@ final class Crowds {
 
   private final long[] terms;
   private final double[] rates;
+  private final int[] stopped;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private double leasedBytes;
   private long countedNanos = System.nanoTime();
@@ -21,6 +22,7 @@ final class Crowds {
     int count = Math.ceilDiv(hosts, MOST_HOSTS);
     terms = new long[count];
     rates = new double[count];
+    stopped = new int[count];
     for (int i = 0; i < count; i++) {
       int index = i;
       Process process =
@@ -50,6 +52,19 @@ final class Crowds {
     leasedBytes();
     terms[index] = Long.parseLong(words[0]);
     rates[index] = Double.parseDouble(words[1]);
+    stopped[index] = Integer.parseInt(words[2]);
+    notifyAll();
+  }
+
+  /** Waits until some guest waits for an outcome, or until none does. */
+  synchronized void awaitStoppedGuest(boolean some) throws InterruptedException {
+    while (hasStoppedGuest() != some) {
+      wait();
+    }
+  }
+
+  synchronized boolean hasStoppedGuest() {
+    return Arrays.stream(stopped).sum() > 0;
   }
 
   /** The newest term in which any agent holds a rate. */

@@ -1,10 +1,12 @@
 package waves.scheduler.scale;
 
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static waves.scheduler.counters.CounterSource.MIGRATION_OCTETS;
 import static waves.scheduler.counters.CounterSource.OCTETS;
 import static waves.scheduler.counters.CounterSource.SPEED;
 
+import com.google.common.io.MoreFiles;
 import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.IOException;
@@ -76,6 +78,18 @@ final class Keeper {
         Timetable.await(timetable.end());
       }
     }
+  }
+
+  /** Kills the scheduler, without waiting. */
+  void cutPower() {
+    process.destroyForcibly();
+  }
+
+  /** Starts it with no high-water mark, as after a reboot. */
+  void restorePower() throws IOException {
+    process.onExit().join();
+    MoreFiles.deleteDirectoryContents(own("first").resolve("run"), ALLOW_INSECURE);
+    process = start("first");
   }
 
   private Path own(String disk) {

@@ -34,6 +34,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   private final Map<Long, FluidCopy> copies = new HashMap<>();
   private @Nullable Future<?> alarm;
   private long term;
+  private volatile boolean pressed;
 
   PaperHost(Crowd crowd, String name, List<Vm> vms) {
     this.crowd = crowd;
@@ -46,9 +47,17 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     soon(agent::start);
   }
 
+  boolean pressed() {
+    return pressed;
+  }
+
   /** The term of the newest grant that it has had. */
   long term() {
     return term;
+  }
+
+  void arrived(Attempt attempt) {
+    soon(_ -> agent.arrived(attempt.getId()));
   }
 
   double leasedBytesPerS(double nowS) {
@@ -142,7 +151,15 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   public void stop(Attempt attempt) {
     house(attempt, GuestState.PAUSED);
     double finalS = copy(attempt).stop(crowd.nowS());
-    var _ = crowd.after(finalS, nowS -> agent.confirmed(attempt.getId(), nowS));
+    var _ =
+        crowd.after(
+            finalS,
+            nowS -> {
+              if (copies.containsKey(attempt.getId())) {
+                crowd.confirmed(attempt, nowS);
+              }
+              soon(atS -> agent.confirmed(attempt.getId(), atS));
+            });
   }
 
   @Override
@@ -173,6 +190,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   @Override
   public void resume(Attempt attempt) {
+    crowd.resumed(attempt);
     house(attempt, GuestState.RUNNING);
     soon(nowS -> agent.carriedOut(attempt.getId(), true, nowS));
   }
@@ -200,6 +218,12 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   private void soon(DoubleConsumer event) {
-    var _ = crowd.after(0, event);
+    var _ =
+        crowd.after(
+            0,
+            nowS -> {
+              event.accept(nowS);
+              pressed = agent.holdsStoppedGuest();
+            });
   }
 }

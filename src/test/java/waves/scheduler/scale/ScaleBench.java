@@ -87,7 +87,7 @@ public final class ScaleBench {
     }
   }
 
-  private static void fail(Throwable cause) {
+  static void fail(Throwable cause) {
     cause.printStackTrace();
     System.exit(1);
   }
@@ -326,7 +326,7 @@ public final class ScaleBench {
         1000 * tookS.getLast());
   }
 
-  private static double untilS(Callable<Boolean> done) throws Exception {
+  static double untilS(Callable<Boolean> done) throws Exception {
     double beganS = nowS();
     while (!done.call()) {
       if (nowS() - beganS > PATIENCE_S) {
@@ -337,13 +337,13 @@ public final class ScaleBench {
     return nowS() - beganS;
   }
 
-  private static double timeS(Callable<?> call) throws Exception {
+  static double timeS(Callable<?> call) throws Exception {
     double beganS = nowS();
     call.call();
     return nowS() - beganS;
   }
 
-  private static boolean sleep(double seconds) throws InterruptedException {
+  static boolean sleep(double seconds) throws InterruptedException {
     Thread.sleep(Duration.ofNanos((long) (seconds * 1e9)));
     return true;
   }
