@@ -150,8 +150,10 @@ final class Incarnation implements HostEffects, Closeable {
   }
 
   @Override
-  public void lease(Attempt attempt, List<Lane> lanes, double untilS) {
-    sending(attempt).lease(lanes, untilS);
+  public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
+    Sending sending = sending(attempt);
+    sending.lease(lanes, untilS);
+    return sending.owedUntilS();
   }
 
   @Override
@@ -180,13 +182,14 @@ final class Incarnation implements HostEffects, Closeable {
   }
 
   @Override
-  public void closeStream(Attempt attempt) {
+  public double closeStream(Attempt attempt) {
     neverResumed.remove(attempt.getId());
     Transfer transfer = transfers.remove(attempt.getId());
     if (transfer != null) {
       transfer.close();
       collectAtS = clock.nowS() + COLLECT_AFTER_S;
     }
+    return transfer instanceof Sending sending ? sending.owedUntilS() : NOTHING_OWED;
   }
 
   @Override

@@ -52,6 +52,10 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     stream.lease(leases);
   }
 
+  double owedUntilS() {
+    return stream.owedUntilS();
+  }
+
   void start() {
     started = true;
     inOrder(() -> {

@@ -12,8 +12,11 @@ public record Tuning(double windowS, long leastAllowanceBytes) {
 
   public static final double DEFAULT_WINDOW_S = 0.005;
 
-  /** Allowances then stay under 2% of a budget, unless the operator has asked for more. */
-  private static final double MOST_WINDOW_S = 0.017;
+  /**
+   * The widest window, and the longest stall that a lane makes up for. Bursts then stay under 2% of
+   * a budget, unless the operator has asked for more.
+   */
+  public static final double MOST_BURST_S = 0.017;
 
   /** The allowance of a lane that is open and has no rate. It only keeps the connection. */
   public long idleAllowanceBytes() {
@@ -22,7 +25,7 @@ public record Tuning(double windowS, long leastAllowanceBytes) {
 
   /** How far the window may grow. */
   public double mostWindowS() {
-    return Math.max(windowS, MOST_WINDOW_S);
+    return Math.max(windowS, MOST_BURST_S);
   }
 
   /** For a cluster in which one real byte stands for {@code scale} modelled ones. */

@@ -149,8 +149,9 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
-  public void lease(Attempt attempt, List<Lane> lanes, double untilS) {
+  public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
     stream(attempt).lease(lanes, untilS);
+    return NOTHING_OWED;
   }
 
   @Override
@@ -196,7 +197,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
-  public void closeStream(Attempt attempt) {
+  public double closeStream(Attempt attempt) {
     Stream stream = outgoing(attempt);
     if (stream != null) {
       outgoing.remove(stream);
@@ -205,6 +206,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     if (incoming.remove(attempt.getId())) {
       halls.refreshStreamOf(attempt);
     }
+    return NOTHING_OWED;
   }
 
   @Override

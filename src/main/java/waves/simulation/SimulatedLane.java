@@ -53,8 +53,7 @@ final class SimulatedLane {
     leasedBytesPerS = next.getBytesPerS();
     allowanceBytes = next.getAllowanceBytes();
     payloadShare =
-        new WireCost(scale, next.getMtu())
-            .payloadShare(next.getBytesPerS(), (double) next.getAllowanceBytes());
+        new WireCost(scale, next.getMtu()).payloadShare((double) next.getAllowanceBytes());
     if (!stuck) {
       savedBytes = Math.min(savedBytes, (double) next.getAllowanceBytes());
     }

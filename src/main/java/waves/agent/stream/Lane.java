@@ -22,7 +22,7 @@ final class Lane {
 
   final OutgoingStream stream;
   final Route route;
-  final Pacer pacer = new Pacer();
+  final Pacer pacer;
   final WireCost cost;
 
   private final Condition changed;
@@ -31,7 +31,8 @@ final class Lane {
   private boolean starved;
   private boolean closed;
 
-  Lane(OutgoingStream stream, Route route) {
+  Lane(OutgoingStream stream, Route route, double owedUntilS) {
+    this.pacer = new Pacer(owedUntilS);
     this.stream = stream;
     this.route = route;
     this.cost = new WireCost(stream.settings.scale(), route.mtu());
@@ -41,7 +42,7 @@ final class Lane {
   /** Opens as many connections as the rate needs. They stay when it falls. */
   void renew(Lease lease) {
     if (pacer.renew(lease, stream.settings.nowS())) {
-      fullPayloadBytes = cost.fullPayloadBytes(lease.bytesPerS(), lease.allowanceBytes());
+      fullPayloadBytes = cost.fullPayloadBytes(lease.allowanceBytes());
       double needed = Math.ceil(lease.bytesPerS() / cost.scale() / BYTES_PER_S_A_CONNECTION);
       while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
         strands.add(Strand.start(this, strands.size()));
@@ -135,6 +136,7 @@ final class Lane {
 
   void close() {
     closed = true;
+    pacer.renew(Lease.NONE, stream.settings.nowS());
     each(LaneConnection::close);
     wake();
   }

@@ -3,7 +3,7 @@ package waves.agent.stream;
 /**
  * What a stream may send on one link, in modelled wire bytes.
  *
- * @param allowanceBytes the most that may be saved up or unacknowledged, the two together
+ * @param allowanceBytes the most that may be unacknowledged, or land in a second beyond the rate
  * @param untilS on the agent's clock; nothing is written from then on
  */
 public record Lease(double bytesPerS, double allowanceBytes, double untilS) {

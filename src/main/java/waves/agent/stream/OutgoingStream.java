@@ -56,6 +56,7 @@ public final class OutgoingStream implements Closeable {
   private final Map<Route, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, Double> closedLanesBytes = new HashMap<>();
   private double closedLanesGivenBytes;
+  private double owedUntilS = Double.NEGATIVE_INFINITY;
   private double heardAtS = Double.NEGATIVE_INFINITY;
   private volatile @Nullable ReadableByteChannel hypervisor;
   private double takenAtS = Double.NEGATIVE_INFINITY;
@@ -98,6 +99,7 @@ public final class OutgoingStream implements Closeable {
         if (!leases.containsKey(route)) {
           lane.close();
           dropped.add(lane);
+          owedUntilS = Math.max(owedUntilS, lane.pacer.owedUntilS());
           closedLanesGivenBytes += lane.pacer.givenBytes();
           closedLanesBytes.merge(route.link(), lane.pacer.spentBytes(), Double::sum);
         }
@@ -105,13 +107,27 @@ public final class OutgoingStream implements Closeable {
       lanes.keySet().retainAll(leases.keySet());
       if (!closed) {
         leases.forEach((route, lease) ->
-            lanes.computeIfAbsent(route, _ -> new Lane(this, route)).renew(lease));
+            lanes.computeIfAbsent(route, _ -> new Lane(this, route, owedUntilS)).renew(lease));
       }
       planReading();
     } finally {
       lock.unlock();
     }
     dropped.forEach(Lane::awaitSilence);
+  }
+
+  /** Until when the rates that its lanes have lost must not go to others. See {@link Pacer}. */
+  public double owedUntilS() {
+    lock.lock();
+    try {
+      double untilS = owedUntilS;
+      for (Lane lane : lanes.values()) {
+        untilS = Math.max(untilS, lane.pacer.owedUntilS());
+      }
+      return untilS;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Says how many more modelled bytes the hypervisor has, at least. It is only a hint. */

@@ -1,17 +1,34 @@
 package waves.agent.stream;
 
+import static waves.control.Tuning.MOST_BURST_S;
+
 /**
- * A lane's token bucket. It starts empty, fills only while the lease is live, and keeps tokens plus
- * unacknowledged bytes within the allowance. So whenever the bytes land, those that land in any
- * interval are at most the allowance plus what the leases gave in that interval.
+ * A lane's token bucket. It starts empty, fills only while the lease is live, and never has more
+ * unacknowledged than the allowance. Whenever the bytes land, those that land in any second are at
+ * most the allowance plus the lane's rate over that second.
+ *
+ * <p>Tokens that a late ack or timer kept it from spending may be spent later, as far as its {@link
+ * Stalls} allow. That counts on the rate to come, so a lane that loses rate may owe some time.
  */
 final class Pacer {
+
+  /** How soon a lane that is falling behind again asks whether it may go on. */
+  private static final double RETRY_S = 0.001;
+
+  private final Stalls stalls = new Stalls();
   private Lease lease = Lease.NONE;
-  private double filledAtS = Double.NEGATIVE_INFINITY;
+  private double filledAtS;
+  private double owedUntilS;
   private double tokens;
   private double givenBytes;
   private double spentBytes;
   private double settledBytes;
+
+  /** It gains nothing while an earlier lane on its link may still owe. */
+  Pacer(double owedUntilS) {
+    this.owedUntilS = owedUntilS;
+    filledAtS = owedUntilS;
+  }
 
   /** Returns whether that does more than prolong a live lease. */
   boolean renew(Lease next, double nowS) {
@@ -20,9 +37,38 @@ final class Pacer {
             && next.bytesPerS() == lease.bytesPerS()
             && next.allowanceBytes() == lease.allowanceBytes();
     fill(nowS);
+    if (next.bytesPerS() < lease.bytesPerS() || next.untilS() < lease.untilS()) {
+      stalls.slowTo(next.bytesPerS());
+      if (spareBytes(next) < 0) {
+        fallBehind();
+      }
+    }
     lease = next;
     fill(nowS);
     return !prolongs;
+  }
+
+  /** Gives up all that it has made up for, and pays what is missing from the old rate. */
+  private void fallBehind() {
+    double owedBytes = -spareBytes(Lease.NONE);
+    stalls.clear();
+    tokens = 0;
+    givenBytes += owedBytes;
+    if (lease.bytesPerS() > 0) {
+      filledAtS += owedBytes / lease.bytesPerS();
+      owedUntilS = filledAtS;
+    }
+  }
+
+  /** What the stalls let it spend, if it counts on a lease for no longer than a burst. */
+  private double spareBytes(Lease counted) {
+    double sureUntilS = Math.min(counted.untilS(), filledAtS + MOST_BURST_S);
+    return unspentBytes() - stalls.leastBehindBytes(sureUntilS, filledAtS);
+  }
+
+  /** Until when a rate that it has lost must not go to another lane. */
+  double owedUntilS() {
+    return owedUntilS;
   }
 
   double bytesPerS() {
@@ -40,21 +86,21 @@ final class Pacer {
   /** What may be spent now. */
   double tokens(double nowS) {
     fill(nowS);
-    return live(nowS) ? tokens : 0;
+    return live(nowS) ? Math.clamp(Math.min(tokens, spareBytes(lease)), 0, headroom()) : 0;
   }
 
   /** How long until these bytes may be spent: infinite if that takes a lease or an ack. */
   double waitS(double bytes, double nowS) {
     if (tokens(nowS) >= bytes && live(nowS)) {
       return 0;
+    } else if (!live(nowS) || bytes > headroom()) {
+      return Double.POSITIVE_INFINITY;
     }
-    return live(nowS) && bytes <= headroom()
-        ? (bytes - tokens) / lease.bytesPerS()
-        : Double.POSITIVE_INFINITY;
+    return bytes > tokens ? filledAtS - nowS + (bytes - tokens) / lease.bytesPerS() : RETRY_S;
   }
 
   void spend(double bytes) {
-    if (bytes > tokens) {
+    if (bytes > Math.min(tokens, headroom())) {
       throw new IllegalStateException("spending " + bytes + " of " + tokens + " tokens");
     }
     tokens -= bytes;
@@ -82,7 +128,11 @@ final class Pacer {
     return Math.max(lease.allowanceBytes(), spentBytes - settledBytes);
   }
 
-  /** The most tokens that the bucket can hold until more is acknowledged. */
+  private double unspentBytes() {
+    return givenBytes - spentBytes;
+  }
+
+  /** The most that can be spent until more is acknowledged. */
   private double headroom() {
     return Math.max(0, lease.allowanceBytes() - (spentBytes - settledBytes));
   }
@@ -93,7 +143,11 @@ final class Pacer {
       tokens += liveS * lease.bytesPerS();
       givenBytes += liveS * lease.bytesPerS();
     }
-    tokens = Math.min(tokens, headroom());
     filledAtS = Math.max(filledAtS, nowS);
+    double burstBytes = live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
+    tokens = Math.min(tokens, Math.max(headroom(), burstBytes - (spentBytes - settledBytes)));
+    if (tokens > headroom()) {
+      stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), nowS);
+    }
   }
 }

@@ -11,19 +11,14 @@ public record WireCost(int scale, int mtu) {
   /** A TLS 1.3 record's header, type, tag and the padding that the JDK adds. */
   private static final int RECORD_OVERHEAD_BYTES = 38;
 
-  /** How much of the allowance, as time, a full frame leaves for the round trip and late timers. */
-  private static final double SLACK_S = 0.004;
-
-  /** The payload of a full frame under a lease. */
-  int fullPayloadBytes(double bytesPerS, double allowanceBytes) {
-    double frameBytes =
-        Math.clamp(allowanceBytes - bytesPerS * SLACK_S, allowanceBytes / 3, allowanceBytes / 2);
-    return Math.max(1, payloadFor(frameBytes, Frames.MAX_PAYLOAD_BYTES));
+  /** The payload of a full frame. The next can go while it is unacknowledged. */
+  int fullPayloadBytes(double allowanceBytes) {
+    return Math.max(1, payloadFor(allowanceBytes / 2, Frames.MAX_PAYLOAD_BYTES));
   }
 
   /** The part of a busy lane's lease that carries the guest's memory. */
-  public double payloadShare(double bytesPerS, double allowanceBytes) {
-    int payloadBytes = fullPayloadBytes(bytesPerS, allowanceBytes);
+  public double payloadShare(double allowanceBytes) {
+    int payloadBytes = fullPayloadBytes(allowanceBytes);
     return (double) payloadBytes * scale / ofFrame(payloadBytes);
   }
 

@@ -12,6 +12,9 @@ import waves.control.proto.ToScheduler;
  * HostAgent#failed}.
  */
 public interface HostEffects {
+  /** A time long past. */
+  double NOTHING_OWED = Double.NEGATIVE_INFINITY;
+
   /** May lose the message. */
   void send(String scheduler, ToScheduler message);
 
@@ -33,8 +36,11 @@ public interface HostEffects {
   /**
    * Replaces a source's lanes, opening and closing connections to match. By the time that it
    * returns, no byte is sent on the old terms. At {@code untilS} the lanes stop by themselves.
+   *
+   * @return until when the rates that it has lost must not go to others, since it has counted on
+   *     them to make up for a stall
    */
-  void lease(Attempt attempt, List<Lane> lanes, double untilS);
+  double lease(Attempt attempt, List<Lane> lanes, double untilS);
 
   /** Begins round one. */
   void startSending(Attempt attempt);
@@ -50,8 +56,12 @@ public interface HostEffects {
   /** Stops the guest and sends the rest. Answered by {@link HostAgent#confirmed}. */
   void stop(Attempt attempt);
 
-  /** Ends the attempt's stream, at either end, and drops what it holds. May be repeated. */
-  void closeStream(Attempt attempt);
+  /**
+   * Ends the attempt's stream, at either end, and drops what it holds. May be repeated.
+   *
+   * @return as {@link #lease} does
+   */
+  double closeStream(Attempt attempt);
 
   /**
    * Ends whatever migration the source's guest has, and its throttle. With {@code resume}, also

@@ -63,7 +63,11 @@ abstract sealed class Side permits Source, Destination {
   }
 
   final void retryLater(double nowS) {
-    retryAtS = nowS + RETRY_S;
+    retryAt(nowS + RETRY_S);
+  }
+
+  final void retryAt(double atS) {
+    retryAtS = atS;
   }
 
   void wake(double nowS) {

@@ -27,6 +27,7 @@ final class Source extends Side {
   private double nearBytes;
   private double leaseUntilS;
   private boolean streamClosed;
+  private double owedUntilS = HostEffects.NOTHING_OWED;
 
   private boolean started;
   private boolean released;
@@ -74,7 +75,7 @@ final class Source extends Side {
       }
     }
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
-    effects.lease(attempt, lanes, leaseUntilS);
+    owedUntilS = effects.lease(attempt, lanes, leaseUntilS);
     if (nowS >= leaseUntilS) {
       return changed;
     }
@@ -160,7 +161,7 @@ final class Source extends Side {
   private void closeStream() {
     if (!streamClosed) {
       streamClosed = true;
-      effects.closeStream(attempt);
+      owedUntilS = effects.closeStream(attempt);
     }
   }
 
@@ -168,18 +169,28 @@ final class Source extends Side {
   void act(double nowS) {
     if (outcome == Outcome.LANDED) {
       closeStream();
-      busy = true;
-      effects.destroy(attempt);
+      if (hasPaid(nowS)) {
+        busy = true;
+        effects.destroy(attempt);
+      }
     } else if (outcome == Outcome.ABORTED || outcome == Outcome.REVERTED || step == Step.FAILED) {
       closeStream();
       noteThrottle(0, nowS);
       if (started && !released) {
         busy = true;
         effects.release(attempt, adopted || stoppedAtS < NEVER);
-      } else if (outcome != Outcome.UNDECIDED) {
+      } else if (outcome != Outcome.UNDECIDED && hasPaid(nowS)) {
         step = Step.DONE;
       }
     }
+  }
+
+  /** Its last report must free its rates, so it is not done while it owes them. */
+  private boolean hasPaid(double nowS) {
+    if (nowS < owedUntilS) {
+      retryAt(owedUntilS);
+    }
+    return nowS >= owedUntilS;
   }
 
   @Override
@@ -221,6 +232,9 @@ final class Source extends Side {
 
   @Override
   double reportWithinS(double nowS) {
+    if (nowS < owedUntilS) {
+      return owedUntilS - nowS;
+    }
     if (step == Step.STOPPED || step == Step.READY) {
       return nowS - stoppedAtS < URGENT_FOR_S ? URGENT_REPORT_S : Timing.REPORT_S;
     }
@@ -244,6 +258,7 @@ final class Source extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setStreamClosed(streamClosed)
+            .setOwesRate(nowS < owedUntilS)
             .setThrottle(throttle)
             .setThrottleS(throttleS + throttle * (nowS - throttleSinceS));
     if (progressAtS > Double.NEGATIVE_INFINITY) {

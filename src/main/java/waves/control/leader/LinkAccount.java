@@ -5,9 +5,8 @@ import waves.site.Link;
 /**
  * One link's budget, shared between rates and allowances.
  *
- * <p>A lane's bytes in any second are at most its allowance as the second began, plus its rate over
- * that second: its tokens start at nothing, and tokens and unacknowledged bytes together stay
- * within the allowance. So the budget holds if the rates in use never pass the budget less the
+ * <p>A lane's bytes in any second are at most its allowance as the second began, plus the rate held
+ * for it over that second. So the budget holds if the rates in use never pass the budget less the
  * highest sum of allowances of the last second.
  */
 final class LinkAccount extends Gauge {
@@ -15,8 +14,7 @@ final class LinkAccount extends Gauge {
   private static final double PEAK_HOLD_S = 3;
 
   private static final double RESERVE_STEP = 0.0001;
-  private static final double MOST_DIALLING_SHARE = 0.002;
-  private static final int DIALLING_LANES = 2;
+  private static final double MOST_DIALLING_SHARE = 0.001;
 
   /** A lane opens on a trickle that pays for its handshake in this time. */
   static final double DIAL_S = 0.1;
@@ -60,8 +58,7 @@ final class LinkAccount extends Gauge {
     long limit = Math.max(0, Math.min((long) roomBytesPerS, budgetBytesPerS - reserve));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
-    diallingBytesPerS =
-        (long) Math.min(MOST_DIALLING_SHARE * limit, DIALLING_LANES * leastAllowanceBytes / DIAL_S);
+    diallingBytesPerS = (long) Math.min(MOST_DIALLING_SHARE * limit, leastAllowanceBytes / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
     return changed;
   }

@@ -36,13 +36,14 @@ final class Receipts {
       long heldBefore = lane.heldBytesPerS + lane.heldAllowanceBytes;
       if (report.getStreamClosed()) {
         lane.grantedBytesPerS = 0;
-        flight.holdRate(lane, 0);
         dropAllowance(lane);
       } else if (flight.undecided()) {
-        if (grantSeq >= lane.rateLoweredSeq) {
-          flight.holdRate(lane, lane.grantedBytesPerS);
-        }
         hearUse(flight, lane, progressSeq, nowS);
+      }
+      boolean obeyed =
+          report.getStreamClosed() || (flight.undecided() && grantSeq >= lane.rateLoweredSeq);
+      if (obeyed && !report.getOwesRate()) {
+        flight.holdRate(lane, lane.grantedBytesPerS);
       }
       freed |= lane.heldBytesPerS + lane.heldAllowanceBytes < heldBefore;
     }

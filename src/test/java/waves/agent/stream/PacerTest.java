@@ -1,12 +1,19 @@
 package waves.agent.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.Tuning;
 
 class PacerTest {
-  private final Pacer pacer = new Pacer();
+  private static final double STEP_S = 0.001;
+  private static final int STEPS_A_SECOND = 1000;
+
+  private final Pacer pacer = new Pacer(Double.NEGATIVE_INFINITY);
 
   @Test
   void startsEmptyAndGainsNothingBetweenLeases() {
@@ -30,20 +37,107 @@ class PacerTest {
 
     pacer.settle(1000, 5);
     assertThat(pacer.heldBytes()).isEqualTo(100);
-    assertThat(pacer.tokens(5)).isZero();
+  }
+
+  /** Sends all that it may at each step, and has it acknowledged at the next. */
+  private void flow(double fromS, double toS) {
+    for (double nowS = fromS; nowS < toS; nowS += STEP_S) {
+      double bytes = pacer.tokens(nowS);
+      pacer.spend(bytes);
+      pacer.settle(bytes, nowS + STEP_S);
+    }
   }
 
   @Test
-  void whatLandsInAnyIntervalIsWithinTheRateAndTheAllowance() {
+  void makesUpForStalls() {
+    pacer.renew(new Lease(1000, 5, 100), 0);
+    for (int i = 0; i < 20; i++) {
+      flow(0.37 * i + 0.015, 0.37 * (i + 1));
+    }
+    assertThat(pacer.spentBytes()).isCloseTo(7400, within(20.0));
+  }
+
+  @Test
+  void owesItsRateForAsLongAsItHasJustMadeUp() {
+    pacer.renew(new Lease(1000, 5, 100), 0);
+    flow(0.015, 0.5);
+    pacer.renew(Lease.NONE, 0.5);
+    assertThat(pacer.owedUntilS()).isCloseTo(0.509, within(0.002));
+
+    var next = new Pacer(pacer.owedUntilS());
+    next.renew(new Lease(1000, 5, 100), 0.501);
+    assertThat(next.tokens(0.506)).isZero();
+    assertThat(next.waitS(1, 0.506)).isCloseTo(0.004, within(0.002));
+  }
+
+  @Test
+  void owesNothingAfterAnEvenFlow() {
+    pacer.renew(new Lease(1000, 5, 100), 0);
+    flow(0, 0.5);
+    pacer.renew(Lease.NONE, 0.5);
+    assertThat(pacer.owedUntilS()).isNegative();
+  }
+
+  /**
+   * A byte may land at any time from its sending to its ack. The leader holds a rate until the
+   * lease ends, or until the lane has taken a lower one and owes nothing.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void whatCanLandInAnySecondIsWithinTheHeldRateAndTheAllowance(int seed) {
+    Random random = new Random(seed);
+    int steps = 200 * STEPS_A_SECOND;
+    double[] spent = new double[steps];
+    double[] settledBefore = new double[steps];
+    double[] allowed = new double[steps];
+    double[] heldBefore = new double[steps + 1];
+    Lease lease = Lease.NONE;
+    double heldBytesPerS = 0;
+    double settled = 0;
+    int acksAt = 0;
+    int sendsAt = 0;
+    for (int step = 0; step < steps; step++) {
+      double nowS = step * STEP_S;
+      settledBefore[step] = settled;
+      allowed[step] = pacer.heldBytes();
+      if (random.nextInt(50 * seed) == 0) {
+        lease = next(lease, random, step);
+        pacer.renew(lease, nowS);
+        allowed[step] = Math.max(allowed[step], pacer.heldBytes());
+      }
+      double leasedBytesPerS = nowS < lease.untilS() ? lease.bytesPerS() : 0;
+      heldBytesPerS = Math.max(leasedBytesPerS, nowS < pacer.owedUntilS() ? heldBytesPerS : 0);
+      heldBefore[step + 1] = heldBefore[step] + heldBytesPerS * STEP_S;
+      if (step >= acksAt) {
+        pacer.settle(pacer.spentBytes() - settled, nowS);
+        settled = pacer.spentBytes();
+        acksAt = step + delay(random);
+      }
+      if (step >= sendsAt) {
+        pacer.spend(pacer.tokens(nowS));
+        sendsAt = step + delay(random);
+      }
+      spent[step] = pacer.spentBytes();
+    }
+    double mostOver = Double.NEGATIVE_INFINITY;
+    for (int from = 0, to = STEPS_A_SECOND; to < steps; from++, to++) {
+      double limit = heldBefore[to] - heldBefore[from] + allowed[from];
+      mostOver = Math.max(mostOver, spent[to] - settledBefore[from] - limit);
+    }
+    assertThat(mostOver).isLessThan(1e-6);
+    assertThat(spent[steps - 1]).isBetween(0.5 * heldBefore[steps], heldBefore[steps]);
+  }
+
+  @Test
+  void whatLandsInAnyIntervalIsWithinTheRateAndOneBurst() {
     double rate = 1000;
-    double allowance = 50;
     Random random = new Random(1);
-    pacer.renew(new Lease(rate, allowance, Double.POSITIVE_INFINITY), 0);
+    pacer.renew(new Lease(rate, 5, Double.POSITIVE_INFINITY), 0);
     double nowS = 0;
     double landed = 0;
     double leastSurplus = 0;
     for (int step = 0; step < 100_000; step++) {
-      nowS += random.nextExponential() * (random.nextInt(100) == 0 ? 1 : 0.005);
+      nowS += random.nextExponential() * (random.nextInt(100) == 0 ? 0.1 : 0.0005);
       leastSurplus = Math.min(leastSurplus, landed - rate * nowS);
       pacer.spend(pacer.tokens(nowS) * random.nextDouble());
       if (random.nextInt(4) == 0) {
@@ -51,8 +145,25 @@ class PacerTest {
         landed += more;
         pacer.settle(more, nowS);
       }
-      assertThat(landed - rate * nowS - leastSurplus).isLessThan(allowance + 1e-6);
+      assertThat(landed - rate * nowS - leastSurplus).isLessThan(Tuning.MOST_BURST_S * rate + 1e-6);
     }
     assertThat(landed).isGreaterThan(0.1 * rate * nowS);
+  }
+
+  /** Mostly a prolongation. Some leases are too short to be renewed in time. */
+  private static Lease next(Lease last, Random random, int step) {
+    double untilS = (step + (random.nextInt(10) == 0 ? random.nextInt(60) : 1500)) * STEP_S;
+    return switch (random.nextInt(8)) {
+      case 0 -> new Lease(0, last.allowanceBytes(), untilS);
+      case 1, 2 -> new Lease(random.nextDouble(1000), last.allowanceBytes(), untilS);
+      case 3 -> new Lease(last.bytesPerS(), random.nextDouble(3, 15), untilS);
+      default -> new Lease(last.bytesPerS(), last.allowanceBytes(), untilS);
+    };
+  }
+
+  /** In steps: mostly one, often a stall, and now and then a cut. */
+  private static int delay(Random random) {
+    int draw = random.nextInt(5000);
+    return 1 + (draw == 0 ? random.nextInt(2000) : draw < 25 ? random.nextInt(40) : 0);
   }
 }

@@ -245,4 +245,19 @@ class HostAgentTest {
         "s", ToAgent.newBuilder().setGrant(Grant.newBuilder().setIncarnation(3)).build(), 1);
     assertThat(did.take()).containsExactly("superseded");
   }
+
+  @Test
+  void aSourceThatOwesItsRateIsReadyAtOnceAndDoneOnlyWhenItHasPaid() {
+    stopped();
+    did.owedUntilS = 1.03;
+    agent.confirmed(ID, 1.01);
+    assertThat(did.report.getAttempts(0).getStep()).isEqualTo(Step.READY);
+    assertThat(did.report.getAttempts(0).getOwesRate()).isTrue();
+
+    tell(true, Outcome.LANDED, 1.02);
+    assertThat(did.take()).isEmpty();
+    agent.wake(1.031);
+    assertThat(did.take()).containsExactly("destroy");
+    assertThat(did.report.getAttempts(0).getOwesRate()).isFalse();
+  }
 }

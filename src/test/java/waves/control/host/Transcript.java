@@ -11,6 +11,7 @@ import waves.control.proto.ToScheduler;
 final class Transcript implements HostEffects {
   private final List<String> lines = new ArrayList<>();
   Report report = Report.getDefaultInstance();
+  double owedUntilS = NOTHING_OWED;
 
   /** What has happened since the last call. */
   List<String> take() {
@@ -86,11 +87,15 @@ final class Transcript implements HostEffects {
   public void sample(String vm, double windowS) {}
 
   @Override
-  public void lease(Attempt attempt, List<Lane> lanes, double untilS) {}
+  public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
+    return owedUntilS;
+  }
 
   @Override
   public void poll(Attempt attempt) {}
 
   @Override
-  public void closeStream(Attempt attempt) {}
+  public double closeStream(Attempt attempt) {
+    return owedUntilS;
+  }
 }

@@ -127,8 +127,9 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   @Override
-  public void lease(Attempt attempt, List<Lane> lanes, double untilS) {
+  public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
     copy(attempt).lease(lanes, untilS, crowd.nowS());
+    return NOTHING_OWED;
   }
 
   @Override
@@ -163,11 +164,12 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   @Override
-  public void closeStream(Attempt attempt) {
+  public double closeStream(Attempt attempt) {
     copies.remove(attempt.getId());
     if (copies.isEmpty()) {
       crowd.senders.remove(this);
     }
+    return NOTHING_OWED;
   }
 
   @Override
