@@ -58,7 +58,10 @@ run_waves() {
   # The JVM's own warnings would otherwise mix with results on standard output.
   options=(-Xlog:disable '-Xlog:all=warning,cds*=off,aot*=off:stderr'
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
-  case ${1:-} in
+  local kind=${1:-}
+  # With a cluster, a plan starts as its other commands do.
+  [[ $kind != plan || ( -z ${WAVES_CLUSTER:-} && " $*" != *" --cluster"* ) ]] || kind=status
+  case $kind in
   agent)
     export MALLOC_ARENA_MAX=1
     options+=("@$agent_options")
@@ -79,7 +82,8 @@ run_waves() {
   survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \
     schedule | staging | limits | resolve | racks | history | report | replicas | token | revoke)
     [[ $# -gt 1 ]] || asks_only=false
-    options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
+    # Much of their code runs once for each VM, so it is compiled after fewer calls than usual.
+    options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:CompileThresholdScaling=0.25)
     use_cache command
     ;;
   simulate | audit)

@@ -17,7 +17,9 @@ import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.Role;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Status;
 import waves.site.BadInput;
+import waves.site.Json;
 import waves.site.Times;
 
 /** How a command reaches a cluster, and in whose name. */
@@ -45,6 +47,8 @@ final class ClusterOptions {
   String timeout;
 
   ApiClient connect() throws IOException {
+    // Readies the JSON library, which takes as long as the certificates and the handshake.
+    new Ahead<>(() -> Json.MAPPER.readerFor(Status.class));
     ClusterFile cluster = cluster();
     long timeoutMs = Math.round(Times.seconds(timeout) * 1000);
     return new ApiClient(cluster, credentials(cluster), Duration.ofMillis(timeoutMs));

@@ -13,7 +13,6 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
-import waves.scheduler.api.Preview;
 import waves.site.Site;
 import waves.site.SiteReader;
 
@@ -56,13 +55,15 @@ final class EvacuateCommand extends SteeringCommand {
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
+    var known = anyway ? null : new Ahead<>(() -> Knowledge.of(client));
     Site read = SiteReader.read(siteDir);
     Site site = allowStaging ? read.withStaging() : read;
     request.addAllRacks(racks).addAllHosts(hosts);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
-    Assessment plan = anyway ? null : Preview.of(site, client).ofNewWork(request.build());
+    var inventory = new Ahead<>(() -> Inventories.encode(site));
+    Assessment plan = known == null ? null : known.get().appliedTo(site).ofNewWork(request.build());
     boolean fits = plan == null || plan.fits();
     // An id that was given may have an answer already, or be repeated: the log must decide.
     if (plan != null && !fits && givenId == null) {
@@ -74,7 +75,7 @@ final class EvacuateCommand extends SteeringCommand {
           });
       return Exit.DOES_NOT_FIT;
     }
-    request.setInventory(Inventories.encode(site)).setAnyway(fits);
+    request.setInventory(inventory.get()).setAnyway(fits);
     Ack ack = send(client);
     Assessment borneOut = fits == ack.accepted() ? plan : null;
     print(

@@ -81,6 +81,9 @@ public final class Main {
 
   public static void main(String[] args) {
     Locale.setDefault(Locale.ROOT);
+    // Else picocli searches the class path for Groovy and loads JDBC, on every start.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
     System.exit(commandLine(args).execute(args));
   }
 

@@ -17,7 +17,6 @@ import waves.planner.Backlog;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
-import waves.scheduler.api.Preview;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -51,9 +50,13 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    var known = cluster.file == null ? null : new Ahead<>(this::ask);
     Site read = SiteReader.read(siteDir);
     Site site = allowStaging ? read.withStaging() : read;
-    Assessment plan = assess(site);
+    Assessment plan =
+        known == null
+            ? Assessment.of(Backlog.of(site, System.currentTimeMillis()), Map.of(), Map.of())
+            : known.get().appliedTo(site).ofHall();
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.pretty(plan));
@@ -68,13 +71,10 @@ final class PlanCommand implements Callable<Integer> {
     return plan.fits() ? Exit.OK : Exit.DOES_NOT_FIT;
   }
 
-  private Assessment assess(Site site) throws IOException {
-    if (cluster.file == null) {
-      return Assessment.of(Backlog.of(site, System.currentTimeMillis()), Map.of(), Map.of());
-    }
+  private Knowledge ask() throws IOException {
     System.err.println("Planning from what the cluster of " + cluster.file + " knows.");
     try (ApiClient client = cluster.connect()) {
-      return Preview.of(site, client).ofHall();
+      return Knowledge.of(client);
     }
   }
 }

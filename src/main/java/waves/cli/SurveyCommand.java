@@ -22,7 +22,6 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
-import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
@@ -70,6 +69,8 @@ final class SurveyCommand extends SteeringCommand {
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
+    // Finds the leader while the files are read.
+    new Ahead<>(client::status);
     Site site = SiteReader.read(siteDir);
     double longestS = Times.seconds(longest);
     Path lab = siteDir.resolve("lab");
@@ -86,13 +87,14 @@ final class SurveyCommand extends SteeringCommand {
     if (writeLab) {
       WorldWriter.writeLab(world(site, measured), lab);
     }
+    var planning = new Ahead<>(() -> Knowledge.of(client).appliedTo(site).ofHall());
     Paths paths = client.paths();
     List<String> problems = problems(client, measured);
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
         .forEach(problems::add);
-    Assessment plan = Preview.of(site, client).ofHall();
+    Assessment plan = planning.get();
     var survey = new Survey(problems, paths, measured, plan, writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
     return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;

@@ -91,7 +91,11 @@ public final class Training {
       Path site = folder.resolve("site");
       WorldWriter.write(DemoCommand.bundled(), site);
       String timeout = "--timeout=" + PATIENCE_S + "s";
+      run("plan", site.toString(), clusterOption, timeout);
       run("evacuate", site.toString(), clusterOption, timeout);
+      // No agent is connected, so it reports problems.
+      String[] survey = {"survey", site.toString(), "--for=0s", clusterOption, timeout};
+      Main.commandLine(survey).execute(survey);
       for (String command : List.of("status", "pause", "resume", "racks", "history", "token")) {
         run(command, clusterOption, timeout);
       }

@@ -33,7 +33,10 @@ public final class ApiClient implements AutoCloseable {
   public static final String PROTOBUF = "application/x-protobuf";
 
   private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(5);
-  private static final UnaryOperator<HttpRequest.Builder> GET = HttpRequest.Builder::GET;
+
+  /** A large hall's lists shrink twentyfold, and a JVM that has just started decrypts slowly. */
+  private static final UnaryOperator<HttpRequest.Builder> GET =
+      request -> request.GET().header("Accept-Encoding", "gzip");
 
   private final ClusterFile cluster;
   private final Transport transport;
@@ -166,6 +169,6 @@ public final class ApiClient implements AutoCloseable {
     return Json.MAPPER
         .readerFor(type)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .readValue(response.body());
+        .readValue(Transport.body(response));
   }
 }

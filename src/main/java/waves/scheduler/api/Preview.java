@@ -3,7 +3,6 @@ package waves.scheduler.api;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,11 +35,6 @@ public final class Preview {
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
   private final Precedent precedent;
-
-  /** Asks the cluster, and plans on this machine, which costs the leader nothing. */
-  public static Preview of(Site files, ApiClient client) throws IOException {
-    return new Preview(files, client.status(), client.vms(), client.measurements());
-  }
 
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
     this.status = status;

@@ -1,6 +1,8 @@
 package waves.scheduler.api;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
@@ -135,9 +138,16 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  static InputStream body(HttpResponse<byte[]> response) throws IOException {
+    var sent = new ByteArrayInputStream(response.body());
+    return response.headers().allValues("Content-Encoding").contains("gzip")
+        ? new GZIPInputStream(sent)
+        : sent;
+  }
+
   static Problem problem(HttpResponse<byte[]> response) {
     try {
-      return Json.MAPPER.readValue(response.body(), Problem.class);
+      return Json.MAPPER.readValue(body(response), Problem.class);
     } catch (IOException e) {
       return new Problem("HTTP status " + response.statusCode(), null);
     }

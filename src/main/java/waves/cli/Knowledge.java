@@ -1,0 +1,24 @@
+package waves.cli;
+
+import java.io.IOException;
+import java.util.List;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Preview;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
+import waves.site.Site;
+
+/** What a cluster knows. A command plans from it on its own machine, which spares the leader. */
+record Knowledge(Status status, List<VmStatus> vms, Measurements measurements) {
+  static Knowledge of(ApiClient client) throws IOException {
+    // Alone at first, so that only one request looks for the leader.
+    Status status = client.status();
+    var measurements = new Ahead<>(client::measurements);
+    return new Knowledge(status, client.vms(), measurements.get());
+  }
+
+  Preview appliedTo(Site files) {
+    return new Preview(files, status, vms, measurements);
+  }
+}
