@@ -32,6 +32,11 @@ def evacuate(site, believed, rack=None, start=None):
     return {"evacuate": body}, words
 
 
+def evacuate_if_it_fits(site, believed):
+    body, words = evacuate(site, believed)
+    return body, [word for word in words if word != "--anyway"]
+
+
 def move(vms, back=False, first=False):
     return ({"move": {"vms": vms, "back": back, "first": first}},
             ["move", *vms] + ["--back"] * back + ["--first"] * first)
@@ -85,6 +90,10 @@ def cancel(vms):
     return {"cancel": {"vms": vms}}, ["cancel", *vms]
 
 
+def cancel_group(group):
+    return {"cancel": {"groups": [group]}}, ["cancel", "--group", group]
+
+
 def cancel_all():
     return {"cancel": {"everything": True}}, ["cancel", "--all"]
 
@@ -116,6 +125,11 @@ class Client:
         request = {"id": next(self.ids), **body}
         self.asked.append((request, words))
         return self.send(request, words, **notes)
+
+    def refused(self, form, status):
+        """Sends a command that must be refused now. Returns a way to repeat it, when it would be sound."""
+        request = self.command(form, invalid=True, expect=status)["request"]
+        return lambda: self.send(request, form[1], expect=status, late=True)
 
     def evacuate(self):
         return self.command(evacuate(self.cluster.site, self.cluster.hall) if self.use_cli

@@ -134,6 +134,10 @@ class Cluster:
         states = self.states()
         return sorted(states, key=lambda name: states[name] != "LEADER")
 
+    def leader(self):
+        """One that has just said that it leads, or None."""
+        return next((name for name, state in self.states().items() if state == "LEADER"), None)
+
     def running_on(self):
         """Where each guest last began to run."""
         found = {}

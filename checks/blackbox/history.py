@@ -32,6 +32,11 @@ class Split(NamedTuple):
     ended: float
 
 
+def taken(call):
+    """Whether a command was answered as done. A survey exits with 3 for what it found, and was still taken."""
+    return call["status"] in (0, 200) or call["status"] == 3 and "survey" in call["request"]
+
+
 def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
 
@@ -173,7 +178,7 @@ class History:
     def sent(self, *kinds):
         """The commands of these kinds that were acknowledged."""
         return [command for command in self.commands.values() if model.parts(command["request"])[0] in kinds
-                and any(call["status"] in (0, 3, 200) for call in command["answers"])]
+                and any(map(taken, command["answers"]))]
 
     @cached_property
     def tenures(self):

@@ -54,7 +54,8 @@ def apply(h, now, command):
     elif kind == "evacuate":
         evacuate(h, now, body, span)
     elif kind in ("move", "exclude", "cancel"):
-        named = h.vms if body.get("everything") else [name for name in body["vms"] if name in h.vms]
+        named = [name for name, vm in h.vms.items()
+                 if body.get("everything") or name in body.get("vms", []) or vm.group in body.get("groups", [])]
         for vm in (vm for name in named for vm in h.hall.unit(name)):
             if kind == "move":
                 now["due"][vm] = {hall.SOURCE if body["back"] else hall.TARGET}

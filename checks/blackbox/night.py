@@ -82,6 +82,11 @@ class Night:
     def status(self):
         return self.caller.read("/v1/status")
 
+    def await_leader(self):
+        if not (leader := wait_until(self.cluster.leader, SETTLE_LIMIT_S)):
+            raise TimeoutError(f"nobody led for {SETTLE_LIMIT_S} s")
+        return leader
+
     def idle(self):
         status = self.status()
         return not (status["stopped"] or any(status["vms"][state] for state in ("moving", "waiting", "blocked")))

@@ -3,7 +3,7 @@ import heapq
 import math
 
 from .. import hall, model
-from ..history import Unknown
+from ..history import Unknown, taken
 from ..item import item, unless
 
 DOORS = {"viewer:eve": ({200}, {403}), "token": ({200}, {403}), "probe": ({200}, set()),
@@ -65,13 +65,13 @@ def once(h):
     for key, command in acknowledged(h).items():
         logged = [action for action in h.log if action["id"] == key]
         yield unless(len(logged) <= 1, lambda: f"{key} took effect {len(logged)} times")
-        taken = {call["status"] in (0, 3, 200) for call in command["answers"]}
-        yield unless(len(taken) == 1, lambda: f"{command['request']} was both refused and taken")
+        yield unless(len(set(map(taken, command["answers"]))) == 1,
+                     lambda: f"{command['request']} was both refused and taken")
         for call in command["answers"] if logged else []:
             told = call["body"].get("ack", call["body"]) if isinstance(call["body"], dict) else {}
             same = all(told.get(field, logged[0][field]) == logged[0][field]
                        for field in ("accepted", "message", "vms", "epoch_ms"))
-            yield unless(same and (call["status"] in (0, 3, 200)) == logged[0]["accepted"],
+            yield unless(same and taken(call) == logged[0]["accepted"],
                          lambda: f"{key} was answered {call['status']} {told}, and logged as {logged[0]}")
 
 

@@ -1,5 +1,6 @@
 """Items on the commands that say when, which and in what order, and on an inventory that changes."""
 from .. import hall
+from ..history import ANSWERED
 from ..item import item, unless
 from .guests import LISTED_S, OBEY_S, forge, throttles
 
@@ -56,6 +57,25 @@ def one_rack(h):
         if command["sent"] < event["atS"] < call["done"]:
             yield unless(any(hall.RACK_OF[h.vms[mate].host] in racks for mate in h.hall.unit(event["vm"])),
                          lambda: f"{event['vm']} is not of {racks} {h.when(event['atS'])}")
+
+
+def late_repeats(h):
+    return [call for call in h.of("cli") if "late" in call and call["status"] in ANSWERED]
+
+
+def unlog_refusal(h):
+    key = late_repeats(h)[-1]["request"]["id"]
+    h.log[:] = [action for action in h.log if action["id"] != key]
+
+
+@item("refusal-stands", lambda h: late_repeats(h)[0].update(status=0), unlog_refusal, only=STEERING)
+def refusal_stands(h):
+    """A refusal is in the history, and is the answer to its id after failovers, when the command would be sound."""
+    for call in late_repeats(h):
+        key = call["request"]["id"]
+        logged = [action["accepted"] for action in h.log if action["id"] == key]
+        yield unless(logged == [False] and call["status"] == h.commands[key]["answers"][0]["status"],
+                     lambda: f"waves {' '.join(call['words'])} exited with {call['status']}, and is logged as {logged}")
 
 
 def tightenings(h):

@@ -8,6 +8,8 @@ from ..night import FAULTS_S, Scenario, meanwhile
 from . import storm
 
 DRIFT = 0.08
+# Less than a lease, so that the lanes go on sending.
+SHORT_LEAP_S = 0.5
 THINK_S = 1.5
 
 
@@ -23,6 +25,7 @@ def lab_faults(seed):
             ("clock-drift", "leader", DRIFT), ("clock-drift", "leader", -DRIFT),
             ("clock-drift", f"agent:{random.choice(list(hall.HALL_OF))}", -DRIFT)])
         rows.append(hall.LabFault(at_s + 3, action, target, 5 if action == "clock-drift" else 0, amount=amount))
+        rows.append(hall.LabFault(at_s + 5, "clock-jump", "busy-source", amount=SHORT_LEAP_S))
     return rows
 
 

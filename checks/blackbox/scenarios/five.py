@@ -84,8 +84,7 @@ def replace(night, random):
     cluster.start(NEWCOMER)
     wait_until(lambda: cluster.http(NEWCOMER, "/v1/replica")["status"] == 200, SETTLE_LIMIT_S)
     words = ["replicas", "--replace", dead, "--with", NEWCOMER]
-    wait_until(lambda: "LEADER" in cluster.states().values(), SETTLE_LIMIT_S)
-    leader, delay_s = cluster.leader_first()[0], random.uniform(0.5, 2)
+    leader, delay_s = night.await_leader(), random.uniform(0.5, 2)
     with meanwhile(threading.Event(), lambda: (time.sleep(delay_s), night.damage.freeze([leader], 2))):
         if not wait_until(lambda: cluster.cli(words)["status"] == 0, SETTLE_LIMIT_S):
             raise TimeoutError(f"{dead} could not be replaced in {SETTLE_LIMIT_S} s")

@@ -1,5 +1,6 @@
 """One operator works through the runbook, with files that keep changing, and the leader fails after most steps."""
 import math
+import signal
 import time
 
 from .. import clients
@@ -7,7 +8,8 @@ from ..night import SETTLE_LIMIT_S, Scenario, meanwhile, wait_until
 
 RACK = "rack-a2"
 TRIAL, LEFT_OUT = "plain-4", "plain-0"
-HELD_S = 0.25
+# For how long each trial keeps the leader from the decision. After 0.8 s another would be elected.
+HELD_S = 0.25, 0.45, 0.65
 
 
 def files(night, name, believed):
@@ -15,18 +17,23 @@ def files(night, name, believed):
     return night.cluster.out / name, believed
 
 
-def lose_destination(night):
-    """A trial move's destination goes silent after confirming, while the leader is frozen. It runs no guest."""
+def lose_destination(night, held_s):
+    """A trial move's destination goes silent after confirming, while the leader is frozen. It runs no guest.
+
+    It is killed only after the decision, since a leader commits to no host whose connection has closed.
+    """
     cluster, operator, damage = night.cluster, night.operator, night.damage
-    leader = cluster.leader_first()[0]
+    leader = night.await_leader()
     night.caller.command(clients.move([TRIAL]))
     _, destination = damage.await_switchover(SETTLE_LIMIT_S) or (None, None)
     if not destination:
         raise TimeoutError(f"{TRIAL} did not move")
     with damage.recorded("kill", [destination]):
         with damage.frozen([leader]):
-            time.sleep(HELD_S)
-            cluster.kill(destination)
+            time.sleep(held_s)
+            cluster.signal(destination, signal.SIGSTOP)
+        wait_until(lambda: night.caller.vm(TRIAL)["host"] == destination, 1, every_s=0.05)
+        cluster.kill(destination)
         time.sleep(2)
         committed = night.caller.vm(TRIAL)["host"] == destination != cluster.running_on()[TRIAL]
         if committed:
@@ -40,9 +47,8 @@ def lose_destination(night):
 
 
 def empty_one_rack(night, site, random):
-    """The writer is first blocked by its limits, then throttled, then has its throttle taken away, then moves."""
+    """The writer is blocked by its limits, then throttled, then has its throttle taken away, then moves."""
     operator = night.operator
-    operator.command(clients.limits("writer", 200, 0))
     operator.command(clients.evacuate(*site, rack=RACK, start=math.ceil(time.time()) + 6))
     night.damage.fail_over(random)
     wait_until(lambda: night.status()["vms"]["due"] - night.status()["vms"]["moved"] == 1, 30)
@@ -81,14 +87,21 @@ def empty_the_rest(night, random):
 def play(night):
     operator, random = night.operator, night.random("steering")
     first = files(night, "first-site", night.cluster.hall.without("b-3", "plain-8"))
+    repeat_cancel = operator.refused(clients.cancel_group("shop"), 2)
     operator.command(clients.survey(*first))
     with meanwhile(night.over, *night.viewers()):
         operator.command(clients.cordon("b-1", True))
-        any(lose_destination(night) for _ in range(3))
+        any(lose_destination(night, held_s) for held_s in HELD_S)
         operator.command(clients.cordon("b-1", False))
+        operator.command(clients.limits("writer", 200, 0))
+        repeat_evacuate = operator.refused(clients.evacuate_if_it_fits(night.cluster.site, night.cluster.hall), 3)
         empty_one_rack(night, first, random)
+        repeat_cancel()
+        repeat_evacuate()
         empty_the_rest(night, random)
         night.end()
+        repeat_cancel()
+        repeat_evacuate()
 
 
 SCENARIO = Scenario("steering", play)
