@@ -116,7 +116,7 @@ final class StatusText {
 
   private static String finish(Status status) {
     long now = status.epochMs();
-    Long finish = status.finishEpochMs();
+    Long finish = status.earliestFinishEpochMs();
     Long deadline = status.deadlineEpochMs();
     if (finish == null) {
       return (status.vms().unheard() > 0 ? "not until the silent agents answer" : "no forecast")
@@ -127,8 +127,8 @@ final class StatusText {
     if (status.vms().blocked() > 0) {
       text += " for those that can move";
     }
-    if (status.vms().unheard() > 0) {
-      text += ", only if the silent agents answer now";
+    if (status.finishEpochMs() == null) {
+      text = "not until the silent agents answer; if they do now, " + text;
     }
     if (deadline == null) {
       return text;

@@ -114,7 +114,9 @@ class OperatorIT {
     connect("a-3");
     assertThat(ok("why", "shop-db"))
         .contains("which holds part of the same group, does not answer");
-    assertThat(ok("status")).startsWith("DEADLINE AT RISK").contains("only if the silent agents");
+    assertThat(ok("status")).startsWith("DEADLINE AT RISK").contains("answer; if they do now");
+    assertThat(json("status").get("finish_epoch_ms").isNull()).isTrue();
+    assertThat(json("status").get("earliest_finish_epoch_ms").isNumber()).isTrue();
     connect("a-1");
     connect("a-2");
     assertThat(ok("why", "mail")).contains("waves schedule --start now");

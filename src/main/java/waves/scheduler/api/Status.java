@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The evacuation at one moment, after everything that was committed before it was asked for. Lists
  * of VMs and hosts hold the first {@link #MOST_LISTED}; the counts are whole.
  *
- * @param finishEpochMs when the last VM moved, or is forecast to if every silent agent answers at
- *     once; null where there is no forecast
+ * @param finishEpochMs when the last VM moved, or is forecast to; null where there is no forecast,
+ *     as while any VM needs a silent agent
+ * @param earliestFinishEpochMs the same if every silent agent answered at once
  * @param late whether the deadline is missed, or will be as things stand
  * @param wave the one under way, from 1; 0 before there is a plan
  * @param assumesMtu agents pay for 1,500-byte packets on links that name no MTU, and forecasts
@@ -27,6 +28,7 @@ public record Status(
     @Nullable Long startEpochMs,
     @Nullable Long deadlineEpochMs,
     @Nullable Long finishEpochMs,
+    @Nullable Long earliestFinishEpochMs,
     boolean late,
     int wave,
     int waves,

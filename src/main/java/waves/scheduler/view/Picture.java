@@ -108,7 +108,7 @@ public final class Picture {
     Tally tally = roster.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Long finish = finishEpochMs(state, tally);
+    Long earliest = earliestFinishEpochMs(state, tally);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     return new Status(
         state,
@@ -119,8 +119,9 @@ public final class Picture {
         orNull(settings.getAcknowledgedEpochMs()),
         orNull(settings.getStartEpochMs()),
         orNull(settings.getDeadlineEpochMs()),
-        finish,
-        late(counts, finish),
+        state != State.DONE && needsSilentAgent(counts) ? null : earliest,
+        earliest,
+        late(counts, earliest),
         facts.outlook().wave(),
         facts.outlook().waves(),
         counts,
@@ -161,7 +162,7 @@ public final class Picture {
   }
 
   /** For a paused evacuation, as if it were resumed now. */
-  private @Nullable Long finishEpochMs(State state, Tally tally) {
+  private @Nullable Long earliestFinishEpochMs(State state, Tally tally) {
     Outlook outlook = facts.outlook();
     Status.Counts counts = tally.counts();
     if (state == State.DONE) {
@@ -173,6 +174,14 @@ public final class Picture {
     }
     long beginsMs = Math.max(facts.rows().epochMs(), facts.settings().getStartEpochMs());
     return Math.round(beginsMs + outlook.remainingS() * 1000);
+  }
+
+  /** Nothing says when such an agent will answer, so there is then no forecast. */
+  private boolean needsSilentAgent(Status.Counts counts) {
+    VmRows rows = facts.rows();
+    return counts.unheard() > 0
+        || rows.flights().values().stream()
+            .anyMatch(flight -> rows.silent().contains(flight.attempt().getDestination()));
   }
 
   private boolean late(Status.Counts counts, @Nullable Long finishEpochMs) {
