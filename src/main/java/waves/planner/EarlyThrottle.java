@@ -10,9 +10,11 @@ public final class EarlyThrottle {
 
   private EarlyThrottle() {}
 
-  /** The bytes that it saves one member of a group that has this long to go. */
-  public static double saving(Writes own, Writes slowed, double toGoS) {
-    return own.dirtyAfter(toGoS / 2) - slowed.dirtyAfter(toGoS / 2);
+  /**
+   * The bytes that it saves one member, with so much dirty, of a group that has this long to go.
+   */
+  public static double saving(Writes own, Writes slowed, double dirtyBytes, double toGoS) {
+    return own.dirtyAfter(dirtyBytes, toGoS / 2) - slowed.dirtyAfter(dirtyBytes, toGoS / 2);
   }
 
   /** Whether saving this much is worth it, in a night that carries so many bytes. */

@@ -139,7 +139,7 @@ final class Predictor {
   private static double savedEarly(List<Member> members, List<Writes> slowed, double timeS) {
     double saved = 0;
     for (int i = 0; i < members.size(); i++) {
-      saved += EarlyThrottle.saving(members.get(i).writes(), slowed.get(i), timeS);
+      saved += EarlyThrottle.saving(members.get(i).writes(), slowed.get(i), 0, timeS);
     }
     return saved;
   }

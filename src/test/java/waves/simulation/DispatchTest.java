@@ -91,6 +91,14 @@ class DispatchTest {
     assertThat(summary.bytesRatio()).isLessThan(6);
   }
 
+  /** It sends 1.37 if the spell is noticed only after round two. */
+  @Test
+  void aBusySpellThatBeginsInRoundOneIsThrottledFromRoundTwo() {
+    var load = new Steps<>(load(20, 16), List.of(new Change<>(12, load(1500, 16))));
+    World world = with(Drill.hall(1, vm -> vm.withMemory(48L << 30)), "vm0", load);
+    assertThat(new Drill(world).evacuate().finish().bytesRatio()).isLessThan(1.35);
+  }
+
   @Test
   void aGuestThatMayNotBeThrottledIsBlockedUntilItCalms() {
     var load = new Steps<>(load(1600, 4), List.of(new Change<>(200, load(20, 4))));

@@ -43,10 +43,10 @@ final class Convoy {
   /** The predicted time to its commit. */
   double toGoS;
 
-  /** By the timetable: the time to its commit, and that for which it would fill the links. */
+  /** By the timetable: the time to its commit, and the bytes that it sends until then. */
   double plannedS;
 
-  double busyS;
+  double plannedBytes;
 
   /** The bytes that a second's delay to its commit would add. */
   double billBytesPerS;

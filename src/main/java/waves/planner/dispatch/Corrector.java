@@ -173,7 +173,8 @@ final class Corrector {
   private boolean savesMuch(Convoy convoy, double roomBytesPerS) {
     double saving = 0;
     for (Mover mover : convoy.movers) {
-      saving += EarlyThrottle.saving(mover.writer.writes, mover.slowed(), convoy.toGoS);
+      double dirty = mover.behindBytes(0);
+      saving += EarlyThrottle.saving(mover.writer.writes, mover.slowed(), dirty, convoy.toGoS);
     }
     return convoy.movers.size() > 1
         && EarlyThrottle.pays(saving, convoy.toGoS, sampler.nightS * roomBytesPerS);

@@ -26,7 +26,7 @@ final class Muster {
   private static final double MOST_TURNS_EARLY = 3;
 
   /** A member is nearly ready with no more left than it writes in this time. */
-  private static final double NEARLY_READY_S = 0.5;
+  private static final double NEARLY_READY_S = 0.2;
 
   /** A member is pressed once it needs this share of the group's time, until it needs the less. */
   private static final double PRESSED_SHARE = 0.8;
@@ -48,6 +48,9 @@ final class Muster {
 
   /** Reports come too seldom to pace a member to be ready in less than this, until the very end. */
   private static final double CATCH_UP_S = 2;
+
+  /** Where others wait for its rate, it is paced for this, though it may overshoot. */
+  private static final double HURRIED_S = 0.6;
 
   private static final double LEAST_HORIZON_S = 0.1;
 
@@ -103,7 +106,7 @@ final class Muster {
     convoy.closing = true;
     // Rate that such a group left unused would go to a new move, which it would then have to park.
     linkBound =
-        convoy.busyS * supply.usableBytesPerS()
+        convoy.plannedBytes
             > flowBytesPerS * Math.max(slowestS, LINK_BOUND_SHARE * convoy.plannedS);
     for (Mover mover : convoy.movers) {
       double top = mover.topBytesPerS(supply);
@@ -164,7 +167,10 @@ final class Muster {
                 || convoy.strikes > 0
                 || (mover.isCatchingUp() && convoy.plannedS < mover.recededS));
     double leftS = Math.max(convoy.plannedS, slowestS);
-    double horizonS = Math.max(linkBound ? 0 : leftS - mover.spareS, Math.min(leftS, CATCH_UP_S));
+    double horizonS =
+        linkBound
+            ? Math.min(leftS, HURRIED_S)
+            : Math.max(leftS - mover.spareS, Math.min(leftS, CATCH_UP_S));
     mover.wantedBytesPerS = mover.closing ? Math.min(top, closingRate(mover, horizonS)) : 0;
   }
 

@@ -57,6 +57,17 @@ final class Supply {
       return longestS;
     }
 
+    /** How fast the bytes can pass the links, and this path's ports that carry most of them. */
+    double flowBytesPerS(Path path) {
+      double flow = usableBytesPerS;
+      for (Port port : path.ports) {
+        if (port.tallyBytes > bytes / 2) {
+          flow = Math.min(flow, port.bytesPerS * bytes / port.tallyBytes);
+        }
+      }
+      return flow;
+    }
+
     double linksS() {
       return timeS(bytes, bytesPerS, usableBytesPerS);
     }

@@ -21,7 +21,7 @@ final class Timetable {
   /** A bid that has fallen to no less than this share of the next one still wins. */
   private static final double NEAR_ENOUGH = 0.9;
 
-  /** However much the members that are held ready write, this share of the links is laid out. */
+  /** However much the members that are held ready write, this share of the flow is laid out. */
   private static final double LEAST_SHARE = 0.1;
 
   /**
@@ -68,6 +68,7 @@ final class Timetable {
   private final Convoy convoy;
   private final Supply supply;
   private final Supply.Tally tally;
+  private final double flowBytesPerS;
 
   /** From the group's start to its commit, by the last timetable. */
   private final double spanS;
@@ -84,11 +85,12 @@ final class Timetable {
   private Timetable(Convoy convoy, Supply supply, double nowS) {
     this.convoy = convoy;
     this.supply = supply;
+    flowBytesPerS = flow(convoy, supply);
     tally = supply.tally(1);
     spanS = convoy.plannedS + nowS - convoy.beganS;
   }
 
-  /** Sets each member's lead and time to spare, and the convoy's planned and busy times. */
+  /** Sets each member's lead and time to spare, and the convoy's planned time and bytes. */
   static void lay(Convoy convoy, Supply supply, double nowS) {
     convoy.beganS = convoy.isBegun() ? Math.min(convoy.beganS, nowS) : nowS;
     for (int drafts = convoy.plannedS > 0 ? 1 : FIRST_DRAFTS; drafts > 0; drafts--) {
@@ -96,12 +98,29 @@ final class Timetable {
     }
   }
 
+  /** What the links carry, or less where most of the group passes one rack or host. */
+  private static double flow(Convoy convoy, Supply supply) {
+    Supply.Tally tally = supply.tally(1);
+    for (Mover mover : convoy.movers) {
+      if (mover.path != null) {
+        tally.add(mover.path, (double) mover.vm.memoryBytes(), 0);
+      }
+    }
+    double flow = supply.usableBytesPerS();
+    for (Mover mover : convoy.movers) {
+      if (mover.path != null) {
+        flow = Math.min(flow, tally.flowBytesPerS(mover.path));
+      }
+    }
+    return flow;
+  }
+
   private void draft(double nowS) {
     convoy.movers.forEach(this::enter);
     while (!bids.isEmpty() || !running.isEmpty()) {
       advance(share());
     }
-    convoy.busyS = atS - idleBytes / supply.usableBytesPerS();
+    convoy.plannedBytes = atS * flowBytesPerS - idleBytes;
     convoy.plannedS = 0;
     for (Mover mover : convoy.movers) {
       double awaitedS =
@@ -130,10 +149,9 @@ final class Timetable {
     bids.add(stint);
   }
 
-  /** Shares out the links, starting stints while there is rate. Returns what is left. */
+  /** Shares out the flow, starting stints while there is rate. Returns what is left. */
   private double share() {
-    double usable = supply.usableBytesPerS();
-    double free = Math.max(LEAST_SHARE * usable, usable - heldBytesPerS);
+    double free = Math.max(LEAST_SHARE * flowBytesPerS, flowBytesPerS - heldBytesPerS);
     for (int i = 0; i < running.size() || (free > 0 && start()); i++) {
       Stint stint = running.get(i);
       stint.bytesPerS = Math.min(free, stint.topBytesPerS);

@@ -1,0 +1,55 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.site.Units.GIB;
+import static waves.site.Units.MB;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import waves.audit.Summary;
+import waves.world.GuestLoad;
+import waves.world.Steps;
+import waves.world.World;
+
+/** What it costs to commit a group at once, when the link holds only a few of its members. */
+class LargeGroupTest {
+  private static Summary night(
+      int members, IntToDoubleFunction megabytesPerS, IntToDoubleFunction hotGib) {
+    World world = Drill.hall(members, Drill::inGroup);
+    Map<String, Steps<GuestLoad>> guests = new HashMap<>();
+    for (int i = 0; i < members; i++) {
+      long hotBytes = Math.round(hotGib.applyAsDouble(i) * GIB);
+      guests.put(
+          "vm" + i, Steps.constant(new GuestLoad(megabytesPerS.applyAsDouble(i) * MB, hotBytes)));
+    }
+    var busy = new World(world.site(), guests, world.links(), world.traffic(), world.faults());
+    Summary summary = new Drill(busy).evacuate().finish();
+    assertThat(summary.moved()).isEqualTo(members);
+    assertThat(summary.aborts()).isZero();
+    return summary;
+  }
+
+  /** It sends 1.28 with a timetable that leaves out catching up. */
+  @Test
+  void theLastPlacesGoToThoseThatGainFromThem() {
+    Summary summary = night(100, i -> i % 5 == 0 ? 120 : 9, i -> i % 5 == 0 ? 0.3 + i % 3 : 3);
+    assertThat(summary.bytesRatio()).isLessThan(1.26);
+    assertThat(summary.throttleS()).isZero();
+  }
+
+  /** It sends 1.42 if members that are nearly ready keep rate from those that have none yet. */
+  @Test
+  void aGroupThatWritesAllThatTheLinkCanHoldCatchesUpInTurn() {
+    Summary summary = night(100, i -> 2 * Math.pow(1.044, i), i -> 0.2 + i % 7 * 0.5);
+    assertThat(summary.bytesRatio()).isLessThan(1.405);
+  }
+
+  /** Throttling them all for the last two minutes takes over 9,000 seconds, and saves nothing. */
+  @Test
+  void parkedMembersWhoseHotSetsAreFullAreNotThrottled() {
+    Summary summary = night(250, i -> i % 3 == 0 ? 100 : 2, i -> i % 3 == 0 ? 1 : 2);
+    assertThat(summary.throttleS()).isLessThan(2000);
+  }
+}
