@@ -30,6 +30,10 @@ final class Supply {
     Supply.@Nullable Tally tally;
     double tallyBytes;
     double tallyBytesPerS;
+
+    boolean isBusyFor(double seconds) {
+      return backlogBytes >= seconds * bytesPerS;
+    }
   }
 
   /** Adds up how long some moves would keep each port busy. Only the latest tally is valid. */
@@ -77,6 +81,11 @@ final class Supply {
     }
   }
 
+  enum End {
+    SOURCE,
+    DESTINATION
+  }
+
   /** The ports that one move passes through. */
   static final class Path {
     private final Port[] ports;
@@ -94,6 +103,18 @@ final class Supply {
         top = Math.min(top, port.bytesPerS);
       }
       topBytesPerS = top;
+    }
+
+    boolean sharesRack(Path other, End end) {
+      return rack(end).equals(other.rack(end));
+    }
+
+    double rackBytesPerS(End end) {
+      return rack(end).bytesPerS;
+    }
+
+    private Port rack(End end) {
+      return ports[end == End.SOURCE ? 2 : 3];
     }
 
     /** Adds to the count under way, and returns the time of its busiest port by that count. */
@@ -117,13 +138,14 @@ final class Supply {
       return longestS;
     }
 
-    /** How many of its ports need at least this long for all that they have yet to carry. */
+    /**
+     * How many of its ports need at least this long for all that they have yet to carry. Its racks
+     * count as one, or it would park the moves that feed the same rack from elsewhere.
+     */
     int portsBusyFor(double seconds) {
-      int count = 0;
-      for (Port port : ports) {
-        count += port.backlogBytes >= seconds * port.bytesPerS ? 1 : 0;
-      }
-      return count;
+      return (ports[0].isBusyFor(seconds) ? 1 : 0)
+          + (ports[1].isBusyFor(seconds) ? 1 : 0)
+          + (ports[2].isBusyFor(seconds) || ports[3].isBusyFor(seconds) ? 1 : 0);
     }
   }
 
