@@ -34,7 +34,6 @@ final class Launcher {
   private final Convoys convoys;
   private final Supply supply;
   private final Clearance clearance;
-  private final Pairing pairing;
   private final Patience patience;
   private final Horizon horizon;
   private double lookedAtAllS = Double.NEGATIVE_INFINITY;
@@ -62,7 +61,6 @@ final class Launcher {
     this.supply = supply;
     this.patience = patience;
     this.horizon = horizon;
-    pairing = new Pairing(lineup, convoys, sampler, supply);
     clearance = new Clearance(estate, sampler, lineup, convoys, splits);
   }
 
@@ -142,15 +140,10 @@ final class Launcher {
       if (!mayPass(ticket, passed)) {
         passes--;
         passed++;
-        ticket = lineup.ready().higher(ticket);
-        continue;
-      }
-      // Either way the chosen one leaves the ready list.
-      Ticket chosen = pairing.choose(ticket);
-      if (!bides(chosen, plan, nowS) && start(chosen, plan, nowS) && passes >= LOOKAHEAD) {
+      } else if (!bides(ticket, plan, nowS) && start(ticket, plan, nowS) && passes >= LOOKAHEAD) {
         wave = Math.max(wave, ticket.wave);
       }
-      ticket = lineup.ready().ceiling(ticket);
+      ticket = lineup.ready().higher(ticket);
     }
     if (passes > LOOKAHEAD && horizon.isPortBound()) {
       // No quiet spell is worth an idle host or rack that sets the end.

@@ -184,10 +184,6 @@ final class Packer {
     return Math.log(writes / rate) + LASTING_SHARE * Math.log(rate / bytes);
   }
 
-  static boolean isEnding(Mover mover) {
-    return mover.leftBytes() < ENDING_S * mover.bytesPerS;
-  }
-
   /** Returns whether it got all that it wanted. */
   private boolean serve(Convoy convoy, double nowS) {
     boolean content = true;
@@ -211,7 +207,7 @@ final class Packer {
         mover.begun = true;
       }
       content &= mover.bytesPerS >= 0.999 * wanted;
-      if (isEnding(mover)) {
+      if (mover.leftBytes() < ENDING_S * mover.bytesPerS) {
         endingBytesPerS += mover.bytesPerS;
         if (!mover.closing || convoy.movers.size() == 1 || convoy.toGoS < ENDING_S) {
           ending.add(mover);

@@ -81,11 +81,6 @@ final class Supply {
     }
   }
 
-  enum End {
-    SOURCE,
-    DESTINATION
-  }
-
   /** The ports that one move passes through. */
   static final class Path {
     private final Port[] ports;
@@ -103,18 +98,6 @@ final class Supply {
         top = Math.min(top, port.bytesPerS);
       }
       topBytesPerS = top;
-    }
-
-    boolean sharesRack(Path other, End end) {
-      return rack(end).equals(other.rack(end));
-    }
-
-    double rackBytesPerS(End end) {
-      return rack(end).bytesPerS;
-    }
-
-    private Port rack(End end) {
-      return ports[end == End.SOURCE ? 2 : 3];
     }
 
     /** Adds to the count under way, and returns the time of its busiest port by that count. */
