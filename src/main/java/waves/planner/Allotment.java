@@ -26,10 +26,13 @@ final class Allotment {
   private static final int[] STRETCH_MOVES = {8, 48};
 
   /** Against 1 for each stretch and for a declared group. */
-  private static final double NIGHT_WEIGHT = 2;
+  private static final double NIGHT_WEIGHT = 1.5;
 
   /** A group converges only while no rack has too much of its writes. */
-  private static final double WRITES_WEIGHT = 3;
+  private static final double WRITES_WEIGHT = 2;
+
+  /** For what a small rack takes of a stretch beyond the links' surplus. */
+  private static final double CROWDING_WEIGHT = 10;
 
   /** Where the links are full anyway, a small rack may take this many times its even share. */
   private static final double SMALL_RACK_LEEWAY = 2;
@@ -49,6 +52,9 @@ final class Allotment {
 
     /** The share of its uplink that the links can fill, once the larger racks are fed. */
     double reach = 1;
+
+    /** The share of a stretch that it can take with that much. */
+    double mostShare = 1;
 
     /** The memory of the VMs that it was given and had no host for. */
     double vacantBytes;
@@ -86,9 +92,12 @@ final class Allotment {
   /**
    * A move that has yet to choose.
    *
+   * @param heat its bytes over its memory
+   * @param strain the share of an uplink that its group would write, if all wrote as it does
    * @param mates by rack, the share of its uplink that the group's writes take so far
    */
-  private record Claim(Leg leg, double heat, List<Stretch> stretches, Map<Rack, Double> mates) {}
+  private record Claim(
+      Leg leg, double heat, List<Stretch> stretches, double strain, Map<Rack, Double> mates) {}
 
   private final List<Rack> racks;
   private final double rackBytesPerS;
@@ -186,6 +195,7 @@ final class Allotment {
       if (rack.share > 0) {
         double leeway = Math.max(surplusRacks / shares, SMALL_RACK_LEEWAY * racksFor(nightS));
         rack.reach = Math.min(1, rack.share * leeway);
+        rack.mostShare = rack.reach < 1 ? rack.reach / racksFor(linksS) : 1;
       }
     }
   }
@@ -209,17 +219,15 @@ final class Allotment {
         stretches.add(current[i]);
       }
       double bytes = legs.stream().mapToDouble(leg -> leg.bytes).sum();
-      double shared = 0;
       if (legs.size() > 1) {
         stretches.add(new Stretch());
-        // A member that goes another way also shortens the wait of its mates.
-        shared = bytes / legs.stream().mapToDouble(leg -> (double) leg.vm.memoryBytes()).sum() - 1;
       }
       stretches.forEach(stretch -> stretch.add(bytes, legs.size()));
       Map<Rack, Double> mates = new HashMap<>();
       for (Leg leg : legs) {
-        double heat = leg.bytes / (double) leg.vm.memoryBytes() + shared;
-        claims.add(new Claim(leg, heat, stretches, mates));
+        double heat = leg.bytes / (double) leg.vm.memoryBytes();
+        double strain = leg.leastBytesPerS / rackBytesPerS * bytes / leg.bytes;
+        claims.add(new Claim(leg, heat, stretches, strain, mates));
       }
     }
     claims.sort(Comparator.comparingDouble(claim -> -claim.heat));
@@ -279,10 +287,11 @@ final class Allotment {
         found++;
         double shares = NIGHT_WEIGHT * night.expectedShare(rack);
         for (Stretch stretch : claim.stretches) {
-          shares += stretch.expectedShare(rack);
+          double share = stretch.expectedShare(rack);
+          shares += share + CROWDING_WEIGHT * Math.max(0, share - rack.mostShare);
         }
         double writes = claim.mates.getOrDefault(rack, 0.0);
-        double load = shares / rack.reach + WRITES_WEIGHT * writes * writes;
+        double load = shares / rack.reach + WRITES_WEIGHT * claim.strain * writes * writes;
         if (load < least) {
           best = rack;
           least = load;

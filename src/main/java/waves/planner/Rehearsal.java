@@ -271,15 +271,19 @@ final class Rehearsal {
 
   /** Returns whether the stream now has all the rate that it can use. */
   private boolean topUp(Stream stream) {
-    if (stream.bytesPerS == 0 && passed >= Lookahead.NEAR && !mayRunAhead(stream)) {
+    if (!linksHaveRoom()) {
       return false;
     }
+    boolean far = passed >= Lookahead.NEAR;
     double wanted = stream.leg.topBytesPerS - stream.bytesPerS;
     double more = Math.min(wanted, roomBytesPerS - usedBytesPerS);
     for (int i = 0; i < stream.ports.size() && more > 0; i++) {
       more = Math.min(more, stream.ports.get(i).bytesPerS - stream.ports.get(i).usedBytesPerS);
     }
     if (more > CRUMB_SHARE * stream.leg.topBytesPerS) {
+      if (far && stream.bytesPerS == 0 && !mayRunAhead(stream)) {
+        return false;
+      }
       double left =
           stream.bytesPerS == 0 ? stream.leg.bytes : stream.bytesPerS * (stream.endS - nowS);
       use(stream, more);
@@ -287,7 +291,7 @@ final class Rehearsal {
       stream.job.startS = Math.min(stream.job.startS, nowS);
       endings.add(new Ending(stream.endS, stream.bytesPerS, stream));
     }
-    passed += stream.bytesPerS == 0 && stream.waitsForRack() ? 1 : 0;
+    passed += !far && stream.bytesPerS == 0 && stream.waitsForRack() ? 1 : 0;
     return more >= wanted;
   }
 
@@ -296,12 +300,11 @@ final class Rehearsal {
     if (stream.job.legs.size() > 1 && stream.job.startS > nowS) {
       return false;
     }
-    for (Port port : stream.ports) {
-      if (criticalS == 0 || port.leftS() >= criticalS) {
-        return true;
-      }
+    boolean critical = criticalS == 0;
+    for (int i = 0; i < stream.ports.size() && !critical; i++) {
+      critical = stream.ports.get(i).leftS() >= criticalS;
     }
-    return false;
+    return critical;
   }
 
   private void use(Stream stream, double bytesPerS) {

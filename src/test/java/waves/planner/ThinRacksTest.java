@@ -18,6 +18,13 @@ class ThinRacksTest {
     return hall;
   }
 
+  private static Hall likeRacks() {
+    Hall hall = Hall.of(20, 0);
+    hall.thinRack("b-one", 8, 256);
+    hall.thinRack("b-two", 8, 256);
+    return hall;
+  }
+
   private static void addBusyAndCalm(Hall hall) {
     for (int i = 0; i < 200; i++) {
       hall.addWriter((i % 5 == 0 ? "busy" : "calm") + i, "a" + i % 20, "", i % 5 == 0 ? 400 : 5, 0);
@@ -69,9 +76,7 @@ class ThinRacksTest {
 
   @Test
   void likeRacksShareEveryGroupEvenly() {
-    Hall hall = Hall.of(20, 0);
-    hall.thinRack("b-one", 8, 256);
-    hall.thinRack("b-two", 8, 256);
+    Hall hall = likeRacks();
     IntStream.range(0, 200)
         .forEach(i -> hall.addWriter("vm" + i, "a" + i % 20, "g" + i / 10, 10 + i % 7, 0));
     Plan plan = hall.plan();
@@ -82,6 +87,17 @@ class ThinRacksTest {
                 .filteredOn(
                     vm -> plan.destinations().getOrDefault(vm.name(), "").startsWith("b-one"))
                 .hasSizeBetween(4, 6));
+  }
+
+  @Test
+  void oneFuriousMemberDoesNotDriveItsCalmMatesIntoOneRack() {
+    Hall hall = likeRacks();
+    IntStream.range(0, 160).forEach(i -> hall.addWriter("vm" + i, "a" + i % 20, "", 5, 0));
+    IntStream.range(0, 40)
+        .forEach(i -> hall.addWriter("member" + i, "a" + i % 20, "group", i == 0 ? 1500 : 5, 0.99));
+    assertThat(hall.plan().destinations().entrySet())
+        .filteredOn(to -> to.getKey().startsWith("member") && to.getValue().startsWith("b-one"))
+        .hasSizeBetween(17, 23);
   }
 
   @Test

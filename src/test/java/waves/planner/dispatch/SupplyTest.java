@@ -17,7 +17,7 @@ class SupplyTest {
   private Supply.Path intoOneRack(String name, double gbps) {
     return supply.path(
         new Host("a-" + name, "a", name, 1L << 30, 1, gbps * GBPS),
-        new Host("b-" + name, "b", "rack", 1L << 30, 1, 25 * GBPS),
+        new Host("b-" + name, "b", "rack", 1L << 30, 1, 100 * GBPS),
         Limits.usual(20 * GBPS));
   }
 
@@ -34,6 +34,14 @@ class SupplyTest {
     assertThat(supply.hasPorts(fast)).isTrue();
     leave(10);
     assertThat(supply.hasPorts(slow)).isFalse();
+  }
+
+  @Test
+  void aMoveBetweenTwoBusyRacksIsNoMoreCriticalThanOneIntoTheSameRack() {
+    Supply.Path fromBusyRack = intoOneRack("busy", 100);
+    fromBusyRack.addBacklog(1750 * MB * 1000);
+    supply.closeBacklogs(900);
+    assertThat(fromBusyRack.portsBusyFor(900)).isEqualTo(fast.portsBusyFor(900));
   }
 
   @Test
