@@ -12,6 +12,9 @@ import static waves.control.Tuning.MOST_BURST_S;
  */
 final class Pacer {
 
+  /** A longer gap may be a leap of the clock, so it is not made up for and pays nothing back. */
+  private static final double LONGEST_TRUSTED_GAP_S = 0.02;
+
   /** How soon a lane that is falling behind again asks whether it may go on. */
   private static final double RETRY_S = 0.001;
 
@@ -40,7 +43,7 @@ final class Pacer {
     if (next.bytesPerS() < lease.bytesPerS() || next.untilS() < lease.untilS()) {
       stalls.slowTo(next.bytesPerS());
       if (spareBytes(next) < 0) {
-        fallBehind();
+        fallBehind(nowS);
       }
     }
     lease = next;
@@ -48,14 +51,14 @@ final class Pacer {
     return !prolongs;
   }
 
-  /** Gives up all that it has made up for, and pays what is missing from the old rate. */
-  private void fallBehind() {
-    double owedBytes = -spareBytes(Lease.NONE);
+  /** Gives up all that it has made up for, and pays what is missing from its rate, from now on. */
+  private void fallBehind(double nowS) {
+    double spareBytes = spareBytes(Lease.NONE);
     stalls.clear();
-    tokens = 0;
-    givenBytes += owedBytes;
-    if (lease.bytesPerS() > 0) {
-      filledAtS += owedBytes / lease.bytesPerS();
+    tokens = Math.clamp(spareBytes, 0, tokens);
+    if (spareBytes < 0 && lease.bytesPerS() > 0) {
+      givenBytes -= spareBytes;
+      filledAtS = Math.max(filledAtS, nowS) - spareBytes / lease.bytesPerS();
       owedUntilS = filledAtS;
     }
   }
@@ -138,13 +141,17 @@ final class Pacer {
   }
 
   private void fill(double nowS) {
+    boolean trusted = nowS - filledAtS <= LONGEST_TRUSTED_GAP_S;
+    if (!trusted) {
+      fallBehind(nowS);
+    }
     double liveS = Math.min(nowS, lease.untilS()) - filledAtS;
     if (liveS > 0) {
       tokens += liveS * lease.bytesPerS();
       givenBytes += liveS * lease.bytesPerS();
     }
     filledAtS = Math.max(filledAtS, nowS);
-    double burstBytes = live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
+    double burstBytes = trusted && live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
     tokens = Math.min(tokens, Math.max(headroom(), burstBytes - (spentBytes - settledBytes)));
     if (tokens > headroom()) {
       stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), nowS);

@@ -37,6 +37,7 @@ class PacerTest {
 
     pacer.settle(1000, 5);
     assertThat(pacer.heldBytes()).isEqualTo(100);
+    assertThat(pacer.tokens(5)).isZero();
   }
 
   /** Sends all that it may at each step, and has it acknowledged at the next. */
@@ -68,6 +69,16 @@ class PacerTest {
     next.renew(new Lease(1000, 5, 100), 0.501);
     assertThat(next.tokens(0.506)).isZero();
     assertThat(next.waitS(1, 0.506)).isCloseTo(0.004, within(0.002));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.025, 0.5, 1.2, 60})
+  void aLeapOfTheClockPaysNoDebt(double leapS) {
+    pacer.renew(new Lease(1000, 5, 100), 0);
+    flow(0.015, 0.5);
+    // Until a true second after the stall ended.
+    flow(0.5 + leapS, 1.015 + leapS);
+    assertThat(pacer.spentBytes()).isBetween(990.0, 1005.0);
   }
 
   @Test
