@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
@@ -37,6 +38,7 @@ import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
 import waves.scheduler.view.Capture;
+import waves.scheduler.view.DryRun;
 import waves.scheduler.view.Observer;
 import waves.scheduler.view.Picture;
 
@@ -55,6 +57,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final SharedRead<Optional<Picture>> pictures =
       new SharedRead<>(() -> read(view -> capture(view).picture()));
   private final Observer observer;
+  private final WarmReads warmReads;
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
   private volatile boolean leading;
@@ -85,6 +88,7 @@ final class CoreDriver implements Backend, AutoCloseable {
       throw e;
     }
     started.complete(log);
+    warmReads = new WarmReads(this::dryPicture);
     gauge(
         meters,
         "leader",
@@ -118,7 +122,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Reply> command(Command command, String veto) {
     var reply = new CompletableFuture<Reply>();
-    intakes.prepare(command, reply);
+    intakes.prepare(command, () -> loop.call(this::knownVms), reply);
     loop.post(() -> core.command(command, veto, reply::complete, clock.nowS()));
     return reply;
   }
@@ -182,9 +186,18 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public void close() {
+    warmReads.close();
     log.close();
     loop.close();
     planning.shutdownNow();
+  }
+
+  private Optional<Picture> dryPicture(DryRun dryRun) {
+    return loop.call(() -> dryRun.picture(core.ledger(), clock.epochMs()));
+  }
+
+  private List<Tracked> knownVms() {
+    return core.ledger().hasInventory() ? core.ledger().fleet().copyOfAll() : List.of();
   }
 
   private void noteRevocations() {

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Intake;
+import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 
@@ -37,9 +39,10 @@ final class Intakes {
   private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
 
   /** On the caller's thread. What is prepared is kept until the command has been answered. */
-  void prepare(Command command, CompletableFuture<?> answered) {
+  void prepare(Command command, Supplier<List<Tracked>> known, CompletableFuture<?> answered) {
     Intake intake = Intake.of(command);
     if (intake != null) {
+      intake.reuse(known.get());
       var one = new Awaited(command, intake);
       awaited.add(one);
       answered.whenComplete((_, _) -> awaited.remove(one));

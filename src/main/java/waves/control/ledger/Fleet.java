@@ -50,10 +50,13 @@ public final class Fleet {
   static Fleet asListed(Inventory inventory) {
     var fleet = new Fleet(inventory);
     for (Vm vm : fleet.site.vms()) {
-      fleet.add(
-          vm, VmState.newBuilder().setVm(vm.name()).setHost(vm.host()).setHome(vm.host()).build());
+      fleet.add(vm, stateAsListed(vm));
     }
     return fleet;
+  }
+
+  static VmState stateAsListed(Vm vm) {
+    return VmState.newBuilder().setVm(vm.name()).setHost(vm.host()).setHome(vm.host()).build();
   }
 
   Inventory inventory() {
@@ -181,11 +184,31 @@ public final class Fleet {
   void put(int place, VmState state) {
     Tracked old = vms.get(place);
     boolean stays = old.host().name().equals(state.getHost());
-    Tracked next = Tracked.of(old.listed(), stays ? old.host() : host(state.getHost()), state);
-    vms.set(place, next);
+    replace(place, Tracked.of(old.listed(), stays ? old.host() : host(state.getHost()), state));
+  }
+
+  /** Takes another fleet's record, if its VM and its owner are listed here just as there. */
+  void reuse(Tracked known) {
+    Integer place = places.get(known.name());
+    if (place != null
+        && !known.state().hasFound()
+        && known.listed().equals(vms.get(place).listed())
+        && known.host().equals(findHost(known.host().name()))) {
+      replace(place, known);
+    }
+  }
+
+  /** Whether the record at this place is the very one that the other fleet has at that. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean shares(int place, Fleet other, int otherPlace) {
+    return otherPlace < other.vms.size() && vms.get(place) == other.vms.get(otherPlace);
+  }
+
+  private void replace(int place, Tracked next) {
+    Tracked old = vms.set(place, next);
     count(old, -1);
     count(next, 1);
-    if (old.present() != next.present() || !stays) {
+    if (old.present() != next.present() || !old.host().name().equals(next.host().name())) {
       neighbours(old).remove(old.name());
       house(next);
     }
@@ -214,14 +237,7 @@ public final class Fleet {
    * @param fromHall the hall that it is leaving, should this be the start of a split
    */
   boolean review(String group, String fromHall, long epochMs) {
-    long halls =
-        members(group).stream()
-            .map(this::get)
-            .filter(this::inPlay)
-            .map(tracked -> tracked.host().hall())
-            .distinct()
-            .count();
-    if (halls < 2) {
+    if (!spansHalls(group)) {
       SplitState ended = splits.remove(group);
       return ended != null && ended.getRetreating();
     }
@@ -232,6 +248,20 @@ public final class Fleet {
               .setSinceEpochMs(epochMs)
               .setFromHall(fromHall)
               .build());
+    }
+    return false;
+  }
+
+  private boolean spansHalls(String group) {
+    String hall = null;
+    for (String member : groups.getOrDefault(group, List.of())) {
+      Tracked tracked = get(member);
+      if (inPlay(tracked)) {
+        if (hall != null && !hall.equals(tracked.host().hall())) {
+          return true;
+        }
+        hall = tracked.host().hall();
+      }
     }
     return false;
   }

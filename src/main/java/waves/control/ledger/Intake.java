@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -14,6 +15,14 @@ public final class Intake {
 
   private Intake(Inventory inventory) {
     fleet = Fleet.asListed(inventory);
+  }
+
+  /**
+   * Takes over the records of the VMs that this inventory leaves as they are, so that the ledger
+   * need not. They may be from any earlier moment: the result is the same, only later.
+   */
+  public void reuse(List<Tracked> known) {
+    known.forEach(fleet::reuse);
   }
 
   /** Null for a command that brings no inventory. */

@@ -82,12 +82,19 @@ final class Stocktaking {
     List<Vm> vms = next.site().vms();
     int carried = 0;
     for (int place = 0; place < vms.size(); place++) {
+      if (sameHalls && next.shares(place, old, carried)) {
+        carried++;
+        continue;
+      }
       Vm vm = vms.get(place);
       Tracked known = old.find(vm.name(), carried);
       if (known != null) {
         carried++;
         next.put(
             place, isUnchanged(known, vm) ? known.state() : carry(known, vm).clearFound().build());
+      } else {
+        // The intake may have reused the record of a VM that has since been left out.
+        next.put(place, Fleet.stateAsListed(vm));
       }
       if (known == null || !known.group().equals(vm.affinityGroup())) {
         changed.add(vm.name());

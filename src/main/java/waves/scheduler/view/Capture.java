@@ -29,7 +29,7 @@ import waves.site.Link;
  */
 public final class Capture {
   private final String leader;
-  private final LeaderView view;
+  private final Live view;
   private final Ledger ledger;
   private final Map<String, Double> capacities;
   private final long epochMs;
@@ -40,7 +40,7 @@ public final class Capture {
   /** {@code capacities} are by link, as their counters last gave them. */
   Capture(
       String leader,
-      LeaderView view,
+      Live view,
       Glance glance,
       Roster roster,
       Map<String, Double> capacities,

@@ -21,11 +21,14 @@ final class HostBook {
   private Set<String> silent = new HashSet<>();
   private final Set<String> unlisted = new TreeSet<>();
 
-  HostBook(LeaderView view) {
+  /** {@code earlier} are this term's facts for the inventory before, and serve where they fit. */
+  HostBook(LeaderView view, List<HostFacts> earlier) {
     hosts = view.ledger().fleet().site().hosts();
     for (Host host : hosts) {
-      places.put(host.name(), facts.size());
-      facts.add(read(view, host));
+      int place = facts.size();
+      places.put(host.name(), place);
+      boolean known = place < earlier.size() && earlier.get(place).host().equals(host);
+      facts.add(known ? earlier.get(place) : read(view, host));
       if (!facts.getLast().connected()) {
         silent.add(host.name());
       }

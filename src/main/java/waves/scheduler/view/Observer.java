@@ -1,6 +1,7 @@
 package waves.scheduler.view;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
@@ -32,7 +33,7 @@ public final class Observer {
   }
 
   public Capture capture(LeaderView view, long epochMs) {
-    return new Capture(id, view, glance(view), roster, capacities, epochMs);
+    return new Capture(id, Live.of(view), glance(view), roster, capacities, epochMs);
   }
 
   /** A new term, or any command, outdates the last outlook at once. */
@@ -44,7 +45,9 @@ public final class Observer {
     long revision = view.ledger().revision();
     Fleet fleet = view.ledger().fleet();
     if (hosts == null || !dispatcher.equals(takenOf) || !fleet.equals(hostsOf)) {
-      hosts = new HostBook(view);
+      hosts =
+          new HostBook(
+              view, hosts != null && dispatcher.equals(takenOf) ? hosts.facts() : List.of());
       hostsOf = fleet;
     }
     hosts.follow(view);

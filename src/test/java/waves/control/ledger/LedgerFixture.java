@@ -44,6 +44,9 @@ final class LedgerFixture {
   final Ledger ledger = new Ledger();
   private long epochMs = 1_000;
 
+  /** From before the last entry, so that an inventory reuses some records that are stale. */
+  private List<Tracked> earlier = List.of();
+
   LedgerFixture() {
     SITE.hosts().forEach(host -> restart(host.name()));
     evacuate(SITE);
@@ -60,10 +63,20 @@ final class LedgerFixture {
   Ledger.Applied apply(Entry.Builder record) {
     Entry entry = record.setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs += 1_000).build();
     Ledger restored = Snapshots.restore(Snapshots.take(ledger));
-    Ledger.Applied applied = ledger.apply(entry);
+    Intake intake = Intake.of(entry.getCommand());
+    if (intake != null) {
+      intake.reuse(earlier);
+    }
+    earlier = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
+    Ledger.Applied applied = ledger.apply(entry, intake);
+    assertThat(ledger.hasInventory() ? ledger.fleet().vmsLeft() : 0).isEqualTo(vmsDue());
     assertThat(restored.apply(entry)).isEqualTo(applied);
     assertThat(Snapshots.take(restored)).isEqualTo(Snapshots.take(ledger));
     return applied;
+  }
+
+  private long vmsDue() {
+    return ledger.hasInventory() ? ledger.fleet().all().stream().filter(Tracked::due).count() : 0;
   }
 
   Reply command(Command.Builder command) {

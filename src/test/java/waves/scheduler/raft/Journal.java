@@ -17,6 +17,7 @@ final class Journal implements LogListener {
   private long leadingTerm;
   private long latestTerm;
   private int snapshots;
+  private Runnable beforeStanding = () -> {};
   private long woundDownTerm;
 
   static String describe(byte[] entry) {
@@ -59,6 +60,10 @@ final class Journal implements LogListener {
     return leadingTerm != 0 && latestTerm == term;
   }
 
+  synchronized void beforeStanding(Runnable action) {
+    beforeStanding = action;
+  }
+
   synchronized long woundDownTerm() {
     return woundDownTerm;
   }
@@ -67,6 +72,7 @@ final class Journal implements LogListener {
   public synchronized void windDown(long term, Runnable ready) {
     if (term == leadingTerm) {
       woundDownTerm = term;
+      beforeStanding.run();
       ready.run();
     }
   }

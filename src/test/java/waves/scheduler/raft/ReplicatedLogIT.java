@@ -166,6 +166,29 @@ class ReplicatedLogIT {
   }
 
   @Test
+  void aLeadershipEndsIfTheElectionThatItCallsIsNotWon() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String leader = cluster.leader();
+      Journal journal = cluster.journal(leader);
+      long term = journal.leadingTerm();
+      String follower = cluster.followers().getFirst();
+      cluster.stop(follower);
+      cluster.network.wipe(follower);
+      journal.beforeStanding(() -> cluster.network.cut(leader, true));
+      cluster.start(follower);
+
+      await().until(() -> journal.leadingTerm() == 0);
+      assertThat(journal.woundDownTerm()).isEqualTo(term);
+      assertThat(cluster.log(leader).submit(term, new byte[1])).isFalse();
+
+      journal.beforeStanding(() -> {});
+      cluster.network.cut(leader, false);
+      cluster.awaitAgreement();
+      assertThat(cluster.journal(cluster.leader()).leadingTerm()).isGreaterThan(term);
+    }
+  }
+
+  @Test
   void entriesOvertakeALongOneThatIsSetAside() throws IOException {
     try (Cluster cluster = Cluster.started(root, 3)) {
       String leader = cluster.leader();

@@ -30,6 +30,7 @@ import waves.site.Site;
 public final class ScaleBench {
   private static final double PATIENCE_S = 600;
   private static final long SNAPSHOT_EVERY_BYTES = 64 << 20;
+  private static final boolean READS_ONLY = Boolean.getBoolean("reads");
   private static final int READERS = 4;
   private static final double READ_EVERY_S = 0.1;
 
@@ -107,6 +108,10 @@ public final class ScaleBench {
     show("then until every guest is measured", untilS(this::isMeasured), "s");
     reads("status while it warms up");
     reads("status");
+    if (READS_ONLY) {
+      surveyed();
+      System.exit(0);
+    }
     steady();
     var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name());
     steered(

@@ -1,0 +1,39 @@
+package waves.scheduler.view;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.control.leader.LeaderView;
+import waves.control.ledger.Ledger;
+import waves.control.proto.Step;
+import waves.planner.Dispatcher;
+import waves.planner.Move;
+
+/** The ledger and the moves under way. Only the decision loop may look at them. */
+record Live(
+    Ledger ledger,
+    @Nullable Dispatcher dispatcher,
+    double nowS,
+    Collection<Move> moves,
+    List<LeaderView.Unsettled> unsettled,
+    List<LeaderView.LinkLeases> links) {
+
+  static Live of(LeaderView view) {
+    return new Live(
+        view.ledger(),
+        view.dispatcher(),
+        view.nowS(),
+        view.moves(),
+        view.unsettled(),
+        view.links());
+  }
+
+  /** What a replica can guess with no word from any agent. */
+  static Live guessed(Ledger ledger) {
+    List<LeaderView.Unsettled> unsettled =
+        ledger.attempts().all().stream()
+            .map(attempt -> new LeaderView.Unsettled(attempt, Step.COPYING, Step.PREPARED, 0))
+            .toList();
+    return new Live(ledger, null, 0, List.of(), unsettled, List.of());
+  }
+}
