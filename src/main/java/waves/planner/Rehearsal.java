@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.Leg;
@@ -40,14 +41,20 @@ final class Rehearsal {
   /** A host's port or a rack's uplink. */
   private static final class Port {
     final double bytesPerS;
+    final boolean rack;
     double usedBytesPerS;
     double bytes;
 
     /** Of the moves that have not ended. */
     double leftBytes;
 
-    Port(double bytesPerS) {
+    Port(double bytesPerS, boolean rack) {
       this.bytesPerS = bytesPerS;
+      this.rack = rack;
+    }
+
+    double freeBytesPerS() {
+      return bytesPerS - usedBytesPerS;
     }
 
     double leftS() {
@@ -59,24 +66,30 @@ final class Rehearsal {
     final Job job;
     final Leg leg;
 
-    /** Each end's host, and then its rack. */
+    final boolean grouped;
     final List<Port> ports = new ArrayList<>(4);
 
     double bytesPerS;
     double endS;
+    private @Nullable Port tightest;
 
     Stream(Job job, Leg leg) {
       this.job = job;
       this.leg = leg;
+      grouped = job.legs.size() > 1;
     }
 
-    boolean waitsForRack() {
-      for (int rack = 1; rack < ports.size(); rack += 2) {
-        if (ports.get(rack).usedBytesPerS > (1 - CRUMB_SHARE) * ports.get(rack).bytesPerS) {
-          return true;
+    /** The port that has least free. A long queue mostly waits for the same ones as before. */
+    Port tightest() {
+      Port least = tightest;
+      if (least == null || least.freeBytesPerS() > CRUMB_SHARE * leg.topBytesPerS) {
+        least = ports.getFirst();
+        for (int i = 1; i < ports.size(); i++) {
+          least = ports.get(i).freeBytesPerS() < least.freeBytesPerS() ? ports.get(i) : least;
         }
+        tightest = least;
       }
-      return false;
+      return least;
     }
   }
 
@@ -179,10 +192,10 @@ final class Rehearsal {
         if (host != null) {
           stream.ports.add(
               hosts.computeIfAbsent(
-                  host.name(), _ -> new Port(portShare * host.migrationBytesPerS())));
+                  host.name(), _ -> new Port(portShare * host.migrationBytesPerS(), false)));
           stream.ports.add(
               racks.computeIfAbsent(
-                  host.rackKey(), _ -> new Port(portShare * limits.rackBudgetBytesPerS())));
+                  host.rackKey(), _ -> new Port(portShare * limits.rackBudgetBytesPerS(), true)));
         }
       }
       stream.ports.forEach(port -> port.bytes += leg.bytes);
@@ -274,32 +287,30 @@ final class Rehearsal {
     if (!linksHaveRoom()) {
       return false;
     }
-    boolean far = passed >= Lookahead.NEAR;
-    double wanted = stream.leg.topBytesPerS - stream.bytesPerS;
-    double more = Math.min(wanted, roomBytesPerS - usedBytesPerS);
-    for (int i = 0; i < stream.ports.size() && more > 0; i++) {
-      more = Math.min(more, stream.ports.get(i).bytesPerS - stream.ports.get(i).usedBytesPerS);
+    boolean begun = stream.bytesPerS > 0;
+    boolean far = !begun && passed >= Lookahead.NEAR;
+    if (far && stream.grouped && stream.job.startS > nowS) {
+      return false; // A group does not begin out of turn for the sake of one member.
     }
-    if (more > CRUMB_SHARE * stream.leg.topBytesPerS) {
-      if (far && stream.bytesPerS == 0 && !mayRunAhead(stream)) {
-        return false;
-      }
-      double left =
-          stream.bytesPerS == 0 ? stream.leg.bytes : stream.bytesPerS * (stream.endS - nowS);
+    Port tightest = stream.tightest();
+    double wanted = stream.leg.topBytesPerS - stream.bytesPerS;
+    double more =
+        Math.min(wanted, Math.min(roomBytesPerS - usedBytesPerS, tightest.freeBytesPerS()));
+    if (more <= CRUMB_SHARE * stream.leg.topBytesPerS) {
+      passed += !begun && tightest.rack ? 1 : 0;
+    } else if (far && !isWorthRunningAhead(stream)) {
+      return false;
+    } else {
+      double left = begun ? stream.bytesPerS * (stream.endS - nowS) : stream.leg.bytes;
       use(stream, more);
       stream.endS = nowS + left / stream.bytesPerS;
       stream.job.startS = Math.min(stream.job.startS, nowS);
       endings.add(new Ending(stream.endS, stream.bytesPerS, stream));
     }
-    passed += !far && stream.bytesPerS == 0 && stream.waitsForRack() ? 1 : 0;
     return more >= wanted;
   }
 
-  /** A group does not begin out of turn for the sake of one member. */
-  private boolean mayRunAhead(Stream stream) {
-    if (stream.job.legs.size() > 1 && stream.job.startS > nowS) {
-      return false;
-    }
+  private boolean isWorthRunningAhead(Stream stream) {
     boolean critical = criticalS == 0;
     for (int i = 0; i < stream.ports.size() && !critical; i++) {
       critical = stream.ports.get(i).leftS() >= criticalS;
