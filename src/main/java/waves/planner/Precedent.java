@@ -18,6 +18,9 @@ public record Precedent(double emptyShare, @Nullable Double pauseOverheadS) {
   /** The fewest whose median ignores one that a fault made long. */
   private static final int LEAST_SWITCHOVERS = 3;
 
+  /** About this much is sent while the order to stop travels, so less being left saves nothing. */
+  private static final double EARLY_COPY_S = 0.01;
+
   /** One VM's earlier pause, and the part of it that was due to its final copy. */
   public record Switchover(long epochMs, double pauseS, double finalCopyS) {}
 
@@ -27,7 +30,7 @@ public record Precedent(double emptyShare, @Nullable Double pauseOverheadS) {
         past.stream()
             .sorted(Comparator.comparingLong(Switchover::epochMs).reversed())
             .limit(Math.max(LEAST_SWITCHOVERS, past.size() / 2))
-            .mapToDouble(one -> one.pauseS() - one.finalCopyS())
+            .mapToDouble(one -> one.pauseS() - Math.max(EARLY_COPY_S, one.finalCopyS()))
             .toArray();
     return new Precedent(
         emptyShare, past.isEmpty() ? null : Math.max(0, Quantiles.median().compute(overheadsS)));

@@ -75,6 +75,8 @@ class PlannerTest {
             new Precedent.Switchover(2, 0.06, 0.02),
             new Precedent.Switchover(3, 0.032, 0.02));
     assertThat(Precedent.of(0, past).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
+    var nothingLeft = new Precedent.Switchover(1, 0.022, 0);
+    assertThat(Precedent.of(0, List.of(nothingLeft)).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
     assertThat(Precedent.of(0, List.of())).isEqualTo(Precedent.NONE);
   }
 

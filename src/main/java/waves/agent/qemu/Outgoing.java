@@ -50,10 +50,13 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   private static final double LOOK_EVERY_S = 0.5;
 
   /**
-   * A QEMU that has caught up writes empty sections without a rest, and keeps the lock that a stop
-   * needs. Left unread for this long it fills its socket, and waits.
+   * A QEMU that has caught up writes thousands of empty sections a second. After a run of reads
+   * that each brought less than a page, they are left to gather, so that they cross in one frame.
    */
-  private static final Duration REST = Duration.ofMillis(20);
+  private static final Duration REST = Duration.ofMillis(10);
+
+  private static final int PAGE_BYTES = 4096;
+  private static final int SCRAPS_BEFORE_REST = 8;
 
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
@@ -63,8 +66,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   private final AtomicLong readBytes = new AtomicLong();
   private final CountDownLatch stopOrdered = new CountDownLatch(1);
   private volatile boolean stopping;
-  private volatile boolean idle;
-  private boolean drained;
+  private int scraps;
   private volatile int throttlePct;
   private volatile boolean sparing;
   private volatile @Nullable Process watchdog;
@@ -117,7 +119,6 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
       throw ended("QEMU's migration was cancelled");
     }
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
-    idle = rounds.isIdle();
     prime(migration);
     spareLooks(
         throttlePct > 1
@@ -173,13 +174,14 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
 
   @Override
   public int read(ByteBuffer into) throws IOException {
-    if (idle && drained) {
+    if (scraps >= SCRAPS_BEFORE_REST) {
+      scraps = 0;
       var _ = Uninterruptibles.awaitUninterruptibly(stopOrdered, REST);
     }
     int read;
     try {
       read = socket.read(into);
-      drained = into.hasRemaining();
+      scraps = read < PAGE_BYTES && into.hasRemaining() ? scraps + 1 : 0;
     } catch (IOException e) {
       requireOpen();
       throw e;

@@ -12,9 +12,6 @@ final class Rounds {
   /** What goes before each page in the stream. An empty page is one byte after that. */
   private static final long PAGE_HEADER_BYTES = 8;
 
-  /** QEMU looks more often than this only when it finds next to nothing to send. */
-  private static final double IDLE_LOOKS_PER_S = 500;
-
   private final DirtyFigure dirty;
   private long looks = 1;
   private double lookedAtS;
@@ -23,7 +20,6 @@ final class Rounds {
   private boolean pastRoundOne;
   private long framingBytes;
   private double readAtS;
-  private boolean idle;
   private Progress latest;
 
   Rounds(long memoryBytes, boolean alwaysLooks, double sampledBytesPerS, double nowS) {
@@ -50,7 +46,6 @@ final class Rounds {
     long pageBytes = ram.path("page-size").asLong();
     long totalBytes = ram.path("total").asLong();
     long newLooks = ram.path("dirty-sync-count").asLong() - looks;
-    idle = newLooks > 1 + IDLE_LOOKS_PER_S * (nowS - readAtS);
     if (newLooks > 0) {
       looks += newLooks;
       lookedAtS = nowS - (nowS - readAtS) / (double) (newLooks + 1);
@@ -99,11 +94,6 @@ final class Rounds {
             + (PAGE_HEADER_BYTES + 1) * ram.path("duplicate").asLong();
     framingBytes = Math.max(framingBytes, ram.path("transferred").asLong() - pagesBytes);
     return pagesBytes + framingBytes;
-  }
-
-  /** Whether QEMU has caught up with its guest, and is spinning. */
-  boolean isIdle() {
-    return idle;
   }
 
   /** About when QEMU last looked for dirty pages. */

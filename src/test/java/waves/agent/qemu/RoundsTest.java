@@ -66,15 +66,6 @@ class RoundsTest {
   }
 
   @Test
-  void qemuIsIdleOnlyWhileItLooksWithoutARest() throws IOException {
-    var rounds = new Rounds(100 * MIB, false, 0, 0);
-    rounds.read(active(110, 0, 0, 2000, 1), 0, 1);
-    assertThat(rounds.isIdle()).isTrue();
-    rounds.read(active(140, 0, 5, 2020, 30), 0, 2);
-    assertThat(rounds.isIdle()).isFalse();
-  }
-
-  @Test
   void aFailedMigrationGivesQemusReason() {
     JsonNode failed = Json.MAPPER.valueToTree(Map.of("status", "failed", "error-desc", "no room"));
     assertThatIOException()
