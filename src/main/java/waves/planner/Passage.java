@@ -26,6 +26,14 @@ public record Passage(boolean staged, boolean throttled, @Nullable Obstacle obst
   private static final double THROTTLED_LOAD = 0.05;
 
   /**
+   * QEMU throttles by sleeps between runs of 10 ms, and under emulation the copy waits them out. So
+   * a guest runs less than this share of the time only to get its load down to the next figure.
+   */
+  private static final double LEAST_RUNNING_SHARE = 0.05;
+
+  private static final double DEEP_LOAD = 0.2;
+
+  /**
    * Judges a declared group or a lone VM.
    *
    * @param split part of the group has crossed already, so the rest goes VM by VM
@@ -67,7 +75,9 @@ public record Passage(boolean staged, boolean throttled, @Nullable Obstacle obst
 
   /** At the least throttle a move takes endless rounds, so one that needs any gets more. */
   public static double deepened(double leastThrottle, Member member) {
-    double throttle = leastThrottle > 0 ? 1 - (1 - leastThrottle) * THROTTLED_LOAD : 0;
+    double running = Math.max(0, 1 - leastThrottle);
+    double left = Math.clamp(LEAST_RUNNING_SHARE, THROTTLED_LOAD * running, DEEP_LOAD * running);
+    double throttle = leastThrottle > 0 ? 1 - left : 0;
     return Math.min(Math.ceil(100 * throttle) / 100, member.vm().maxThrottle());
   }
 

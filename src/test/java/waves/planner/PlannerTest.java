@@ -76,8 +76,21 @@ class PlannerTest {
             new Precedent.Switchover(3, 0.032, 0.02));
     assertThat(Precedent.of(0, past).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
     var nothingLeft = new Precedent.Switchover(1, 0.022, 0);
-    assertThat(Precedent.of(0, List.of(nothingLeft)).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
+    assertThat(Precedent.of(0, List.of(nothingLeft)).pauseOverheadS())
+        .isCloseTo(0.012, within(1e-9));
     assertThat(Precedent.of(0, List.of())).isEqualTo(Precedent.NONE);
+  }
+
+  @Test
+  void aThrottleGoesPast95PercentOnlyWhereTheGuestNeedsIt() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("hot", "a0", "", 0, 0.99);
+    var member =
+        new GroupCopy.Member(
+            hall.site().vms().getFirst(), Writes.IDLE, hall.site().hosts().getFirst(), null);
+    assertThat(Passage.deepened(0, member)).isZero();
+    assertThat(Passage.deepened(0.7, member)).isEqualTo(0.95);
+    assertThat(Passage.deepened(0.88, member)).isEqualTo(0.98);
   }
 
   @Test

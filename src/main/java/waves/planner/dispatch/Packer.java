@@ -234,6 +234,18 @@ final class Packer {
               ? supply.take(mover.path, Math.min(mover.wantedBytesPerS, mover.holdBytesPerS()))
               : 0;
     }
+    if (convoy.movers.size() > 1 && convoy.closing && convoy.toGoS <= ALERT_S) {
+      convoy.movers.forEach(mover -> readyForStop(mover, convoy.movers.size()));
+    }
+  }
+
+  /** The slowest final copy is every member's pause, so one that lags may not starve the rest. */
+  private void readyForStop(Mover mover, int members) {
+    double fair = mover.topBytesPerS(supply) / (2 * members);
+    double least = Math.min(fair, PauseBudget.leastMemberBytesPerS(mover.vm));
+    if (mover.path != null && mover.isAble() && mover.bytesPerS < least) {
+      mover.bytesPerS += supply.take(mover.path, least - mover.bytesPerS);
+    }
   }
 
   private void addMargins(Convoy convoy) {
@@ -241,8 +253,7 @@ final class Packer {
     for (Mover mover : convoy.movers) {
       if (mover.path != null && mover.closing) {
         double top = mover.topBytesPerS(supply);
-        double ample = Math.max(LEAST_SHARE * top, PauseBudget.leastMemberBytesPerS(mover.vm));
-        double least = Math.min(ample, evenBytesPerS);
+        double least = Math.min(LEAST_SHARE * top, evenBytesPerS);
         double margin = (1 + convoy.strikes) * (HOLD_MARGIN * mover.holdBytesPerS() + least);
         mover.bytesPerS += supply.take(mover.path, Math.min(margin, top - mover.bytesPerS));
       }
