@@ -38,6 +38,21 @@ class ArchiveIT {
   }
 
   @Test
+  void theUnitsKeepWhatSystemdWouldOtherwiseLose() throws Exception {
+    run("tar", "xzf", Path.of("target/waves.tar.gz").toAbsolutePath().toString());
+    Path home = temp.resolve("waves");
+
+    assertThat(home.resolve("docs/install.md"))
+        .content()
+        .contains("HYPERVISOR=qemu:/run/waves/qemu?");
+    assertThat(Files.readAllLines(home.resolve("systemd/waves-agent.service")))
+        .contains(
+            "RuntimeDirectory=waves/qemu", "RuntimeDirectoryPreserve=yes", "KillMode=process");
+    assertThat(Files.readAllLines(home.resolve("systemd/waves-scheduler.service")))
+        .contains("RuntimeDirectoryPreserve=yes", "KillMode=mixed");
+  }
+
+  @Test
   void aServersFirstStartMakesTheCacheThatItsNextStartUses() throws Exception {
     run("tar", "xzf", Path.of("target/waves.tar.gz").toAbsolutePath().toString());
     String waves = temp.resolve("waves/bin/waves").toString();
