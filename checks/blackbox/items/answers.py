@@ -134,7 +134,13 @@ def refusals(h):
                          lambda: f"wrongly taken or refused: {action}")
 
 
-@item("reasons", lambda h: h.staged("emptied", "/v1/vms")["body"][0].update(state="BLOCKED", reason=""))
+def forecast_in_silence(h):
+    status = next(call["body"] for call in h.reads("/v1/status") if call["body"]["finish_epoch_ms"])
+    status["vms"]["unheard"] = 1
+
+
+@item("reasons", lambda h: h.staged("emptied", "/v1/vms")["body"][0].update(state="BLOCKED", reason=""),
+      forecast_in_silence)
 def reasons(h):
     for call, vm in h.vm_reads():
         yield unless(vm["reason"] and (vm["state"] != "GONE" or h.ended_by(vm["vm"], call["done"]))
@@ -144,6 +150,8 @@ def reasons(h):
         counts = call["body"]["vms"]
         yield unless(counts["due"] == sum(counts[state] for state in ("moved", "moving", "waiting", "blocked")),
                      lambda: f"the counts {counts} do not add up {h.when(call['sent'])}")
+        yield unless(not counts["unheard"] or call["body"]["finish_epoch_ms"] is None,
+                     lambda: f"a finish was forecast while VMs needed a silent agent {h.when(call['sent'])}")
 
 
 @item("clock-kept", lambda h: h.staged("emptied", "/v1/status")["body"].update(deadline_epoch_ms=1))
