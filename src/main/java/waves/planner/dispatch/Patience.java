@@ -40,7 +40,7 @@ final class Patience {
   /**
    * A busy guest that has been watched for fewer spells than this may yet turn out to be bursty.
    */
-  private static final double WATCHED_SPELLS = 2.5;
+  private static final double WATCHED_SPELLS = 4;
 
   /** Until then, one that writes more than this is hoped to fall to this share of it. */
   private static final double HOPED_ABOVE_BYTES_PER_S = 100 * Units.MB;
