@@ -71,9 +71,13 @@ public final class PauseBudget {
     return Math.min(longestAimS(windowS), Math.max(aimS, leastFinalBytes(vm) / bytesPerS));
   }
 
-  /** The rate at which a group's member sends the least that it can be left with in good time. */
-  public static double leastMemberBytesPerS(Vm vm) {
-    return leastFinalBytes(vm) / (MOST_GROUP_STRETCH * SHORT_COPY_S);
+  /**
+   * What a ready member of a group is given, to send its least final copy in good time. Half of a
+   * path that they all share stays for those that are not ready.
+   */
+  public static double leastMemberBytesPerS(Vm vm, double topBytesPerS, int members) {
+    return Math.min(
+        topBytesPerS / (2 * members), leastFinalBytes(vm) / (MOST_GROUP_STRETCH * SHORT_COPY_S));
   }
 
   /**

@@ -165,21 +165,33 @@ final class Predictor {
    */
   private double estimate(Leg leg, Writes own, Writes slowed, int together, double waitS) {
     double rate = leg.topBytesPerS;
-    double windowS = PauseBudget.copyS(leg.vm.maxDowntimeS());
-    double load = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S) / rate;
-    double finalS =
-        PauseBudget.needsLongest(
-                slowed,
-                payloadShare * new Member(leg.vm, slowed, leg.from, leg.to).topBytesPerS(limits))
-            ? PauseBudget.longestAimS(windowS)
-            : PauseBudget.aimS(leg.vm, load, rate, together, windowS);
+    double hold = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S);
+    double load = hold / rate;
+    double finalS = aimS(leg, slowed, rate, together);
     double filled = rates.filledBytes(leg.vm);
     double behind = own.dirtyAfter(filled / rate + waitS);
     double streams = Math.min(roomBytesPerS, limits.rackBudgetBytesPerS()) / rate;
     double resent = PreCopy.predict(behind, slowed, rate, rate * finalS).bytes();
     double remainder = backlog.goals().size() > 1 ? REMAINDER_COST / Math.max(1, streams) : 0;
     leg.bytes = filled + resent * (1 + remainder * (1 - Math.min(1, load)));
-    leg.finalCopyS = PauseBudget.likelyCopyS(finalS, load);
+    // A group's members wait for the last on little more than what holds them.
+    double stopRate =
+        together == 1
+            ? rate
+            : Math.min(
+                rate, Math.max(hold, PauseBudget.leastMemberBytesPerS(leg.vm, rate, together)));
+    leg.finalCopyS =
+        PauseBudget.likelyCopyS(aimS(leg, slowed, stopRate, together), hold / stopRate);
     return behind;
+  }
+
+  /** The final copy that the dispatcher would aim for at this rate. */
+  private double aimS(Leg leg, Writes slowed, double bytesPerS, int together) {
+    double windowS = PauseBudget.copyS(leg.vm.maxDowntimeS());
+    double path = payloadShare * new Member(leg.vm, slowed, leg.from, leg.to).topBytesPerS(limits);
+    double load = PreCopy.holdRate(slowed, PauseBudget.SHORT_COPY_S) / bytesPerS;
+    return PauseBudget.needsLongest(slowed, path)
+        ? PauseBudget.longestAimS(windowS)
+        : PauseBudget.aimS(leg.vm, load, bytesPerS, together, windowS);
   }
 }

@@ -62,7 +62,7 @@ class PlannerTest {
         .hasSize(3)
         .allSatisfy(move ->
             assertThat(move.pauseS())
-                .isCloseTo(move.vm().equals("calm") ? 0.066 : 0.074, within(1e-9)));
+                .isCloseTo(move.vm().equals("calm") ? 0.066 : 0.09, within(1e-9)));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import waves.world.GuestLoad;
 import waves.world.Steps;
 import waves.world.Steps.Change;
 import waves.world.World;
+import waves.world.WorldReader;
 
 /** What the dispatcher does with busy guests, on scripted nights. */
 class DispatchTest {
@@ -35,6 +38,13 @@ class DispatchTest {
     assertThat(summary.ratio()).isLessThan(summary.bytesRatio() + 0.02);
     assertThat(summary.peakMoves()).isLessThanOrEqualTo(6);
     assertThat(summary.longestPauseMs()).isLessThan(50);
+  }
+
+  /** The longest pause is the group's. Its ready members once had only what held them. */
+  @Test
+  void aGroupOnANarrowLinkHasAShortPause() throws IOException {
+    World world = World.asGuessed(WorldReader.read(Path.of("examples/qemu")).site());
+    assertThat(new Drill(world).evacuate().finish().longestPauseMs()).isLessThan(50);
   }
 
   @Test

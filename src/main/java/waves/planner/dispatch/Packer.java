@@ -234,16 +234,15 @@ final class Packer {
               ? supply.take(mover.path, Math.min(mover.wantedBytesPerS, mover.holdBytesPerS()))
               : 0;
     }
-    if (convoy.movers.size() > 1 && convoy.closing && convoy.toGoS <= ALERT_S) {
+    if (convoy.movers.size() > 1 && convoy.toGoS <= ALERT_S) {
       convoy.movers.forEach(mover -> readyForStop(mover, convoy.movers.size()));
     }
   }
 
   /** The slowest final copy is every member's pause, so one that lags may not starve the rest. */
   private void readyForStop(Mover mover, int members) {
-    double fair = mover.topBytesPerS(supply) / (2 * members);
-    double least = Math.min(fair, PauseBudget.leastMemberBytesPerS(mover.vm));
-    if (mover.path != null && mover.isAble() && mover.bytesPerS < least) {
+    double least = PauseBudget.leastMemberBytesPerS(mover.vm, mover.topBytesPerS(supply), members);
+    if (mover.path != null && mover.closing && mover.isAble() && mover.bytesPerS < least) {
       mover.bytesPerS += supply.take(mover.path, least - mover.bytesPerS);
     }
   }
