@@ -2,7 +2,7 @@ package waves.planner;
 
 /**
  * How far moves run ahead of the order while those before them wait for a host or a rack. Whatever
- * runs ahead leaves its neighbours behind. The rehearsal and the dispatcher keep the same rules.
+ * runs ahead leaves its neighbours behind. The rehearsal and the dispatcher share these bounds.
  */
 public final class Lookahead {
   /** Any move may pass this many that wait. */

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.Leg;
@@ -36,65 +35,10 @@ final class Rehearsal {
    */
   private static final double BUSY_SHARE = 0.99;
 
-  private static final double CRUMB_SHARE = 1e-6;
-
-  /** A host's port or a rack's uplink. */
-  private static final class Port {
-    final double bytesPerS;
-    final boolean rack;
-    double usedBytesPerS;
-    double bytes;
-
-    /** Of the moves that have not ended. */
-    double leftBytes;
-
-    Port(double bytesPerS, boolean rack) {
-      this.bytesPerS = bytesPerS;
-      this.rack = rack;
-    }
-
-    double freeBytesPerS() {
-      return bytesPerS - usedBytesPerS;
-    }
-
-    double leftS() {
-      return leftBytes / bytesPerS;
-    }
-  }
-
-  private static final class Stream {
-    final Job job;
-    final Leg leg;
-
-    final boolean grouped;
-    final List<Port> ports = new ArrayList<>(4);
-
-    double bytesPerS;
-    double endS;
-    private @Nullable Port tightest;
-
-    Stream(Job job, Leg leg) {
-      this.job = job;
-      this.leg = leg;
-      grouped = job.legs.size() > 1;
-    }
-
-    /** The port that has least free. A long queue mostly waits for the same ones as before. */
-    Port tightest() {
-      Port least = tightest;
-      if (least == null || least.freeBytesPerS() > CRUMB_SHARE * leg.topBytesPerS) {
-        least = ports.getFirst();
-        for (int i = 1; i < ports.size(); i++) {
-          least = ports.get(i).freeBytesPerS() < least.freeBytesPerS() ? ports.get(i) : least;
-        }
-        tightest = least;
-      }
-      return least;
-    }
-  }
+  static final double CRUMB_SHARE = 1e-6;
 
   /** Stale once its stream has been given more rate. */
-  private record Ending(double atS, double bytesPerS, Stream stream) {}
+  private record Ending(double atS, double bytesPerS, Transfer stream) {}
 
   /** Stale once one of the rack's moves has ended. */
   private record Queued(double leftS, Port rack) {}
@@ -105,8 +49,8 @@ final class Rehearsal {
   private final double portShare;
   private final Map<String, Port> hosts = new LinkedHashMap<>();
   private final Map<String, Port> racks = new LinkedHashMap<>();
-  private final Deque<Stream> queue = new ArrayDeque<>();
-  private final List<Stream> hungry = new ArrayList<>();
+  private final Deque<Transfer> queue = new ArrayDeque<>();
+  private final List<Transfer> hungry = new ArrayList<>();
   private final PriorityQueue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingDouble(Ending::atS));
   private final List<Forecast.Spell> spells = new ArrayList<>();
@@ -187,7 +131,7 @@ final class Rehearsal {
     List<Leg> longestFirst = new ArrayList<>(job.legs);
     longestFirst.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     for (Leg leg : longestFirst) {
-      Stream stream = new Stream(job, leg);
+      Transfer stream = new Transfer(job, leg);
       for (Host host : Arrays.asList(leg.from, leg.to)) {
         if (host != null) {
           stream.ports.add(
@@ -204,7 +148,7 @@ final class Rehearsal {
     }
   }
 
-  private void owe(Stream stream, double bytes) {
+  private void owe(Transfer stream, double bytes) {
     leftBytes += bytes;
     stream.ports.forEach(port -> port.leftBytes += bytes);
   }
@@ -247,7 +191,7 @@ final class Rehearsal {
     }
   }
 
-  private void finish(Stream stream) {
+  private void finish(Transfer stream) {
     use(stream, -stream.bytesPerS);
     owe(stream, -stream.leg.bytes);
     hungry.remove(stream);
@@ -271,7 +215,7 @@ final class Rehearsal {
     passed = 0;
     hungry.removeIf(this::topUp);
     while (!queue.isEmpty() && hungry.size() < LOOKAHEAD && linksHaveRoom()) {
-      Stream stream = queue.remove();
+      Transfer stream = queue.remove();
       if (!topUp(stream)) {
         hungry.add(stream);
       }
@@ -283,7 +227,7 @@ final class Rehearsal {
   }
 
   /** Returns whether the stream now has all the rate that it can use. */
-  private boolean topUp(Stream stream) {
+  private boolean topUp(Transfer stream) {
     if (!linksHaveRoom()) {
       return false;
     }
@@ -310,7 +254,7 @@ final class Rehearsal {
     return more >= wanted;
   }
 
-  private boolean isWorthRunningAhead(Stream stream) {
+  private boolean isWorthRunningAhead(Transfer stream) {
     boolean critical = criticalS == 0;
     for (int i = 0; i < stream.ports.size() && !critical; i++) {
       critical = stream.ports.get(i).leftS() >= criticalS;
@@ -318,7 +262,7 @@ final class Rehearsal {
     return critical;
   }
 
-  private void use(Stream stream, double bytesPerS) {
+  private void use(Transfer stream, double bytesPerS) {
     stream.bytesPerS += bytesPerS;
     usedBytesPerS += bytesPerS;
     for (Port port : stream.ports) {
