@@ -35,3 +35,80 @@ several times. Shapes that failed are now remembered until room is freed: 1.3 s.
 A seeded fault run left two VMs blocked for want of room, while a group that could not converge on its slow destination
 kept its own. A unit's convergence is known only once it has hosts. So where a unit that could cross is left out, the
 planner now places again, with those that cannot converge choosing last.
+
+# Thin destination racks
+
+## The problem
+
+The five worst of twenty generated halls had racks on 20 Gbps uplinks, which carry 1.4 streams. Each rack's rate through
+the night, and each VM's resends against its own least, showed four causes.
+
+- **The limit was too low.** It charged a destination rack for memory only, at a rate that link outages did not lower.
+  That was 1 to 6 points of the gap.
+- **The small rack took the wrong VMs.** It was already full, but of whatever was largest. Its uplink idled for half
+  the night while the busy writers resent through the rack that set the end.
+- **Moves ran far ahead of the order**, into whichever rack was idle. Seed 31012 had 5.2 TB of chatter, and 0.4 TB
+  with wide uplinks. A group of 117 started hours early, since one of its members always had a free path. On seed 31017,
+  only moves from a 2.5 Gbps host counted a rack's last 313 MB/s as enough to begin on, and they took their groups along.
+- **Criticality counted racks twice.** A new move from a nearly binding source rack parked moves that were feeding
+  the same destination rack.
+
+## The result
+
+From 481c44d to d7418c9. The timetable of groups also changed in between, and has part of the gain: before that change
+the five ratios were about 1.22, 1.82 to 1.85, 1.36, 1.07 and 1.67. The work was tuned on these halls.
+
+| seed | ratio | chatter TB | old limit | gap to it | new limit | gap to it |
+| --- | --- | --- | ---: | --- | ---: | --- |
+| 31012 | 1.261 to 1.210 | 5.2 to 1.2 | 1.067 | 18.1% to 13.4% | 1.121 | 12.5% to 8.0% |
+| 31016 | 1.886 to 1.785 | 3.1 to 2.0 | 1.612 | 17.0% to 10.7% | 1.662 | 13.5% to 7.4% |
+| 31001 | 1.479 to 1.355 | 1.2 to 0.4 | 1.283 | 15.2% to 5.6% | 1.311 | 12.8% to 3.4% |
+| 31017 | 1.109 to 1.063 | 2.9 to 0.8 | 1.027 | 8.0% to 3.5% | 1.027 | 8.0% to 3.5% |
+| 31006 | 1.698 to 1.669 | 0.4 to 0.1 | 1.620 | 4.8% to 3.0% | 1.640 | 3.6% to 1.8% |
+
+Over 25 halls with tight racks and up to 2,500 VMs (these, and twenty of seeds 9005 to 9058), the mean gap to the new
+limit fell from 8.6% to 5.7%, and the worst from 20.3% to 14.0%. Three got worse, by 0.4 points at most. Two halls of
+9,000 VMs, whose racks do not bind, were 0.1 and 0.2 points slower.
+
+The aim of 1% to 2% is missed. The binding rack is busy for over 99% of the night in most of these halls, so what is
+left is resends, chiefly of groups that cross at one rack's rate. On seed 31012 the small rack also takes link rate from
+the large ones for 3.7% of their time. Where there is one destination rack, placement has nothing to choose.
+
+## Options
+
+Each part was taken out in turn, on six halls whose mean gap was 9.3% before and 5.4% with all of them. Any change
+moves one hall by about 0.7 points, and the full set was a lucky run (6.0% after small changes), so only the first
+row is certain.
+
+| without | mean gap | chatter TB | throttle s |
+| --- | ---: | ---: | ---: |
+| sharing out by racks | 7.4% | 5.5 | 10,818 |
+| the limit on running ahead, in the dispatcher | 5.9% | 7.9 | 6,763 |
+| the same in the rehearsal | 5.7% | 7.6 | 7,600 |
+| holding groups to their turn | 5.8% | 6.7 | 7,054 |
+| letting any move begin on a binding rack's last rate | 5.8% | 6.5 | 7,129 |
+| balancing each group | 5.9% | 6.4 | 8,186 |
+| spreading a group's writes | 5.7% | 6.2 | 12,585 |
+| nothing | 5.4% | 6.3 | 7,150 |
+
+Counting a path's racks once took seed 9010 from 8.8% to 6.1%, and 9030 from 10.5% to 8.6%.
+
+These were built and dropped:
+
+| option | result |
+| --- | --- |
+| letting a calm VM go first where two busy writers would share a rack (6e0fbb9, removed in a1b46cc) | -0.4, +0.1 and -0.2 points in three trials on sixteen halls, with a tenth more chatter |
+| planning again when 30% of the night is left, or each time 60% is | 7.6% and 7.3% against 7.4%, on ten halls |
+| keeping link rate for the binding racks during other moves' first rounds | 1.0 better on seed 31012, 1.3 worse on 9057 |
+| sending members of groups to the small rack before equally busy lone VMs | 7.2% against 7.0% without, on sixteen halls |
+
+## Wrong guesses
+
+- The small racks were thought to be short of full. In these halls they were full from the start.
+- Pairing writers looked worth 1% to 2%. Lone moves lose more while a group parks them than on part of a stream.
+- The first sharing made seed 31016 worse (2.11). It sent a throttled group's busiest members to three hosts, the
+  dispatcher moved them to hosts with rate to spare, and the small rack ended 40% full. A host as fast as its rack is
+  now never thought too slow, and a group's writes are spread.
+- A flat penalty on a rack with a group's writes drove all the calm members away from one furious one: 588 GiB against
+  1,628 on seed 9012. Each member now pays by its own writes.
+- Sharing by racks left eleven VMs of a planted 98% hall without a host. Hence the second placement.

@@ -6,6 +6,7 @@ import static waves.site.Units.GIB;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.audit.Summary;
@@ -15,6 +16,7 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
+import waves.site.Vm;
 import waves.world.World;
 
 /**
@@ -27,8 +29,8 @@ class ThinRackNightTest {
    * Each VM talks to the next. The small rack holds 16 of them, and the large one carries 1,750
    * MB/s.
    */
-  private static World hall() {
-    Site plain = Drill.hall(VMS).site();
+  private static World hall(UnaryOperator<Vm> change) {
+    Site plain = Drill.hall(VMS, change).site();
     List<Host> hosts = new ArrayList<>(plain.hosts().subList(0, VMS));
     for (int i = 0; i < 9; i++) {
       hosts.add(new Host("b" + i, "b", i == 0 ? "small" : "large", 64L << 30, 16, 25 * GBPS));
@@ -43,8 +45,19 @@ class ThinRackNightTest {
   }
 
   @Test
+  void aThrottledGroupKeepsItsPlacesInTheSmallRack() {
+    String[] members = IntStream.range(50, 62).mapToObj(i -> "vm" + i).toArray(String[]::new);
+    World world = hall(vm -> List.of(members).contains(vm.name()) ? Drill.inGroup(vm) : vm);
+    Drill drill = new Drill(Drill.writing(world, 700, members)).evacuate();
+    assertThat(drill.finish().throttleS()).isPositive();
+    assertThat(drill.events(Event.Running.class))
+        .filteredOn(event -> event.host().equals("b0"))
+        .hasSize(16);
+  }
+
+  @Test
   void theLargeRackIsAlwaysFedAndTheSmallOneDoesNotRunAhead() {
-    Drill drill = new Drill(hall()).evacuate();
+    Drill drill = new Drill(hall(UnaryOperator.identity())).evacuate();
     Summary summary = drill.finish();
     double largeRackS = summary.bytesRatio() * (VMS - 16) * 4 * GIB / (1750 * Units.MB);
     assertThat(summary.timeS()).isLessThan(1.02 * largeRackS);
