@@ -48,6 +48,9 @@ final class Convoy {
 
   double plannedBytes;
 
+  /** What the links carry, or less where most of it passes one rack or host. */
+  double flowBytesPerS;
+
   /** The bytes that a second's delay to its commit would add. */
   double billBytesPerS;
 

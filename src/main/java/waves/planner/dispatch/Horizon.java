@@ -52,6 +52,7 @@ final class Horizon {
     @Nullable Ticket last;
     double bytes;
     double portS;
+    double hostS;
   }
 
   private final Estate estate;
@@ -64,6 +65,7 @@ final class Horizon {
   private List<Ticket> lengthy = List.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
   private double countedPortS;
+  private double countedHostS;
   private double countedRackS;
   private double countedLeftS = Double.POSITIVE_INFINITY;
   private double bytes;
@@ -108,6 +110,7 @@ final class Horizon {
         lengthy = count.lengthy;
         bytes = count.bytes;
         countedPortS = count.portS;
+        countedHostS = count.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
         supply.closeBacklogs(CRITICAL_PORT_SHARE * countedLeftS);
         countedRackS = supply.busiestRackS();
@@ -213,6 +216,7 @@ final class Horizon {
   private static void add(Count count, Supply.Path path, double more) {
     count.bytes += more;
     count.portS = Math.max(count.portS, Math.max(more / path.topBytesPerS, path.addBacklog(more)));
+    count.hostS = Math.max(count.hostS, path.countedHostS());
   }
 
   /** The units that would end the night late if they waited for their turn. */
@@ -222,7 +226,7 @@ final class Horizon {
 
   /** Whether some host or rack has no time to lose. */
   boolean isPortBound() {
-    return countedPortS >= CRITICAL_PORT_SHARE * countedLeftS;
+    return Math.max(countedHostS, countedPortS) >= CRITICAL_PORT_SHARE * countedLeftS;
   }
 
   /** Whether some rack needs so much longer than the links that they can idle. */

@@ -19,7 +19,7 @@ final class Muster {
 
   private static final double ADMIT_AHEAD_S = 1;
 
-  /** The links hold a group up if they need this share of its time, and more than any member. */
+  /** Its flow holds a group up if that needs this share of its time, and more than any member. */
   private static final double LINK_BOUND_SHARE = 0.6;
 
   /** In such a group, no member goes sooner than this many of its longest moves before its time. */
@@ -97,11 +97,12 @@ final class Muster {
     convoy.loaded = only.closing;
   }
 
-  private void time(double flowBytesPerS) {
+  private void time(double hallBytesPerS) {
     convoy.billBytesPerS = 0;
     convoy.movers.forEach(this::count);
     Timetable.lay(convoy, supply, nowS);
     convoy.toGoS = Math.max(convoy.closing ? slowestS : convoy.plannedS, catchUpS());
+    double flowBytesPerS = Math.min(hallBytesPerS, convoy.flowBytesPerS);
     convoy.loaded = whole && loaded;
     convoy.closing = true;
     // Rate that such a group left unused would go to a new move, which it would then have to park.

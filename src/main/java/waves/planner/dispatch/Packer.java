@@ -177,10 +177,11 @@ final class Packer {
       wanted += mover.wantedBytesPerS;
       bytes += convoy.movers.size() > 1 ? mover.toGoBytes : mover.leftBytes();
     }
+    double rate = Math.min(wanted, 1 + horizon.flowBytesPerS());
     if (convoy.movers.size() > 1) {
       writes = LEAST_BILLED_SHARE * writes + convoy.billBytesPerS;
+      rate = Math.min(rate, 1 + convoy.flowBytesPerS);
     }
-    double rate = Math.min(wanted, 1 + horizon.flowBytesPerS());
     return Math.log(writes / rate) + LASTING_SHARE * Math.log(rate / bytes);
   }
 

@@ -15,6 +15,11 @@ final class Supply {
   /** While the links are full, none begins on a host or rack that has less than this share. */
   private static final double PORT_SHARE = 0.3;
 
+  /**
+   * A host that holds one stream at most cannot make up lost time, so it gets this much in hand.
+   */
+  private static final double NARROW_SLIP = 1.3;
+
   /** A host's port, or a rack's uplink. */
   private static final class Port {
     double bytesPerS;
@@ -121,13 +126,26 @@ final class Supply {
       return longestS;
     }
 
+    /** How long its busier host may well take, by the count under way. */
+    double countedHostS() {
+      return Math.max(countedS(ports[0]), countedS(ports[1]));
+    }
+
+    private double countedS(Port host) {
+      return slip(host) * host.countedBytes / host.bytesPerS;
+    }
+
+    private double slip(Port host) {
+      return host.bytesPerS <= streamBytesPerS ? NARROW_SLIP : 1;
+    }
+
     /**
      * How many of its ports need at least this long for all that they have yet to carry. Its racks
      * count as one, or it would park the moves that feed the same rack from elsewhere.
      */
     int portsBusyFor(double seconds) {
-      return (ports[0].isBusyFor(seconds) ? 1 : 0)
-          + (ports[1].isBusyFor(seconds) ? 1 : 0)
+      return (ports[0].isBusyFor(seconds / slip(ports[0])) ? 1 : 0)
+          + (ports[1].isBusyFor(seconds / slip(ports[1])) ? 1 : 0)
           + (ports[2].isBusyFor(seconds) || ports[3].isBusyFor(seconds) ? 1 : 0);
     }
   }

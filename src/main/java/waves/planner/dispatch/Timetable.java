@@ -68,7 +68,6 @@ final class Timetable {
   private final Convoy convoy;
   private final Supply supply;
   private final Supply.Tally tally;
-  private final double flowBytesPerS;
 
   /** From the group's start to its commit, by the last timetable. */
   private final double spanS;
@@ -85,20 +84,19 @@ final class Timetable {
   private Timetable(Convoy convoy, Supply supply, double nowS) {
     this.convoy = convoy;
     this.supply = supply;
-    flowBytesPerS = flow(convoy, supply);
     tally = supply.tally(1);
     spanS = convoy.plannedS + nowS - convoy.beganS;
   }
 
-  /** Sets each member's lead and time to spare, and the convoy's planned time and bytes. */
+  /** Sets each member's lead and time to spare, and the convoy's flow, time and bytes. */
   static void lay(Convoy convoy, Supply supply, double nowS) {
     convoy.beganS = convoy.isBegun() ? Math.min(convoy.beganS, nowS) : nowS;
+    convoy.flowBytesPerS = flow(convoy, supply);
     for (int drafts = convoy.plannedS > 0 ? 1 : FIRST_DRAFTS; drafts > 0; drafts--) {
       new Timetable(convoy, supply, nowS).draft(nowS);
     }
   }
 
-  /** What the links carry, or less where most of the group passes one rack or host. */
   private static double flow(Convoy convoy, Supply supply) {
     Supply.Tally tally = supply.tally(1);
     for (Mover mover : convoy.movers) {
@@ -120,7 +118,7 @@ final class Timetable {
     while (!bids.isEmpty() || !running.isEmpty()) {
       advance(share());
     }
-    convoy.plannedBytes = atS * flowBytesPerS - idleBytes;
+    convoy.plannedBytes = atS * convoy.flowBytesPerS - idleBytes;
     convoy.plannedS = 0;
     for (Mover mover : convoy.movers) {
       double awaitedS =
@@ -151,7 +149,8 @@ final class Timetable {
 
   /** Shares out the flow, starting stints while there is rate. Returns what is left. */
   private double share() {
-    double free = Math.max(LEAST_SHARE * flowBytesPerS, flowBytesPerS - heldBytesPerS);
+    double flow = convoy.flowBytesPerS;
+    double free = Math.max(LEAST_SHARE * flow, flow - heldBytesPerS);
     for (int i = 0; i < running.size() || (free > 0 && start()); i++) {
       Stint stint = running.get(i);
       stint.bytesPerS = Math.min(free, stint.topBytesPerS);
