@@ -14,7 +14,8 @@ final class LinkAccount extends Gauge {
   private static final double PEAK_HOLD_S = 3;
 
   private static final double RESERVE_STEP = 0.0001;
-  private static final double MOST_DIALLING_SHARE = 0.001;
+  private static final double MOST_DIALLING_SHARE = 0.002;
+  private static final int DIALLING_LANES = 2;
 
   /** A lane opens on a trickle that pays for its handshake in this time. */
   static final double DIAL_S = 0.1;
@@ -58,7 +59,8 @@ final class LinkAccount extends Gauge {
     long limit = Math.max(0, Math.min((long) roomBytesPerS, budgetBytesPerS - reserve));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
-    diallingBytesPerS = (long) Math.min(MOST_DIALLING_SHARE * limit, leastAllowanceBytes / DIAL_S);
+    diallingBytesPerS =
+        (long) Math.min(MOST_DIALLING_SHARE * limit, DIALLING_LANES * leastAllowanceBytes / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
     return changed;
   }

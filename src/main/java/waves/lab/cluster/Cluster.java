@@ -113,6 +113,8 @@ public final class Cluster implements AutoCloseable {
         await(scheduler.id() + " and its agents", () -> ready(api, scheduler.id()));
       }
     }
+    // Not before, since starting takes every core.
+    processes.setLinksApart();
   }
 
   /** Writes {@code cluster.json} with the processes as they are now. */

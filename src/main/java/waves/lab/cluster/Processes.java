@@ -125,6 +125,20 @@ public final class Processes {
     }
   }
 
+  /** See {@link Cores}. */
+  void setLinksApart() throws IOException {
+    List<String> others = new ArrayList<>(List.of(Long.toString(ProcessHandle.current().pid())));
+    others.addAll(pids(ids(node -> node.role() != Node.Role.LINK)));
+    for (List<String> command :
+        Cores.setApart(pids(ids(node -> node.role() == Node.Role.LINK)), others)) {
+      run(command);
+    }
+  }
+
+  private synchronized List<String> ids(Predicate<Node> which) {
+    return nodes.values().stream().filter(which).map(Node::id).toList();
+  }
+
   /** The schedulers and agents. */
   public synchronized List<Node> servers() {
     return nodes.values().stream().filter(node -> !node.role().witness()).toList();
@@ -193,7 +207,7 @@ public final class Processes {
   }
 
   private synchronized List<ProcessHandle> handles(Predicate<Node> which) {
-    return nodes.values().stream().filter(which).map(n -> process(n.id()).toHandle()).toList();
+    return ids(which).stream().map(id -> process(id).toHandle()).toList();
   }
 
   private synchronized List<String> pids(Collection<String> ids) {

@@ -11,7 +11,7 @@ final class Wire {
   private static final double BURST_S = 0.01;
 
   /** Arrivals are noted together while they span no more than this. */
-  private static final int GRAIN_US = 1500;
+  private static final int GRAIN_US = 400;
 
   private final String link;
   private final boolean back;
