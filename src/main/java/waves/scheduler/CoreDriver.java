@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
+import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
 import waves.planner.LinkReading;
@@ -44,11 +46,16 @@ import waves.scheduler.view.Picture;
 
 /** Brings every event to a {@link SchedulerCore} on the loop, and carries out what it decides. */
 final class CoreDriver implements Backend, AutoCloseable {
+  private static final int HANDSHAKES_A_CORE = 4;
+  private static final Duration LONGEST_YIELD = Duration.ofSeconds(5);
+
   private final String id;
   private final ProcessClock clock;
   private final Consumer<Throwable> failed;
   private final Loop loop;
   private final SchedulerCore core;
+  private final Opening opening;
+  private final HandshakeQueue handshakes;
   private final AgentLines agents;
   private final PathCheck paths;
   private final EntryLog entries;
@@ -74,6 +81,9 @@ final class CoreDriver implements Backend, AutoCloseable {
             .register(meters);
     loop = new Loop(clock::nowS, nanos -> turns.record(nanos, TimeUnit.NANOSECONDS), failed);
     core = new SchedulerCore(config.tuning(), config.dispatchers(), new Effects());
+    opening = new Opening(clock::nowS);
+    int atOnce = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
+    handshakes = new HandshakeQueue(atOnce, opening::lasts);
     agents = new AgentLines(loop, new FromAgents());
     paths = new PathCheck(agents::send);
     observer = new Observer(id);
@@ -106,6 +116,15 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   AgentLines agents() {
     return agents;
+  }
+
+  HandshakeQueue handshakes() {
+    return handshakes;
+  }
+
+  /** Keeps the calling thread's work back while a guest waits for this scheduler to start. */
+  void yieldToStoppedGuests() {
+    Opening.yieldWhile(handshakes::yields, LONGEST_YIELD);
   }
 
   boolean leads() {
@@ -255,7 +274,12 @@ final class CoreDriver implements Backend, AutoCloseable {
 
     @Override
     public <T> void background(Supplier<T> work, Consumer<T> then) {
-      CompletableFuture.supplyAsync(work, planning)
+      CompletableFuture.supplyAsync(
+              () -> {
+                yieldToStoppedGuests();
+                return work.get();
+              },
+              planning)
           .whenCompleteAsync(
               (result, error) -> {
                 if (error == null) {
@@ -279,6 +303,7 @@ final class CoreDriver implements Backend, AutoCloseable {
       if (message.hasProbed()) {
         paths.answered(host, message.getProbed());
       } else {
+        opening.heard(message.getReport());
         core.received(host, message, clock.nowS());
       }
     }
@@ -333,7 +358,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     public void windDown(long term, Runnable ready) {
       loop.post(() -> {
         // A guest that an earlier leader stopped is decided first.
-        if (leadingTerm == term && clock.nowS() - electedAtS >= Opening.DECISION_S) {
+        if (leadingTerm == term && clock.nowS() - electedAtS >= Opening.QUIET_S) {
           core.windDown(ready, clock.nowS());
         }
       });
@@ -366,6 +391,11 @@ final class CoreDriver implements Backend, AutoCloseable {
         core.restore(snapshot);
         noteRevocations();
       });
+    }
+
+    @Override
+    public void caughtUp() {
+      loop.post(opening::serves);
     }
 
     @Override

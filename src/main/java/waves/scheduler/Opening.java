@@ -1,29 +1,58 @@
 package waves.scheduler;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import waves.control.proto.Outcome;
+import waves.control.proto.Report;
+import waves.control.proto.Step;
 
 /**
  * The first moments of a scheduler, in which a stopped guest has first call on its cores: until it
- * serves under a leader, and then for as long as a decision takes. It never comes again.
+ * serves under a leader, and no source has asked for an outcome for a while. It never comes again.
  */
 final class Opening {
-  static final double DECISION_S = 0.7;
+  /** Longer than a source waits before it asks again. */
+  static final double QUIET_S = 0.7;
 
-  private final BooleanSupplier serves;
+  /** From when it first serves. By then the guests that ask are of new switchovers. */
+  static final double LONGEST_S = 4;
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
   private final DoubleSupplier clockS;
-  private double endsAtS = Double.POSITIVE_INFINITY;
+  private volatile double servedAtS = Double.POSITIVE_INFINITY;
+  private volatile double askedAtS = Double.NEGATIVE_INFINITY;
 
-  Opening(BooleanSupplier serves, DoubleSupplier clockS) {
-    this.serves = serves;
+  Opening(DoubleSupplier clockS) {
     this.clockS = clockS;
   }
 
-  synchronized boolean lasts() {
-    double nowS = clockS.getAsDouble();
-    if (endsAtS == Double.POSITIVE_INFINITY && serves.getAsBoolean()) {
-      endsAtS = nowS + DECISION_S;
+  /** Keeps the calling thread's work back. */
+  static void yieldWhile(BooleanSupplier needed, Duration longest) {
+    long until = System.nanoTime() + longest.toNanos();
+    while (needed.getAsBoolean() && System.nanoTime() - until < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
     }
-    return nowS < endsAtS;
+  }
+
+  /** It leads or follows, and its loop has taken all that was committed before. */
+  void serves() {
+    servedAtS = Math.min(servedAtS, clockS.getAsDouble());
+  }
+
+  void heard(Report report) {
+    if (lasts()
+        && report.getAttemptsList().stream()
+            .anyMatch(
+                side -> side.getStep() == Step.READY && side.getOutcome() == Outcome.UNDECIDED)) {
+      askedAtS = clockS.getAsDouble();
+    }
+  }
+
+  boolean lasts() {
+    double endsAtS = Math.min(Math.max(servedAtS, askedAtS) + QUIET_S, servedAtS + LONGEST_S);
+    return clockS.getAsDouble() < endsAtS;
   }
 }

@@ -10,15 +10,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import waves.control.Tuning;
 import waves.control.proto.ToScheduler;
 import waves.net.Acceptor;
 import waves.net.Address;
 import waves.net.Connection;
-import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Role;
 import waves.planner.Dispatcher;
@@ -32,9 +29,6 @@ import waves.scheduler.raft.ReplicaConfig;
 public final class Scheduler implements AutoCloseable {
   private static final int MAX_AGENTS = 20_000;
   private static final Duration ELECTION_HEAD_START = Duration.ofMillis(1500);
-  private static final Duration DECISION_HEAD_START = Duration.ofSeconds(5);
-  private static final Duration HEAD_START_POLL = Duration.ofMillis(20);
-  private static final int HANDSHAKES_A_CORE = 4;
 
   /** What a scheduler needs to start. */
   public record Config(
@@ -84,16 +78,14 @@ public final class Scheduler implements AutoCloseable {
     parts.push(acceptor);
     var driver = new CoreDriver(config, meters, failure::complete);
     parts.push(driver);
-    var opening = new Opening(() -> driver.log().health().ready(), config.clock()::nowS);
-    int atOnce = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
-    var handshakes = new HandshakeQueue(atOnce, opening::lasts);
-    acceptor.handshakesIn(handshakes);
+    acceptor.handshakesIn(driver.handshakes());
     acceptor.start(
         replica.credentials().context(peer -> peer.role() == Role.AGENT),
         Thread.ofVirtual().name("agent").factory(),
         Connection.handler(ToScheduler.parser(), driver.agents()));
-    yieldWhile(() -> !driver.log().health().ready(), ELECTION_HEAD_START);
-    yieldWhile(handshakes::yields, DECISION_HEAD_START);
+    // After a restart a stopped guest may be waiting for a leader, so that comes before the API.
+    Opening.yieldWhile(() -> !driver.log().health().ready(), ELECTION_HEAD_START);
+    driver.yieldToStoppedGuests();
     config
         .counters()
         .forEach(source -> parts.push(new CounterPoller(source, driver::leads, driver::counted)));
@@ -102,14 +94,6 @@ public final class Scheduler implements AutoCloseable {
     EventLog.info("started", "id", replica.id(), "api", config.api(), "agents", config.agents());
     if (config.counters().isEmpty()) {
       EventLog.warn("no_counters", "advice", "tenants' traffic is unknown: see --counters");
-    }
-  }
-
-  /** After a restart a stopped guest may be waiting for a leader, so that comes before the API. */
-  private static void yieldWhile(BooleanSupplier needed, Duration longest) {
-    long until = System.nanoTime() + longest.toNanos();
-    while (needed.getAsBoolean() && System.nanoTime() - until < 0) {
-      LockSupport.parkNanos(HEAD_START_POLL.toNanos());
     }
   }
 }

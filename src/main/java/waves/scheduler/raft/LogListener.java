@@ -44,6 +44,12 @@ public interface LogListener {
   /** Replaces the whole state with a snapshot, taken here or on another replica. */
   void restore(InputStream snapshot) throws IOException;
 
+  /**
+   * For the first time since its start, this replica is ready and has applied an entry of its
+   * leader's term. This may come beside another call.
+   */
+  default void caughtUp() {}
+
   /** {@link ReplicatedLog#members} has changed. This may come beside another call. */
   default void membersAre(List<ClusterFile.Scheduler> members) {}
 

@@ -60,6 +60,7 @@ public final class RatisLog implements ReplicatedLog {
   private final LogListener listener;
   private List<ClusterFile.Scheduler> announced = List.of();
   private String lastDetail = "";
+  private boolean caughtUpOnce;
 
   private RatisLog(ReplicaConfig config, LogListener listener) throws IOException {
     id = config.cluster().scheduler(config.id()).id();
@@ -285,7 +286,14 @@ public final class RatisLog implements ReplicatedLog {
         announced = members;
         listener.membersAre(members);
       }
-      String detail = health().detail();
+      ReplicaHealth health = health();
+      if (!caughtUpOnce
+          && health.ready()
+          && machine.getLastAppliedTermIndex().getTerm() == health.term()) {
+        caughtUpOnce = true;
+        listener.caughtUp();
+      }
+      String detail = health.detail();
       if (!detail.equals(lastDetail)) {
         LOG.info(detail);
         lastDetail = detail;
