@@ -63,3 +63,39 @@ the one before.
   commit takes 6 ms or more and not 3.
 - Eleven moves had 35 flowing lanes between them, since a rate is handed on in whatever pieces it was held. With swaps
   they have 17, and their frames are twice as long. Nothing is swapped where frames are full anyway, as with real bytes.
+
+## Making up for stalls
+
+The whole hall missed its aim of 1.07 by 0.004, with 2.7% of the budget unused. Counters patched into the buckets and
+the leader's book said where that went, on two links and a tenth of the hosts:
+
+| where | % of the budget |
+| --- | ---: |
+| allowances, at a window that had grown to 8.7 ms | 1.1 |
+| tokens lost to a late ack or timer | 0.9 |
+| rates between two holders, and tokens left at a close | 0.6 |
+| kept for dialling | 0.2 |
+
+A round trip took 1 ms at the median. About once a second each stream had one of 8 to 25 ms, mostly because a pump
+waited for a core. So the window was being sized for rare stalls, and paid for all the time.
+
+| option | result |
+| --- | --- |
+| compilers at the lowest priority | No gain. |
+| shorter frames, 3.5 to an allowance | 0.15% for nearly twice the frames. |
+| scale 64 | No gain. |
+| less kept for dialling, and a shorter memory of the allowances' peak | 0.1% in the simulator. |
+| no charge for the allowance of a lane that keeps an exact sliding second | Not built. It would also save the 0.5% of the least window, but changes the leader's book and the simulator's lanes. |
+| forget stalls after a second, and never count on the rate to come | Not built. Safe with no word to the leader, but it recovers about 3 ms a second, and only on lanes that live longer. |
+| **spend the lost tokens later, and owe them at a handover** | 83f2c3b against 43774b4, in turn on an idle 32-core machine, 441 VMs shrunk ten times: 1.071, 1.067, 1.070 against 1.064, 1.061, 1.062. The window stays near 5 ms, and CPU is the same. |
+
+What went wrong on the way:
+
+- The first version made up for 25 ms. The audit allows bursts of 20 ms over the room, so it became the 17 ms that the
+  widest window already had.
+- A review found that a leap of the agent's clock paid a lane's debt with time that never passed: 103% of a lease in one
+  second. 1a000d6 trusts no gap over 20 ms.
+- With leases full, the links' records became too coarse. An unshrunk tenth was stopped after 17 minutes, in which a
+  second had surely held 99.65% of its budget and possibly 100.08%. The audit would have said `unknown`. Its rule stayed. The
+  dialling share, which 43774b4 had halved, went back, and the record got finer. A higher priority did nothing for the
+  relays' stalls; a core each cut those over 2 ms from about 2,000 a minute to under 100.
