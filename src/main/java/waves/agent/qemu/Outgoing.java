@@ -165,11 +165,8 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   void stopAndFinish() throws IOException {
     requireOpen();
     stopping = true;
-    try {
-      qmp.call("stop");
-    } finally {
-      stopOrdered.countDown();
-    }
+    stopOrdered.countDown();
+    qmp.call("stop");
   }
 
   @Override
