@@ -118,7 +118,9 @@ final class Patience {
 
   /** When to look at the unit again, or a time past if it should go now. */
   double waitUntilS(Ticket ticket, Cut cut, double roomBytesPerS, double nowS) {
-    if (ticket.urgent || horizon.slackS(ticket) <= 0) {
+    // One that takes longer than a spell to cross would meet new ones, while its peers ran ahead.
+    boolean outlasts = ticket.memories.length > 1 && ticket.memoryBytes > spellS() * roomBytesPerS;
+    if (ticket.urgent || outlasts || horizon.slackS(ticket) <= 0) {
       return Double.NEGATIVE_INFINITY;
     }
     Cluster cluster = cluster(ticket);
