@@ -9,11 +9,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.site.Flow;
+import waves.site.Site;
 import waves.world.GuestLoad;
 import waves.world.Steps;
 import waves.world.Steps.Change;
@@ -135,6 +138,25 @@ class DispatchTest {
             new Change<>(plainS + 100, load(20, 4)));
     Drill drill = new Drill(with(world, last, new Steps<>(load(20, 4), spells))).evacuate();
     assertThat(drill.finish().timeS()).isLessThan(1.005 * plainS);
+  }
+
+  @Test
+  void aGroupThatTakesLongerThanASpellToCrossWaitsForNone() {
+    World world = Drill.hall(300, vm -> vm.name().matches("vm1[0-3].") ? Drill.inGroup(vm) : vm);
+    Site site = world.site();
+    List<Flow> chain =
+        IntStream.range(1, 300).mapToObj(i -> new Flow("vm" + (i - 1), "vm" + i, 1000)).toList();
+    world =
+        World.asGuessed(
+            new Site(
+                site.links(), site.limits(), site.evacuation(), site.hosts(), site.vms(), chain));
+    var spell = List.of(new Change<>(40, load(900, 4)), new Change<>(300, load(20, 4)));
+    Drill drill = new Drill(with(world, "vm120", new Steps<>(load(20, 4), spell))).evacuate();
+    drill.finish();
+    assertThat(drill.events(Event.Running.class))
+        .filteredOn(event -> event.vm().equals("vm120") && event.host().startsWith("b"))
+        .singleElement()
+        .matches(event -> event.atS() < 300);
   }
 
   @Test
