@@ -118,6 +118,14 @@ final class SchedulerCommand implements Callable<Integer> {
   double windowMs = Tuning.DEFAULT_WINDOW_S * 1000;
 
   @Option(
+      names = "--spare-pct",
+      paramLabel = "PCT",
+      description =
+          "How much of each budget is left unused, for hosts whose clocks run fast or links whose"
+              + " records are coarse. Default: 0.")
+  double sparePct;
+
+  @Option(
       names = "--scale",
       paramLabel = "N",
       description = "For rehearsals: the modelled bytes in one real byte.")
@@ -150,6 +158,9 @@ final class SchedulerCommand implements Callable<Integer> {
     if (!(scale >= 1 && Double.isFinite(scale)) || !(windowMs > 0 && windowMs <= 1000)) {
       throw new BadInput("--scale must be 1 or more, and --window-ms above 0 and at most 1000.");
     }
+    if (!(sparePct >= 0 && sparePct <= 50)) {
+      throw new BadInput("--spare-pct must be from 0 to 50.");
+    }
     ClusterFile cluster = ClusterOptions.read(clusterFile);
     var clock = new ProcessClock(clockFile);
     try {
@@ -160,7 +171,7 @@ final class SchedulerCommand implements Callable<Integer> {
               .snapshottingEvery(snapshotEntries),
           address(listenAgents, own.agent()),
           address(listenApi, own.api()),
-          Tuning.forScale(scale, windowMs / 1000),
+          Tuning.forScale(scale, windowMs / 1000).sparing(sparePct / 100),
           WaveDispatcher::new,
           clock,
           sources(clock));

@@ -5,8 +5,9 @@ package waves.control;
  *
  * @param windowS a lane's allowance, as a time at its rate, until the path proves to need more
  * @param leastAllowanceBytes the allowance of an open lane, however slow
+ * @param spareShare of each budget, what is neither leased nor allowed
  */
-public record Tuning(double windowS, long leastAllowanceBytes) {
+public record Tuning(double windowS, long leastAllowanceBytes, double spareShare) {
   /** The real bytes that a lane needs for its handshake, or for a small frame. */
   public static final long LEAST_REAL_ALLOWANCE_BYTES = 4096;
 
@@ -30,6 +31,10 @@ public record Tuning(double windowS, long leastAllowanceBytes) {
 
   /** For a cluster in which one real byte stands for {@code scale} modelled ones. */
   public static Tuning forScale(double scale, double windowS) {
-    return new Tuning(windowS, Math.round(LEAST_REAL_ALLOWANCE_BYTES * scale));
+    return new Tuning(windowS, Math.round(LEAST_REAL_ALLOWANCE_BYTES * scale), 0);
+  }
+
+  public Tuning sparing(double share) {
+    return new Tuning(windowS, leastAllowanceBytes, share);
   }
 }

@@ -14,7 +14,7 @@ final class ClockCheck {
   private static final double LEAST_EXCESS = 0.01;
 
   /** More than this was a leap or a freeze, which is over. */
-  private static final double MOST_PACE = 1.25;
+  static final double MOST_PACE = 1.25;
 
   /** A few spans show a change at once. Many keep it in sight while some reports are held up. */
   private static final int FEW = 3;

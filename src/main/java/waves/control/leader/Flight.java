@@ -74,6 +74,7 @@ final class Flight implements Move {
 
   double slowLogSinceS = NEVER;
   double orderedAtS = NEVER;
+  double firstOrderedAtS = NEVER;
   double giveUpS;
 
   /** What was left when it was ordered to stop, as a time at its leased rate. */
@@ -112,8 +113,15 @@ final class Flight implements Move {
     remainingBytes = report.getProgress().getRemainingBytes();
     measuredAtS = nowS - report.getProgressAgeS();
     if (stopped() && stoppedAtS == NEVER) {
-      stoppedAtS = nowS - report.getStoppedForS();
+      stoppedAtS = nowS - stoppedForS(nowS);
     }
+  }
+
+  /** By its source's clock, unless that has leapt: no guest stops before it is told to. */
+  double stoppedForS(double nowS) {
+    double sinceOrderS = nowS - firstOrderedAtS;
+    boolean leapt = sinceOrderS > 0 && sent.getStoppedForS() > ClockCheck.MOST_PACE * sinceOrderS;
+    return leapt ? sinceOrderS : sent.getStoppedForS();
   }
 
   void hearDestination(AttemptReport report) {

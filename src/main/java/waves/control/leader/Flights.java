@@ -147,7 +147,8 @@ final class Flights {
     if (part.getStep() == Step.DONE && !flight.sourceSettling) {
       flight.sourceSettling = true;
       boolean resumed = part.getOutcome() != Outcome.LANDED;
-      settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? part.getStoppedForS() : 0));
+      settle.addAttempts(
+          flight.cost().toBuilder().setPauseS(resumed ? flight.stoppedForS(nowS) : 0));
     }
     if (flight.undecided() && (isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;

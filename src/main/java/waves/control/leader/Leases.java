@@ -162,7 +162,7 @@ final class Leases {
     long usable = 0;
     for (LinkAccount account : crossings) {
       double room = roomBytesPerS.applyAsDouble(account.name);
-      reroute |= account.review(room, tuning.leastAllowanceBytes(), nowS);
+      reroute |= account.review(room, tuning, nowS);
       usable += account.usableBytesPerS;
     }
     return (double) usable;

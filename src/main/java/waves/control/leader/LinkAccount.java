@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.control.Tuning;
 import waves.site.Link;
 
 /**
@@ -47,7 +48,7 @@ final class LinkAccount extends Gauge {
   }
 
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
-  boolean review(double roomBytesPerS, long leastAllowanceBytes, double nowS) {
+  boolean review(double roomBytesPerS, Tuning tuning, double nowS) {
     if (nowS - peakSinceS >= PEAK_HOLD_S) {
       earlierPeakBytes = peakBytes;
       peakBytes = 0;
@@ -56,11 +57,15 @@ final class LinkAccount extends Gauge {
     peakBytes = Math.max(peakBytes, Math.max(heldAllowanceBytes, wantedAllowanceBytes));
     long step = Math.max(1, (long) (RESERVE_STEP * link.bytesPerS()));
     long reserve = Math.ceilDiv(Math.max(peakBytes, earlierPeakBytes), step) * step;
-    long limit = Math.max(0, Math.min((long) roomBytesPerS, budgetBytesPerS - reserve));
+    long spare = (long) (tuning.spareShare() * budgetBytesPerS);
+    long limit = Math.max(0, Math.min((long) roomBytesPerS, budgetBytesPerS - reserve - spare));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
     diallingBytesPerS =
-        (long) Math.min(MOST_DIALLING_SHARE * limit, DIALLING_LANES * leastAllowanceBytes / DIAL_S);
+        (long)
+            Math.min(
+                MOST_DIALLING_SHARE * limit,
+                DIALLING_LANES * tuning.leastAllowanceBytes() / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
     return changed;
   }

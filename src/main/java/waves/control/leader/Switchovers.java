@@ -156,6 +156,7 @@ final class Switchovers {
     if (turns.take(unit, limitS, nowS)) {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
+        flight.firstOrderedAtS = Math.min(flight.firstOrderedAtS, nowS);
         flight.finalCopyS = flight.remainingBytes() / flight.leasedBytesPerS();
         flight.giveUpS = landings.giveUpS(limitS, nowS);
         toGrant.add(flight.sender);

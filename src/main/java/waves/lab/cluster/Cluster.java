@@ -114,7 +114,9 @@ public final class Cluster implements AutoCloseable {
       }
     }
     // Not before, since starting takes every core.
-    processes.setLinksApart();
+    if (Cores.sufficeFor(layout)) {
+      processes.setLinksApart();
+    }
   }
 
   /** Writes {@code cluster.json} with the processes as they are now. */

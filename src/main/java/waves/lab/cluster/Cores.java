@@ -23,15 +23,20 @@ final class Cores {
 
   private Cores() {}
 
+  /** Whether all the links are here, and can each be given a core. */
+  static boolean sufficeFor(Layout layout) {
+    int links = layout.links().size();
+    return layout.linksHere().size() == links
+        && Runtime.getRuntime().availableProcessors()
+            >= Math.max(LEAST_CORES, LEAST_CORES_A_LINK * links);
+  }
+
   /** The commands that do so. The launcher is among the others, and its later children follow. */
   static List<List<String>> setApart(List<String> links, List<String> others) throws IOException {
     List<String> cores = allowed();
     List<List<String>> commands = new ArrayList<>();
-    if (!links.isEmpty()
-        && cores.size() >= Math.max(LEAST_CORES, LEAST_CORES_A_LINK * links.size())) {
-      links.forEach(link -> commands.add(pin(cores.removeLast(), List.of(link))));
-      commands.add(pin(String.join(",", cores), others));
-    }
+    links.forEach(link -> commands.add(pin(cores.removeLast(), List.of(link))));
+    commands.add(pin(String.join(",", cores), others));
     return commands;
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.agent.AgentJvm;
+import waves.control.Tuning;
 import waves.lab.cluster.Node.Role;
 import waves.lab.hypervisor.HypervisorMain;
 import waves.lab.hypervisor.StandInDriver;
@@ -96,6 +97,10 @@ public final class Nodes {
       option(command, "--counters", "http://" + counters + LinkProcess.COUNTERS_PATH);
     }
     option(command, "--window-ms", plan.windowMs());
+    if (!Cores.sufficeFor(plan.layout())) {
+      // A link that waits for a core cannot say when a window's worth of bytes came.
+      option(command, "--spare-pct", Math.min(plan.windowMs() / 10, 100 * Tuning.MOST_BURST_S));
+    }
     shared(command, id);
     List<Integer> ports =
         List.of(scheduler.raft().port(), scheduler.agent().port(), scheduler.api().port());

@@ -2,15 +2,11 @@ package waves.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.Tuning;
-import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
-import waves.site.Host;
 import waves.site.Link;
-import waves.site.Vm;
 
 class ReceiptsTest {
   private static final long RATE = 1000;
@@ -18,15 +14,7 @@ class ReceiptsTest {
 
   private final Receipts receipts = new Receipts(new Window(Tuning.forScale(1, 0.005)), () -> {});
   private final LinkAccount link = new LinkAccount(new Link("link", "a", "b", RATE, 0));
-  private final Flight flight =
-      new Flight(
-          Attempt.getDefaultInstance(),
-          new Vm("vm", "a0", 1, 1, "", "", "", 1, 0, null, null, List.of()),
-          new Host("a0", "a", "rack", 1, 1, RATE),
-          new Host("b0", "b", "rack", 1, 1, RATE),
-          new Session("a0", 1),
-          new Session("b0", 1),
-          0);
+  private final Flight flight = FlightTest.flight();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

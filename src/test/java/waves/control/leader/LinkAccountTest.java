@@ -1,0 +1,21 @@
+package waves.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.control.Tuning;
+import waves.site.Link;
+
+class LinkAccountTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1e9, 6950", "0.01, 1e9, 6880", "0.01, 5000, 5000"})
+  void allowancesAndTheSpareShareComeOutOfTheBudgetAndNotTheRoom(
+      double spareShare, double roomBytesPerS, long limitBytesPerS) {
+    var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+    account.budgetBytesPerS = 7000;
+    account.heldAllowanceBytes = 50;
+    account.review(roomBytesPerS, Tuning.forScale(1, 0.005).sparing(spareShare), 0);
+    assertThat(account.limitBytesPerS).isEqualTo(limitBytesPerS);
+  }
+}
