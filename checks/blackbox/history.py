@@ -41,10 +41,17 @@ def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
 
 
+def spare(lab):
+    """The share of each budget that the lab told its schedulers to leave unused."""
+    return max((float(word.split("=")[1]) / 100 for process in lab["processes"] for word in process["command"]
+                if word.startswith("--spare-pct=")), default=0)
+
+
 def load(out):
     """The raw record, as a dictionary of lists."""
+    lab = json.loads((out / "lab/cluster.json").read_text())
     raw = {"record": lines(out / "record.jsonl"), "hypervisor": [], "link": [], "launcher": [],
-           "scale": json.loads((out / "lab/cluster.json").read_text())["scale"]}
+           "scale": lab["scale"], "spare": spare(lab)}
     for witness in ("hypervisor", "link", "launcher"):
         for path in sorted((out / "lab/evidence").glob(f"{witness}-*")):
             raw[witness] += lines(path)

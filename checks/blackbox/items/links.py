@@ -61,6 +61,7 @@ def windows(h, budget_of):
             budget = budget_of(link, began)
             if budget is None or (reported and began < reported + 1):
                 continue
+            budget *= 1 - h.raw["spare"]
             size = arrivals.surely(began, began + 1)
             if size > budget:
                 reported = began
