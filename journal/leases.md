@@ -99,3 +99,6 @@ What went wrong on the way:
   second had surely held 99.65% of its budget and possibly 100.08%. The audit would have said `unknown`. Its rule stayed. The
   dialling share, which 43774b4 had halved, went back, and the record got finer. A higher priority did nothing for the
   relays' stalls; a core each cut those over 2 ms from about 2,000 a minute to under 100.
+- Small labs have no cores to give. One of five QEMU runs on a busy machine then ended `budget` `unknown`, with a relay
+  stalled for 18 ms. Such labs now spare a second window, which is all that a stalled relay can blur. Taking the relay's
+  reading time as exact would have cost nothing, and was rejected because it would weaken the audit everywhere.

@@ -38,6 +38,9 @@ final class LinkAccount extends Gauge {
 
   double carriedBytes;
 
+  /** The budget less the spare share, as of the last review. */
+  private long ceilingBytesPerS;
+
   private long peakBytes;
   private long earlierPeakBytes;
   private double peakSinceS = Session.LONG_AGO;
@@ -57,8 +60,8 @@ final class LinkAccount extends Gauge {
     peakBytes = Math.max(peakBytes, Math.max(heldAllowanceBytes, wantedAllowanceBytes));
     long step = Math.max(1, (long) (RESERVE_STEP * link.bytesPerS()));
     long reserve = Math.ceilDiv(Math.max(peakBytes, earlierPeakBytes), step) * step;
-    long spare = (long) (tuning.spareShare() * budgetBytesPerS);
-    long limit = Math.max(0, Math.min((long) roomBytesPerS, budgetBytesPerS - reserve - spare));
+    ceilingBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
+    long limit = Math.max(0, Math.min((long) roomBytesPerS, ceilingBytesPerS - reserve));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
     diallingBytesPerS =
@@ -73,7 +76,8 @@ final class LinkAccount extends Gauge {
   /** Takes more allowance, if the limit has made way for it and the rates have followed. */
   boolean reserve(long bytes) {
     long next = heldAllowanceBytes + bytes;
-    if (next + Math.max(heldBytesPerS, limitBytesPerS) > budgetBytesPerS) {
+    if (next + Math.max(heldBytesPerS, limitBytesPerS)
+        > Math.min(budgetBytesPerS, ceilingBytesPerS)) {
       return false;
     }
     heldAllowanceBytes = next;
@@ -83,7 +87,7 @@ final class LinkAccount extends Gauge {
 
   /** Whether lanes want more allowance than the limit has made way for. */
   boolean outgrown() {
-    return limitBytesPerS > 0 && wantedAllowanceBytes + limitBytesPerS > budgetBytesPerS;
+    return limitBytesPerS > 0 && wantedAllowanceBytes + limitBytesPerS > ceilingBytesPerS;
   }
 
   long unroutedBytesPerS() {
