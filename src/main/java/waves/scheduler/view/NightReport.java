@@ -199,10 +199,13 @@ public final class NightReport {
       }
     }
     if (underWay) {
-      int left = status.vms().due() - status.vms().moved();
-      points.add(
-          new Remainder(
-              Math.max(0, since(status.epochMs())), left, Math.round(status.bytesLeft())));
+      // As in the logged points, a VM counts until its commit, though status waits for it to run.
+      List<VmStatus> left =
+          night.vms().stream()
+              .filter(vm -> vm.dueIn() != null && !vm.hall().equals(vm.dueIn()))
+              .toList();
+      long bytes = left.stream().mapToLong(VmStatus::memoryBytes).sum();
+      points.add(new Remainder(Math.max(0, since(status.epochMs())), left.size(), bytes));
     }
     return BurnDown.thinned(points);
   }

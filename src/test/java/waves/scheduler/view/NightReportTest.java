@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import waves.report.Report;
+import waves.report.Report.Remainder;
 import waves.report.Report.Tone;
 import waves.report.VmRow;
 import waves.report.Wave;
@@ -44,6 +45,29 @@ class NightReportTest {
     assertThat(report(VmRows.QUEUED.text()).heading().tone()).isEqualTo(Tone.GOOD);
     assertThat(report("Its agent does not answer.").heading().verdict())
         .isEqualTo("Moving; 1 VM held up");
+  }
+
+  @Test
+  void theBurnDownDoesNotRiseWhileACommittedGuestIsStopped() throws IOException {
+    String night =
+        """
+        {"status": {"state": "MOVING", "epoch_ms": 1030000, "from_hall": "a", "to_hall": "b",
+          "acknowledged_epoch_ms": 1000000, "vms": {"due": 3, "moving": 3}, "bytes_left": 700,
+          "links": [], "hosts": {"cordoned": [], "unlisted": []},
+          "stopped": [], "moving": [], "splits": [], "warnings": [], "waiting": []},
+         "vms": [
+          {"vm": "committed", "state": "STOPPED", "hall": "b", "due_in": "b", "home": "a-1",
+           "host": "b-1", "memory_bytes": 400},
+          {"vm": "undecided", "state": "STOPPED", "hall": "a", "due_in": "b", "home": "a-1",
+           "host": "a-1", "memory_bytes": 200},
+          {"vm": "cancelled", "state": "MOVING", "hall": "a", "home": "a-1",
+           "host": "a-1", "memory_bytes": 100}],
+         "usage": [{"epoch_ms": 1028000, "vms_left": 1, "bytes_left": 200, "links": []}],
+         "hosts": [], "actions": []}
+        """;
+
+    assertThat(NightReport.of(Json.MAPPER.readValue(night, Night.class)).burnDown())
+        .containsExactly(new Remainder(28, 1, 200), new Remainder(30, 1, 200));
   }
 
   private static Report report(String waitingFor) throws IOException {
