@@ -18,6 +18,13 @@ record Knowledge(Status status, List<VmStatus> vms, Measurements measurements) {
     return new Knowledge(status, client.vms(), measurements.get());
   }
 
+  /** For a caller that has just fetched the measurements, and so has found the leader. */
+  static Knowledge of(ApiClient client, Measurements measurements) throws IOException {
+    var status = new Ahead<>(client::status);
+    List<VmStatus> vms = client.vms();
+    return new Knowledge(status.get(), vms, measurements);
+  }
+
   Preview appliedTo(Site files) {
     return new Preview(files, status, vms, measurements);
   }

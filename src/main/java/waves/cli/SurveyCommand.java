@@ -87,9 +87,10 @@ final class SurveyCommand extends SteeringCommand {
     if (writeLab) {
       WorldWriter.writeLab(world(site, measured), lab);
     }
-    var planning = new Ahead<>(() -> Knowledge.of(client).appliedTo(site).ofHall());
+    var known = new Ahead<>(() -> Knowledge.of(client, measured));
+    var planning = new Ahead<>(() -> known.get().appliedTo(site).ofHall());
     Paths paths = client.paths();
-    List<String> problems = problems(client, measured);
+    List<String> problems = problems(client.hosts(), known.get());
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
@@ -131,9 +132,10 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
-  private static List<String> problems(ApiClient client, Measurements measured) throws IOException {
+  private static List<String> problems(List<HostStatus> all, Knowledge known) {
+    Measurements measured = known.measurements();
     List<HostStatus> hosts =
-        client.hosts().stream().filter(host -> host.state() != HostStatus.State.OFF).toList();
+        all.stream().filter(host -> host.state() != HostStatus.State.OFF).toList();
     List<String> problems = new ArrayList<>();
     add(
         problems,
@@ -170,7 +172,10 @@ final class SurveyCommand extends SteeringCommand {
     add(
         problems,
         "In the inventory, but not running",
-        client.vms(VmStatus.State.GONE).stream().map(VmStatus::vm).toList());
+        known.vms().stream()
+            .filter(vm -> vm.state() == VmStatus.State.GONE)
+            .map(VmStatus::vm)
+            .toList());
     if (measured.guests().size() < measured.wanted()) {
       problems.add(
           "%,d guests were not measured. Try a longer --for, then see their agents' logs."
