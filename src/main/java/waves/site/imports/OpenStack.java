@@ -98,7 +98,13 @@ public final class OpenStack {
   private void group(Row row) {
     String id = row.text("id");
     String label = row.text("name") + "-" + id.substring(0, Math.min(8, id.length()));
-    boolean anti = (row.text("policy") + row.text("policies")).contains("anti-affinity");
+    String policy = row.text("policy") + row.text("policies");
+    if (!policy.contains("affinity")) {
+      problems.add(
+          row.place(),
+          "policy " + Problems.quote(policy) + " is neither affinity nor anti-affinity");
+    }
+    boolean anti = policy.contains("anti-affinity");
     WORDS
         .split(row.text("members"))
         .forEach(member -> (anti ? apart : together).put(member, label));
@@ -107,8 +113,8 @@ public final class OpenStack {
   private Guest vm(Row row) {
     String id = row.text("id");
     String host = hypervisor(row);
-    boolean live = !WITHOUT_MEMORY.contains(row.text("status")) && !host.isEmpty();
-    Row flavor = live ? flavor(row) : null;
+    boolean live = !WITHOUT_MEMORY.contains(row.text("status"));
+    Row flavor = live && !host.isEmpty() ? flavor(row) : null;
     zonesByHost.put(host, row.text("availability_zone"));
     return new Guest(
         row.text("name"),
