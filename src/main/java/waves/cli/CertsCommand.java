@@ -7,10 +7,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import waves.net.CertificateAuthority;
 import waves.net.ClusterFile;
 import waves.net.Identity;
@@ -28,7 +27,7 @@ import waves.site.SiteReader;
       "No file is ever replaced, so it is safe to repeat."
     })
 final class CertsCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
+  @Mixin Output output;
 
   @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "cluster.json.")
   Path clusterFile;
@@ -38,6 +37,9 @@ final class CertsCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "IDENTITY", description = "operator:NAME, viewer:NAME or agent:HOST.")
   List<String> named = new ArrayList<>();
+
+  /** The folder, and how many of its certificates are new. */
+  record Issued(String credentials, int issued) {}
 
   @Override
   public Integer call() throws IOException {
@@ -52,12 +54,13 @@ final class CertsCommand implements Callable<Integer> {
     }
     CertificateAuthority authority = CertificateAuthority.open(cluster.credentials());
     int issued = authority.issueSchedulers(cluster) + authority.issue(identities);
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "New certificates in %s: %,d.%n"
-                + "Give each machine ca.pem and its own ROLE/NAME.pem. Keep ca.key off them all.%n",
-            cluster.credentials(), issued);
+    output.print(
+        new Issued(cluster.credentials().toString(), issued),
+        out ->
+            out.printf(
+                "New certificates in %s: %,d.%nGive each machine ca.pem and its own ROLE/NAME.pem."
+                    + " Keep ca.key off them all.%n",
+                cluster.credentials(), issued));
     return Exit.OK;
   }
 

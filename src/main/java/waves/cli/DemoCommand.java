@@ -2,16 +2,14 @@ package waves.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import waves.lab.LabSettings;
 import waves.lab.cluster.RunFolder;
 import waves.world.World;
@@ -31,7 +29,7 @@ final class DemoCommand implements Callable<Integer> {
           "lab/links.csv",
           "lab/faults.csv");
 
-  @Spec CommandSpec spec;
+  @Mixin Output output;
 
   @Option(
       names = "--out",
@@ -43,9 +41,8 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path folder = out == null ? Files.createTempDirectory("waves-demo") : out;
     var settings = new LabSettings(bundled(), folder, 1, 3, null, null, null, null);
-    PrintWriter results = spec.commandLine().getOut();
-    int status = LabCommand.runAndReport(settings, null, results);
-    results.printf("%nThe site, the logs and the records are in %s%n", folder);
+    int status = LabCommand.runAndReport(settings, null, output);
+    System.err.println("The site, the logs and the records are in " + folder);
     return status;
   }
 

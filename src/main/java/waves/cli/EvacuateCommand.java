@@ -90,7 +90,7 @@ final class EvacuateCommand extends SteeringCommand {
           }
         });
     if (ack.accepted() && watch) {
-      return new Watch(spec.commandLine().getOut(), json)
+      return new Watch(spec.commandLine().getOut(), output.json)
           .follow(() -> StatusCommand.frame(client.status()));
     }
     return exitStatus(ack);

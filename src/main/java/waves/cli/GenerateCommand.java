@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import waves.site.BadInput;
 import waves.world.FaultDraw;
 import waves.world.World;
@@ -25,7 +24,7 @@ import waves.world.generate.Trait;
 final class GenerateCommand implements Callable<Integer> {
   private static final int MOST_FAULTS = 10_000;
 
-  @Spec CommandSpec spec;
+  @Mixin Output output;
 
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
   Path out;
@@ -57,6 +56,9 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Draw about this many faults (default: 0).")
   int faults;
 
+  /** The site that was made. {@code vms} counts those to move. */
+  record Made(String site, int vms, int hosts, int links, double floorS, List<String> traits) {}
+
   @Override
   public Integer call() throws IOException {
     if (faults < 0 || faults > MOST_FAULTS) {
@@ -76,11 +78,20 @@ final class GenerateCommand implements Callable<Integer> {
       world = world.withFaults(FaultDraw.draw(world.site(), seed, floorS, floorS / faults));
     }
     WorldWriter.write(world, out);
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "%s: %,d VMs to move, %,d hosts, %d links, a floor of %,.0f s, traits %s%n",
-            out, vms, world.site().hosts().size(), world.site().links().size(), floorS, traits);
+    var made =
+        new Made(
+            out.toString(),
+            vms,
+            world.site().hosts().size(),
+            world.site().links().size(),
+            floorS,
+            traits.stream().map(Trait::toString).toList());
+    output.print(
+        made,
+        words ->
+            words.printf(
+                "%s: %,d VMs to move, %,d hosts, %d links, a floor of %,.0f s, traits %s%n",
+                out, vms, made.hosts(), made.links(), floorS, traits));
     return Exit.OK;
   }
 }

@@ -7,10 +7,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import waves.site.BadInput;
 import waves.site.Flow;
 import waves.site.Site;
@@ -88,7 +86,7 @@ final class ImportCommand {
 
   @Command(name = "flows", description = "Write a site's traffic.csv from flow records.")
   static final class FromFlows implements Callable<Integer> {
-    @Spec CommandSpec spec;
+    @Mixin Output output;
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "As nfdump -o csv prints them.")
     List<Path> files;
@@ -109,6 +107,9 @@ final class ImportCommand {
     @Option(names = "--replace", description = "Replace the traffic that the site has.")
     boolean replace;
 
+    /** The file that was written, and what became of the records. */
+    record Written(String file, int flows, FlowRecords.Tally records) {}
+
     @Override
     public Integer call() throws IOException {
       Site site = SiteReader.read(folder);
@@ -122,9 +123,10 @@ final class ImportCommand {
       }
       List<Flow> traffic = records.traffic();
       SiteWriter.writeTraffic(traffic, out);
-      spec.commandLine()
-          .getOut()
-          .printf("%s: %,d flows; %s%n", out, traffic.size(), records.tally());
+      output.print(
+          new Written(out.toString(), traffic.size(), records.tally()),
+          words ->
+              words.printf("%s: %,d flows; %s%n", out, traffic.size(), records.tally().words()));
       return Exit.OK;
     }
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -21,6 +22,8 @@ import waves.site.imports.SiteImport;
 final class ImportOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
+
+  @Mixin Output output;
 
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
   Path out;
@@ -69,6 +72,9 @@ final class ImportOptions {
   @Option(names = "--within", paramLabel = "TIME", description = "The deadline (default: 6h).")
   String within = "6h";
 
+  /** The site that was made. {@code vms} counts those to move. */
+  record Made(String site, int vms, int hosts) {}
+
   int write(Export export) throws IOException {
     NewFolder.require(out);
     var layout =
@@ -82,12 +88,14 @@ final class ImportOptions {
             racks == null ? Map.of() : Layout.readRacks(racks));
     Site site = SiteImport.of(export, layout, spec.commandLine().getErr()::println);
     SiteWriter.write(site, out);
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "%s: %,d VMs to move, %,d hosts. Check the limits in site.yaml, then run: waves plan"
-                + " %1$s%n",
-            out, site.moving().size(), site.hosts().size());
+    var made = new Made(out.toString(), site.moving().size(), site.hosts().size());
+    output.print(
+        made,
+        words ->
+            words.printf(
+                "%s: %,d VMs to move, %,d hosts. Check the limits in site.yaml, then run: waves"
+                    + " plan %1$s%n",
+                out, made.vms(), made.hosts()));
     return Exit.OK;
   }
 }

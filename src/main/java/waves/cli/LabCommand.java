@@ -1,7 +1,6 @@
 package waves.cli;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +34,12 @@ final class LabCommand {
 
   @Spec CommandSpec spec;
 
+  /** A lab that is up: the file for {@code --cluster}, and the site to evacuate. */
+  record Up(String cluster, String site) {}
+
+  /** How many processes were stopped. */
+  record Down(int stopped) {}
+
   @Command(description = "Start every process, evacuate, apply the faults, audit, and stop.")
   int run(
       @Mixin LabOptions options,
@@ -48,7 +53,8 @@ final class LabCommand {
               names = "--fault-every",
               paramLabel = "SECONDS",
               description = "The mean gap between drawn faults, or 0 for none. Default: 8.")
-          @Nullable Double faultGapS)
+          @Nullable Double faultGapS,
+      @Mixin Output output)
       throws IOException {
     if (faultGapS != null && (seed == null || !(faultGapS == 0 || faultGapS >= 0.1))) {
       throw new BadInput("--fault-every needs --seed, and must be 0 or at least 0.1");
@@ -56,7 +62,7 @@ final class LabCommand {
     Chaos chaos =
         seed == null ? null : new Chaos(seed, faultGapS == null ? DEFAULT_FAULT_GAP_S : faultGapS);
     if (options.spanning == null) {
-      return runAndReport(options.settings(), chaos, spec.commandLine().getOut());
+      return runAndReport(options.settings(), chaos, output);
     }
     try (var progress = new Progress()) {
       Lab.run(options.settings(), chaos, watcher(progress));
@@ -79,24 +85,28 @@ final class LabCommand {
       @Option(
               names = "--faults",
               description = "Apply the site's lab/faults.csv once an evacuation is acknowledged.")
-          boolean passedToKeeper)
+          boolean passedToKeeper,
+      @Mixin Output output)
       throws IOException {
     List<String> arguments =
         new ArrayList<>(spec.root().commandLine().getParseResult().originalArgs());
     arguments.set(arguments.indexOf("up"), "keep");
-    arguments.remove("--keep-disks");
+    arguments.removeIf(argument -> argument.matches("--(keep-disks|json)(=.*)?"));
     Path clusterFile;
     try (var progress = new Progress()) {
       clusterFile = Keeper.up(options.settings(), keepDisks, arguments, watcher(progress));
     }
-    PrintWriter out = spec.commandLine().getOut();
-    out.println("The lab is up. To empty its hall, watch, stop it and judge the night:");
-    out.printf(
-        "  waves evacuate %s --cluster %s%n", clusterFile.resolveSibling("site"), clusterFile);
-    out.printf("  waves status --watch --cluster %s%n", clusterFile);
-    out.printf("  waves token --cluster %s    # for the web page%n", clusterFile);
-    out.printf("  waves lab down %s%n", options.out);
-    out.printf("  waves audit %s%n", options.out);
+    var lab = new Up(clusterFile.toString(), clusterFile.resolveSibling("site").toString());
+    output.print(
+        lab,
+        out -> {
+          out.println("The lab is up. To empty its hall, watch, stop it and judge the night:");
+          out.printf("  waves evacuate %s --cluster %s%n", lab.site(), clusterFile);
+          out.printf("  waves status --watch --cluster %s%n", clusterFile);
+          out.printf("  waves token --cluster %s    # for the web page%n", clusterFile);
+          out.printf("  waves lab down %s%n", options.out);
+          out.printf("  waves audit %s%n", options.out);
+        });
     return Exit.OK;
   }
 
@@ -108,9 +118,12 @@ final class LabCommand {
   }
 
   @Command(description = "Stop every process of a lab.")
-  int down(@Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out)
+  int down(
+      @Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out,
+      @Mixin Output output)
       throws IOException {
-    spec.commandLine().getOut().printf("Stopped %d processes.%n", Keeper.down(out));
+    var down = new Down(Keeper.down(out));
+    output.print(down, words -> words.printf("Stopped %d processes.%n", down.stopped()));
     return Exit.OK;
   }
 
@@ -131,7 +144,7 @@ final class LabCommand {
     return Exit.OK;
   }
 
-  static int runAndReport(LabSettings settings, @Nullable Chaos chaos, PrintWriter out)
+  static int runAndReport(LabSettings settings, @Nullable Chaos chaos, Output output)
       throws IOException {
     Night night;
     Summary summary;
@@ -142,7 +155,7 @@ final class LabCommand {
       summary = Audit.judge(night);
     }
     summary.write(settings.out());
-    SummaryText.print(summary, out);
+    output.print(summary, out -> SummaryText.print(summary, out));
     System.err.println(
         "The report is " + ReportFiles.write(RunReport.of(night, summary), settings.out()));
     return SummaryText.exitStatus(summary);

@@ -3,10 +3,9 @@ package waves.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import waves.lab.HallChange;
 import waves.lab.HallChange.Kind;
 import waves.site.BadInput;
@@ -19,7 +18,8 @@ import waves.site.Units;
 final class LabHallCommand {
   private static final int MOST_GIB = 4096;
 
-  @Spec CommandSpec spec;
+  /** The guest or host that was changed, and how. */
+  record Changed(String name, String outcome) {}
 
   @Command(description = "Boot a guest: a new one, or one that was shut down or lost.")
   int create(
@@ -39,7 +39,8 @@ final class LabHallCommand {
               paramLabel = "N",
               defaultValue = "0",
               description = "How fast it writes. Default: 0.")
-          double dirtyMbS)
+          double dirtyMbS,
+      @Mixin Output output)
       throws IOException {
     if (vm.isBlank()
         || !(memoryGib >= 0.001 && memoryGib <= MOST_GIB)
@@ -54,46 +55,54 @@ final class LabHallCommand {
     return make(
         new HallChange(Kind.CREATE, vm, host, memoryBytes, vcpus, dirtyMbS * Units.MB),
         out,
-        "runs");
+        "runs",
+        output);
   }
 
   @Command(name = "shutdown", description = "Have a guest power itself off.")
   int shutdown(
       @Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out,
-      @Parameters(paramLabel = "VM", description = "The guest.") String name)
+      @Parameters(paramLabel = "VM", description = "The guest.") String name,
+      @Mixin Output output)
       throws IOException {
-    return make(HallChange.of(Kind.SHUTDOWN, name), out, "has shut down");
+    return make(HallChange.of(Kind.SHUTDOWN, name), out, "has shut down", output);
   }
 
   @Command(name = "delete", description = "Destroy every copy of a guest.")
   int delete(
       @Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out,
-      @Parameters(paramLabel = "VM", description = "The guest.") String name)
+      @Parameters(paramLabel = "VM", description = "The guest.") String name,
+      @Mixin Output output)
       throws IOException {
-    return make(HallChange.of(Kind.DELETE, name), out, "is deleted");
+    return make(HallChange.of(Kind.DELETE, name), out, "is deleted", output);
   }
 
   @Command(name = "power-off", description = "Power a host off. Its agent and its guests die.")
   int off(
       @Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out,
-      @Parameters(paramLabel = "HOST", description = "The host.") String name)
+      @Parameters(paramLabel = "HOST", description = "The host.") String name,
+      @Mixin Output output)
       throws IOException {
-    return make(HallChange.of(Kind.OFF, name), out, "is off");
+    return make(HallChange.of(Kind.OFF, name), out, "is off", output);
   }
 
   @Command(name = "power-on", description = "Power a host on, or start its agent again.")
   int on(
       @Parameters(paramLabel = "DIR", description = "The lab's folder.") Path out,
-      @Parameters(paramLabel = "HOST", description = "The host.") String name)
+      @Parameters(paramLabel = "HOST", description = "The host.") String name,
+      @Mixin Output output)
       throws IOException {
-    return make(HallChange.of(Kind.ON, name), out, "is on");
+    return make(HallChange.of(Kind.ON, name), out, "is on", output);
   }
 
-  private int make(HallChange change, Path out, String outcome) throws IOException {
+  private static int make(HallChange change, Path out, String outcome, Output output)
+      throws IOException {
     change.make(out);
-    spec.commandLine()
-        .getOut()
-        .printf("%s %s. The cluster will find that out by itself.%n", change.name(), outcome);
+    output.print(
+        new Changed(change.name(), outcome),
+        words ->
+            words.printf(
+                "%s %s. The cluster will find that out by itself.%n", change.name(), outcome));
     return Exit.OK;
   }
 }

@@ -11,10 +11,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -43,7 +42,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static final double MOST_TROUBLE_S = 24 * 3600;
   private static final String SCHEDULE = "schedule.csv";
 
-  @Spec CommandSpec spec;
+  @Mixin Output output;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -122,7 +121,7 @@ final class SimulateCommand implements Callable<Integer> {
       page = ReportFiles.write(RunReport.of(night, summary), outDir);
     }
     summary.write(outDir);
-    SummaryText.print(summary, spec.commandLine().getOut());
+    output.print(summary, out -> SummaryText.print(summary, out));
     if (!world.site().namesEveryMtu()) {
       System.err.println(
           "Packet headers are not counted where site.yaml names no mtu. At 1,500 they add 8%.");

@@ -43,7 +43,7 @@ final class StatusCommand extends ClientCommand {
         name == null ? () -> frame(client.status()) : () -> frame(client.vm(name));
     PrintWriter terminal = spec.commandLine().getOut();
     if (watch) {
-      return new Watch(terminal, json).follow(source);
+      return new Watch(terminal, output.json).follow(source);
     }
     Watch.Frame frame = source.next();
     print(frame.value(), frame.words());

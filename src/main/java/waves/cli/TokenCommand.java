@@ -34,7 +34,7 @@ final class TokenCommand extends ClientCommand {
     List<String> pages =
         file.schedulers().stream().map(one -> "https://" + one.api() + "/#token=" + token).toList();
     print(new Token(token, expires, pages), out -> out.println(token));
-    if (!json) {
+    if (!output.json) {
       System.err.printf("%nOpen https://%s/ and paste it.%n", file.schedulers().getFirst().api());
     }
     return Exit.OK;

@@ -60,11 +60,10 @@ final class Watch {
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(frame.value()));
     } else if (terminal || frame.over() || lastLine.isEmpty()) {
-      out.print((terminal ? CLEAR_SCREEN : "") + ClientCommand.text(frame.words()));
+      out.print((terminal ? CLEAR_SCREEN : "") + Output.text(frame.words()));
     } else if (!frame.line().equals(lastLine)) {
       long now = System.currentTimeMillis();
-      out.print(
-          ClientCommand.text(text -> text.println(When.words(now, now) + " " + frame.line())));
+      out.print(Output.text(text -> text.println(When.words(now, now) + " " + frame.line())));
     }
     lastLine = frame.line();
     out.flush();

@@ -121,6 +121,34 @@ class ImportCommandTest {
   }
 
   @Test
+  void namesARunningServerThatHasNoHost() throws IOException {
+    writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");
+    write(
+        "servers",
+        Files.readString(folder.resolve("servers")).replace("SHELVED_OFFLOADED", "ACTIVE"));
+    assertThat(waves(OPENSTACK)).isZero();
+    assertThat(said.toString()).contains("left out, as they name no host: \"old\"");
+  }
+
+  @Test
+  void aServerGroupWithoutAPolicyIsNotTakenForAnAffinityGroup() throws IOException {
+    writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");
+    write("groups", "[{'ID': 'g1', 'Name': 'webs', 'Members': ['s1']}]");
+    assertThat(waves(OPENSTACK)).isEqualTo(2);
+    assertThat(said.toString()).contains("groups[0]: policy \"\" is neither");
+  }
+
+  @Test
+  void printsWhatItWroteAsJson() throws IOException {
+    writeWorkbook();
+    assertThat(waves(RVTOOLS + "old --json")).isZero();
+    assertThat(said.toString()).contains("\"vms\" : 4", "\"hosts\" : 3");
+    write("flows.csv", "sa,da,ibyt\n10.0.0.1,fd00::3,9000\n10.0.0.1,192.0.2.9,5\n");
+    assertThat(waves("import flows @flows.csv --site @site --over 1s --json")).isZero();
+    assertThat(said.toString()).contains("\"flows\" : 1", "\"used\" : 1", "\"foreign\" : 1");
+  }
+
+  @Test
   void namesTheChoicesAndNeverOverwrites() throws IOException {
     writeWorkbook();
     assertThat(waves(RVTOOLS + "olde")).isEqualTo(2);

@@ -2,9 +2,18 @@ package waves.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import waves.site.Json;
 
 class MainTest {
   private final StringWriter out = new StringWriter();
@@ -27,6 +36,44 @@ class MainTest {
         .contains("Did you mean: waves plan", "nowhere: not a site")
         .doesNotContain("Exception");
     assertThat(out.toString()).isEmpty();
+  }
+
+  @Test
+  void everyCommandThatPrintsAResultTakesJson() {
+    assertThat(leaves(Main.commandLine()).filter(command -> command.findOption("--json") == null))
+        .map(CommandSpec::qualifiedName)
+        .containsExactlyInAnyOrder(
+            "waves scheduler",
+            "waves agent",
+            "waves completion",
+            "waves lab note",
+            "waves lab keep");
+  }
+
+  @Test
+  void aGeneratedSiteAndItsSimulationPrintNothingButJson(@TempDir Path folder) throws IOException {
+    String site = folder.resolve("site").toString();
+    JsonNode made = json("generate", "--out", site, "--vms", "20", "--plain", "--json");
+    assertThat(made.get("site").asText()).isEqualTo(site);
+    assertThat(made.get("vms").asInt()).isEqualTo(20);
+
+    JsonNode summary = json("simulate", site, "--out", folder + "/night", "--json");
+    assertThat(summary).isEqualTo(Json.read(folder.resolve("night/summary.json"), JsonNode.class));
+    assertThat(summary.get("moved").asInt()).isEqualTo(20);
+  }
+
+  private static Stream<CommandSpec> leaves(CommandLine command) {
+    return command.getSubcommands().isEmpty()
+        ? Stream.of(command.getCommandSpec())
+        : command.getSubcommands().values().stream().flatMap(MainTest::leaves);
+  }
+
+  private JsonNode json(String... args) throws IOException {
+    out.getBuffer().setLength(0);
+    assertThat(waves(args)).isZero();
+    return Json.MAPPER
+        .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .readTree(out.toString());
   }
 
   private int waves(String... args) {

@@ -91,8 +91,10 @@ class LabIT {
 
   @Test
   void keepsEveryPromiseUnderDrawnFaultsAndRestlessClients() throws Exception {
-    succeed("lab", "run", site(), "--out", out(), "--seed", 1, "--fault-every", 3);
+    String said =
+        succeed("lab", "run", site(), "--out", out(), "--seed", 1, "--fault-every", 3, "--json");
 
+    assertThat(said).contains(Files.readString(out().resolve("summary.json")));
     assertThat(summary().get("moved").asInt()).isEqualTo(VMS);
     assertThat(events(Event.FaultBegan.class)).hasSizeGreaterThan(1);
     assertThat(events(Event.Request.class)).anyMatch(sent -> sent.action() == Event.Action.CANCEL);
@@ -122,14 +124,16 @@ class LabIT {
 
   @Test
   void aHallThatChangesWhileItIsSteeredAndBrokenByHandIsEmptiedAndAudited() throws Exception {
-    succeed("lab", "up", site(), "--out", out());
+    assertThat(succeed("lab", "up", site(), "--out", out(), "--json"))
+        .contains("\"cluster\" : \"" + out().resolve("cluster.json"));
     assertThatEveryProcessIsListedAndTheFolderIsTaken();
     succeed("lab", "hall", "power-off", out(), "b");
     steer("evacuate", site());
     steer("budget", "only", 4);
     succeed("lab", "hall", "create", out(), "late", "a", "--memory-gib", 0.5, "--vcpus", 3);
     succeed("lab", "hall", "shutdown", out(), "vm-2");
-    succeed("lab", "hall", "delete", out(), "vm-11");
+    assertThat(succeed("lab", "hall", "delete", out(), "vm-11", "--json"))
+        .contains("\"name\" : \"vm-11\"");
     succeed("lab", "hall", "power-on", out(), "b");
     for (JsonNode process :
         Json.MAPPER.readTree(out().resolve("cluster.json").toFile()).get("processes")) {
@@ -140,7 +144,7 @@ class LabIT {
     await().atMost(Duration.ofMinutes(2)).until(() -> steer("racks").contains("safe to power off"));
     assertThat(steer("status", "late")).contains("on b in new: moved", "3 vCPUs");
     assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved, 2 GONE.");
-    succeed("lab", "down", out());
+    assertThat(succeed("lab", "down", out(), "--json")).containsPattern("\"stopped\" : [1-9]");
     assertThat(survivors()).isEmpty();
 
     assertThat(succeed("audit", out())).startsWith("Moved 11 of 11 VMs");

@@ -42,6 +42,14 @@ public final class FlowRecords {
       new Dialect("srcaddr", "dstaddr", "inbytes", "outbytes", "firstseen", "duration", "lastseen");
   private static final Dialect OLD = new Dialect("sa", "da", "ibyt", "obyt", "ts", "td", "te");
 
+  /** How many records were used, were not between two VMs, and had an address that VMs share. */
+  public record Tally(long used, long foreign, long ambiguous) {
+    public String words() {
+      return "%,d records used, %,d not between two VMs, %,d with an address that VMs share"
+          .formatted(used, foreign, ambiguous);
+    }
+  }
+
   private record Pair(String from, String to) {}
 
   private final Problems problems = new Problems();
@@ -83,7 +91,7 @@ public final class FlowRecords {
   public List<Flow> traffic() {
     problems.throwIfAny();
     if (used == 0) {
-      throw new BadInput("no record is between two of the site's VMs: " + tally());
+      throw new BadInput("no record is between two of the site's VMs: " + tally().words());
     }
     double spanS = overS != null ? overS : lastS - firstS;
     if (!(spanS > 0)) {
@@ -97,9 +105,8 @@ public final class FlowRecords {
         .toList();
   }
 
-  public String tally() {
-    return "%,d records used, %,d not between two VMs, %,d with an address that VMs share"
-        .formatted(used, foreign, ambiguous);
+  public Tally tally() {
+    return new Tally(used, foreign, ambiguous);
   }
 
   private void add(Row row, Dialect dialect) {
