@@ -7,7 +7,7 @@ is inside every guest's pause. Most of what follows came from reading Ratis 3.3.
 | --- | --- | --- |
 | A busy leader that is cut off never steps down. Ratis checks for a majority only when its event queue has been idle for a whole timeout. | `PlainRatisIT` reads a stale value from one. | `Tenure` checks every 50 ms. |
 | A client retries into later terms, and reorders on failure. | Source. | No client. One thread appends on the local server, the term is checked under Ratis's lock, and one dropped entry ends the term. |
-| A leader's `matchIndex` never falls, so it does not repair a rewound follower. | Known beforehand. | The leader steps down and stands again at once: 90 ms in one test's log, against an election timeout. It stays leader, so clients need not move. |
+| A leader's `matchIndex` never falls, so it does not repair a rewound follower. | Known beforehand. | The leader steps down and stands again at once: 90 ms in one test's log, against an election timeout. It stays leader, so clients need not move, and it [keeps its leases](restart-rule.md#what-a-repair-costs). |
 | The appender can miss a wake-up and sleep until the next heartbeat. | Source; not seen in a run. | Its signal is a semaphore. |
 | A snapshot from the leader is not synced before the log is dropped, and the log is understated while it loads. | Source; not seen in a run. | It is synced first, and the replica neither votes nor reports meanwhile. |
 | gRPC's reconnection back-off grows to two minutes. | Source; not seen in a run. | Votes use the polls' connection, which is redialled with no back-off. |

@@ -48,6 +48,23 @@ and an intact replica would be made to wait. Written only before replies, it mis
 copy, which counts towards a commit. Ratis waits on the state machine's `flush` future between its sync
 and counting that sync, so the mark is written there. It costs one `write` call and no sync.
 
+## What a repair costs
+
+A repair needs a new term, and a new leader waits 1.67 s for old leases. So a wiped leader cost two failovers: up to 5.5 s of
+the whole hall's link time, where 5 s was the aim.
+
+| option | verdict |
+| --- | --- |
+| let the replica into the present term | That is the forgotten acknowledgement above. |
+| repair later, when the links are idle | They never are, and the cluster has no replica to spare meanwhile. |
+| hand the book of leases to the next leader | Rates would have to be logged or sent, and the plan is lost all the same. Not built. |
+| **the same leader goes on, if it wins the very next term** (83f2c3b) | A term has one leader, so nobody else can have granted in between. The rule is untouched. |
+
+The log names a leadership by its first term, and holds new entries back during the election. The decisions see only a slow
+commit. Ratis fails whatever is pending when it steps down, so the leader first lets its entries commit. On a small hall a
+wiped leader went from 2.6-3.1 s of link time to 1.3-1.6 s, the same as a kill, and a wiped follower from 1.3 s to 0.1 s.
+The argument is not in the Spin models; `ReplicatedLogIT` has the election that is won, and one that is not.
+
 ## A wrong guess
 
 The first model demanded that every later leader hold every entry of a committed log, by the entry's own

@@ -28,6 +28,32 @@ admitted most of the hall, and the figures were of thousands of stalled attempts
 
 [ten-times](ten-times.md) goes on from here, with moves under way.
 
+## Behind an inventory
+
+Among surveys of 90,000 VMs, status took up to 0.75 s. An inventory is 9 MB, and the entry that proves a read stood behind all of it.
+The loop then carried 90,000 records over to the new fleet, and the next status read every one of them again.
+
+| option | verdict |
+| --- | --- |
+| prove reads without the log | Leases and commits would still wait, and it is a second proof to get right. Not built. |
+| log only what differs from the last inventory | Nothing gained for the first, or after a reordering. Not built. |
+| inventory parts as ledger entries | Half an inventory would be state for snapshots to hold. Not built. |
+| **pieces that other entries pass** (83f2c3b) | The ledger sees one entry, as before. A snapshot waits until no entry is part way, and a new term drops the pieces. |
+| **reuse unchanged records, found before logging** (173119b) | The loop compares references, and so does the next status. Stale records only cost time. |
+
+With both, p99 among surveys went from 295-732 ms to 89-126 ms in three runs each; they were not measured apart. One piece is in
+flight at a time, and a survey took 0.15 s longer. An `evacuate` took about 0.5 s longer, but has also gained a check of fit on the leader.
+
+The aim of 50 ms is still missed. A profile with no agents, on four busy cores, had the loop's share of a survey in the review of every declared
+group and in the hosts' facts, with young collections of 20 to 60 ms as the new fleet was built. The first two were then trimmed. What remains was not profiled.
+
+## Cold code
+
+A leader's first 15 s of reads had a p99 of 54 to 88 ms on separate machines. The leader could read for itself once elected, but
+that adds work just when it is busiest. Instead every replica makes statuses from its own ledger, with guessed steps for the moves.
+On one large machine p99 went from 33-56 ms to 26-32 ms, and the slowest read from 62-99 ms to 36-50 ms. The old code met the aim there in two runs
+of three, so this is weaker evidence than a rerun on separate machines would be.
+
 ## Finding the leader
 
 A short timeout passes a frozen leader quickly, but would also give up on a live one that is taking a
