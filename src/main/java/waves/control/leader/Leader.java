@@ -234,7 +234,11 @@ public final class Leader {
   public void command(Command command, String veto, Consumer<Reply> replyTo, double nowS) {
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
-    Entry.Builder entry = Entry.newBuilder().setCommand(command).setVeto(veto);
+    Entry.Builder entry =
+        Entry.newBuilder()
+            .setCommand(command)
+            .setVeto(veto)
+            .setCancelsExcluded(command.hasCancel());
     if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
       entry.setVeto(
           "the destination of %s has not reported it gone; if that host is off, resolve the host"

@@ -14,6 +14,7 @@ import waves.control.proto.AllowStaging;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
+import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
@@ -52,7 +53,8 @@ final class Commands {
     requests = new Requests(ledger, epochMs);
   }
 
-  Reply apply(Command command, String veto, @Nullable Intake intake) {
+  Reply apply(Entry entry, @Nullable Intake intake) {
+    Command command = entry.getCommand();
     long fingerprint = Details.fingerprint(command);
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Action earlier = ledger.history().action(command.getId());
@@ -66,10 +68,10 @@ final class Commands {
     }
     Reply.Builder reply;
     try {
-      if (!veto.isEmpty()) {
-        throw new Refusal(veto);
+      if (!entry.getVeto().isEmpty()) {
+        throw new Refusal(entry.getVeto());
       }
-      reply = carryOut(command, intake).setResult(Reply.Result.ACCEPTED);
+      reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();
       }
@@ -103,7 +105,8 @@ final class Commands {
         .build();
   }
 
-  private Reply.Builder carryOut(Command command, @Nullable Intake intake) throws Refusal {
+  private Reply.Builder carryOut(Entry entry, @Nullable Intake intake) throws Refusal {
+    Command command = entry.getCommand();
     if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
       throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
     }
@@ -115,7 +118,7 @@ final class Commands {
         return requests.move(command.getMove());
       }
       case CANCEL -> {
-        return requests.cancel(command.getCancel());
+        return requests.cancel(command.getCancel(), entry.getCancelsExcluded());
       }
       case EXCLUDE -> {
         return exclude(command);

@@ -65,9 +65,7 @@ public final class Ledger {
     Reply reply = null;
     switch (entry.getBodyCase()) {
       case COMMAND ->
-          reply =
-              new Commands(this, moves, hosts, entry.getEpochMs())
-                  .apply(entry.getCommand(), entry.getVeto(), intake);
+          reply = new Commands(this, moves, hosts, entry.getEpochMs()).apply(entry, intake);
       case PROOF -> entry.getProof().getAllowancesList().forEach(moves::allow);
       case JOINED -> hosts.join(entry.getJoined());
       case ADMIT -> entry.getAdmit().getMovesList().forEach(moves::admit);

@@ -114,14 +114,18 @@ final class Requests {
   }
 
   /** A group that is split goes on, since stopping it would leave it so. */
-  Reply.Builder cancel(Cancel request) throws Refusal {
+  Reply.Builder cancel(Cancel request, boolean excludedToo) throws Refusal {
     Fleet fleet = ledger.fleet();
     List<Tracked> named =
         request.getEverything() ? List.copyOf(fleet.all()) : withMates(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
     List<String> stopping = new ArrayList<>();
     for (Tracked vm : named) {
-      boolean pending = vm.due() || (!vm.present() && !vm.state().getGoalHall().isEmpty());
+      String goal = vm.state().getGoalHall();
+      // The request of a VM that is gone or excluded would stand again when it came back.
+      boolean dormant =
+          !vm.present() || (excludedToo && excluded(vm) && !goal.equals(vm.host().hall()));
+      boolean pending = vm.due() || (dormant && !goal.isEmpty());
       if (pending && !fleet.isSplit(vm.group())) {
         stopping.add(vm.name());
         reply.setVms(reply.getVms() + (vm.due() ? 1 : 0));

@@ -65,6 +65,16 @@ class LedgerTest {
     assertThat(f.evacuate(smaller).getMessage()).contains("a2", "must stay in the inventory");
   }
 
+  /** The log may go on to move it, and a replay must end where the VM is. */
+  @Test
+  void aCancelThatAnOlderLeaderLoggedStillPassesOverAnExcludedVm() {
+    var exclude = Exclude.newBuilder().addVms("spare");
+    f.command(Command.newBuilder().setExclude(exclude.setExcluded(true)));
+    cancel("spare");
+    f.command(Command.newBuilder().setExclude(exclude.setExcluded(false)));
+    assertThat(ledger.fleet().get("spare").due()).isTrue();
+  }
+
   @Test
   void anAttemptIsChargedOnceWhoeverAbortsIt() {
     long cancelled = f.admit("lone", "b1", false);
