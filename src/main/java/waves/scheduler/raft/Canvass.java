@@ -2,9 +2,6 @@ package waves.scheduler.raft;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +9,7 @@ import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for votes on Ratis's behalf, if the {@link Guard} lets this replica stand.
@@ -23,17 +21,11 @@ import org.apache.ratis.server.protocol.TermIndex;
 final class Canvass {
   private static final long CHECK_MS = 10;
 
-  private record Round(long term, Set<String> voters, CompletableFuture<Boolean> majority) {
-    Round(long term) {
-      this(term, new HashSet<>(), new CompletableFuture<>());
-    }
-  }
-
   private final LocalRaft raft;
   private final Guard guard;
   private final Peers peers;
   private final Elections elections;
-  private Round round = new Round(0);
+  private @Nullable Tally tally;
 
   Canvass(LocalRaft raft, Guard guard, Peers peers, Elections elections) {
     this.elections = elections;
@@ -51,27 +43,31 @@ final class Canvass {
     }
     String voter = request.getServerRequest().getReplyId().toStringUtf8();
     PeerLink link = peers.link(voter);
-    RequestVoteReplyProto reply = await(term, link.requestVote(request));
-    if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
-      await(term, count(term, voter).majority().copy());
-      reply = await(term, link.requestVote(request));
+    if (!request.getPreVote()) {
+      Tally votes = tally(term);
+      boolean voted = false;
+      try {
+        RequestVoteReplyProto first = await(term, link.requestVote(request));
+        voted = first.getServerReply().getSuccess();
+        if (!voted) {
+          return first;
+        }
+      } finally {
+        votes.count(voter, voted);
+      }
+      await(term, votes.won());
     }
     // Ratis ignores a voter whose log is empty. The restart rule has taken that check's place.
-    return reply.toBuilder().clearLastEntry().build();
+    return await(term, link.requestVote(request)).toBuilder().clearLastEntry().build();
   }
 
-  private synchronized Round count(long term, String voter) throws IOException {
-    if (term < round.term()) {
+  private synchronized Tally tally(long term) throws IOException {
+    if (tally == null || term > tally.term) {
+      tally = new Tally(term, raft.members().keySet(), raft::isMajorityWith);
+    } else if (term < tally.term) {
       throw new IOException("the election of term " + term + " is over");
     }
-    if (term > round.term()) {
-      round = new Round(term);
-    }
-    round.voters().add(voter);
-    if (raft.isMajorityWith(round.voters())) {
-      round.majority().complete(true);
-    }
-    return round;
+    return tally;
   }
 
   /** Ratis takes no append from the winner until these calls end, so they end with the election. */
