@@ -1,11 +1,9 @@
 package waves.scheduler;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +23,6 @@ import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
-import waves.net.ClusterFile;
 import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
@@ -35,7 +32,6 @@ import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Backend;
-import waves.scheduler.raft.LogListener;
 import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
@@ -58,7 +54,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final HandshakeQueue handshakes;
   private final AgentLines agents;
   private final PathCheck paths;
-  private final EntryLog entries;
+  private final LogFeed feed;
   private final Intakes intakes = new Intakes();
   private final ReplicatedLog log;
   private final SharedRead<Optional<Picture>> pictures =
@@ -67,8 +63,6 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final WarmReads warmReads;
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
-  private volatile boolean leading;
-  private volatile Revocations revocations = Revocations.NONE;
 
   CoreDriver(Scheduler.Config config, MeterRegistry meters, Consumer<Throwable> failed)
       throws IOException {
@@ -87,17 +81,15 @@ final class CoreDriver implements Backend, AutoCloseable {
     agents = new AgentLines(loop, new FromAgents());
     paths = new PathCheck(agents::send);
     observer = new Observer(id);
-    entries = new EntryLog(meters);
-    var started = new CompletableFuture<ReplicatedLog>();
-    // The log may call back before it is returned. Only a leader needs it in hand.
+    feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
     loop.start(core::wake);
     try {
-      log = RatisLog.start(config.replica(), new FromLog(started));
+      log = RatisLog.start(config.replica(), feed);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;
     }
-    started.complete(log);
+    feed.logIsInHand();
     warmReads = new WarmReads(this::dryPicture);
     gauge(
         meters,
@@ -128,7 +120,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   boolean leads() {
-    return leading;
+    return feed.leads();
   }
 
   void counted(LinkReading reading) {
@@ -188,7 +180,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public Revocations revocations() {
-    return revocations;
+    return feed.revocations();
   }
 
   @Override
@@ -217,11 +209,6 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   private List<Tracked> knownVms() {
     return core.ledger().hasInventory() ? core.ledger().fleet().copyOfAll() : List.of();
-  }
-
-  private void noteRevocations() {
-    revocations = new Revocations(core.ledger().settings().getRevokedEpochMsMap());
-    agents.shutOut(revocations);
   }
 
   private Capture capture(LeaderView view) {
@@ -311,101 +298,6 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void disconnected(String host) {
       core.disconnected(host, clock.nowS());
-    }
-  }
-
-  private final class FromLog implements LogListener {
-    private final CompletableFuture<?> started;
-    private long leadingTerm;
-    private double electedAtS;
-
-    FromLog(CompletableFuture<?> started) {
-      this.started = started;
-    }
-
-    @Override
-    public void apply(long index, long term, byte[] bytes) {
-      try {
-        Intakes.Ready ready = intakes.decode(bytes);
-        loop.post(() -> {
-          if (leading) {
-            entries.record(ready.entry(), core.ledger());
-          }
-          core.applied(term, ready.entry(), ready.intake(), clock.nowS());
-          if (ready.entry().getCommand().hasRevoke()) {
-            noteRevocations();
-          }
-        });
-      } catch (InvalidProtocolBufferException e) {
-        loop.close();
-        failed.accept(new IOException("log entry " + index + " cannot be read", e));
-      }
-    }
-
-    @Override
-    public void becameLeader(long term) {
-      started.join();
-      EventLog.info("leading", "term", term);
-      loop.post(() -> {
-        leading = true;
-        leadingTerm = term;
-        electedAtS = clock.nowS();
-        core.becameLeader(term, clock.nowS());
-      });
-    }
-
-    @Override
-    public void windDown(long term, Runnable ready) {
-      loop.post(() -> {
-        // A guest that an earlier leader stopped is decided first.
-        if (leadingTerm == term && clock.nowS() - electedAtS >= Opening.QUIET_S) {
-          core.windDown(ready, clock.nowS());
-        }
-      });
-    }
-
-    @Override
-    public void ledOn(long term) {
-      EventLog.info("leading_on", "term", term);
-      loop.post(core::carryOn);
-    }
-
-    @Override
-    public void lostLeadership(long term) {
-      EventLog.info("deposed", "term", term);
-      loop.post(() -> {
-        leading = false;
-        core.lostLeadership();
-      });
-    }
-
-    @Override
-    public Snapshot snapshot() {
-      return loop.call(core::snapshot)::writeTo;
-    }
-
-    @Override
-    public void restore(InputStream in) throws IOException {
-      var snapshot = waves.control.proto.Snapshot.parseFrom(in);
-      loop.post(() -> {
-        core.restore(snapshot);
-        noteRevocations();
-      });
-    }
-
-    @Override
-    public void caughtUp() {
-      loop.post(opening::serves);
-    }
-
-    @Override
-    public void membersAre(List<ClusterFile.Scheduler> members) {
-      loop.post(() -> agents.announce(members));
-    }
-
-    @Override
-    public void failed(Throwable cause) {
-      failed.accept(cause);
     }
   }
 }

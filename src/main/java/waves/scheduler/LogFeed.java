@@ -1,0 +1,152 @@
+package waves.scheduler;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import waves.control.SchedulerCore;
+import waves.net.ClusterFile;
+import waves.net.ProcessClock;
+import waves.net.Revocations;
+import waves.scheduler.raft.LogListener;
+
+/** Brings the log's entries, snapshots and changes of leadership to the core, on the loop. */
+final class LogFeed implements LogListener {
+  private final Loop loop;
+  private final SchedulerCore core;
+  private final ProcessClock clock;
+  private final Intakes intakes;
+  private final EntryLog entries;
+  private final AgentLines agents;
+  private final Opening opening;
+  private final Consumer<Throwable> failed;
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+  private long leadingTerm;
+  private double electedAtS;
+  private volatile boolean leading;
+  private volatile Revocations revocations = Revocations.NONE;
+
+  LogFeed(
+      Loop loop,
+      SchedulerCore core,
+      ProcessClock clock,
+      Intakes intakes,
+      EntryLog entries,
+      AgentLines agents,
+      Opening opening,
+      Consumer<Throwable> failed) {
+    this.loop = loop;
+    this.core = core;
+    this.clock = clock;
+    this.intakes = intakes;
+    this.entries = entries;
+    this.agents = agents;
+    this.opening = opening;
+    this.failed = failed;
+  }
+
+  /** The log may call back before its caller has it in hand, which a leader has to wait for. */
+  void logIsInHand() {
+    started.complete(true);
+  }
+
+  boolean leads() {
+    return leading;
+  }
+
+  Revocations revocations() {
+    return revocations;
+  }
+
+  private void noteRevocations() {
+    revocations = new Revocations(core.ledger().settings().getRevokedEpochMsMap());
+    agents.shutOut(revocations);
+  }
+
+  @Override
+  public void apply(long index, long term, byte[] bytes) {
+    try {
+      Intakes.Ready ready = intakes.decode(bytes);
+      loop.post(() -> {
+        if (leading) {
+          entries.record(ready.entry(), core.ledger());
+        }
+        core.applied(term, ready.entry(), ready.intake(), clock.nowS());
+        if (ready.entry().getCommand().hasRevoke()) {
+          noteRevocations();
+        }
+      });
+    } catch (InvalidProtocolBufferException e) {
+      loop.close();
+      failed.accept(new IOException("log entry " + index + " cannot be read", e));
+    }
+  }
+
+  @Override
+  public void becameLeader(long term) {
+    started.join();
+    EventLog.info("leading", "term", term);
+    loop.post(() -> {
+      leading = true;
+      leadingTerm = term;
+      electedAtS = clock.nowS();
+      core.becameLeader(term, clock.nowS());
+    });
+  }
+
+  @Override
+  public void windDown(long term, Runnable ready) {
+    loop.post(() -> {
+      // A guest that an earlier leader stopped is decided first.
+      if (leadingTerm == term && clock.nowS() - electedAtS >= Opening.QUIET_S) {
+        core.windDown(ready, clock.nowS());
+      }
+    });
+  }
+
+  @Override
+  public void ledOn(long term) {
+    EventLog.info("leading_on", "term", term);
+    loop.post(core::carryOn);
+  }
+
+  @Override
+  public void lostLeadership(long term) {
+    EventLog.info("deposed", "term", term);
+    loop.post(() -> {
+      leading = false;
+      core.lostLeadership();
+    });
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return loop.call(core::snapshot)::writeTo;
+  }
+
+  @Override
+  public void restore(InputStream in) throws IOException {
+    var snapshot = waves.control.proto.Snapshot.parseFrom(in);
+    loop.post(() -> {
+      core.restore(snapshot);
+      noteRevocations();
+    });
+  }
+
+  @Override
+  public void caughtUp() {
+    loop.post(opening::serves);
+  }
+
+  @Override
+  public void membersAre(List<ClusterFile.Scheduler> members) {
+    loop.post(() -> agents.announce(members));
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    failed.accept(cause);
+  }
+}
