@@ -165,6 +165,12 @@ public final class ApiBench {
             folder + "/report",
             "LINK",
             site.links().getFirst().name(),
+            "GROUP",
+            site.moving().stream()
+                .map(Vm::affinityGroup)
+                .filter(group -> !group.isEmpty())
+                .findFirst()
+                .orElseThrow(),
             "HOST",
             site.hosts().getLast().name());
     for (String line :
@@ -186,7 +192,9 @@ public final class ApiBench {
             "exclude VM --undo",
             "limits VM --max-throttle-pct 99",
             "schedule --deadline +9h",
+            "staging GROUP",
             "token",
+            "revoke viewer:lost",
             "report --out OUT",
             "plan SITE",
             "evacuate SITE",
@@ -198,7 +206,7 @@ public final class ApiBench {
       time(
           "waves " + line,
           1,
-          5,
+          3,
           () -> {
             int exit = waves(args).redirectError(Redirect.DISCARD).start().waitFor();
             if (exit != 0 && !line.contains("SITE")) {
