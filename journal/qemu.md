@@ -105,5 +105,54 @@ One guest's planned bytes were 521 MiB in one run and 688 in the next, for 525 a
 that agree within their noise are now averaged. The worst error of 24 since is 23%, so that is no cure: the
 hot set is still solved from one short sample and one long one.
 
-A pause is predicted as the median so far, plus what the guest's own final copy adds. Single pauses
-scatter by more than 10% around any figure, and groups take longer than their final copies explain.
+A pause was then predicted as the median so far, plus what the guest's own final copy adds. Single pauses
+scattered by more than 10% around any figure, and groups took longer than their final copies explained.
+
+## A second try at 10%
+
+The agents and the leader were made to print the time of each step of a pause. On three busy cores a lone one at 16 MiB/s was 15 to 28 ms
+of final copy, 4 of loading, 3 to reach the leader, 7 to 25 of commit and 4 to resume. QEMU's 100 ms buckets play no part,
+since its rate limit is off.
+
+| finding | change |
+| --- | --- |
+| The driver added 128 KiB for what QEMU might have gathered, and the dispatcher stopped at 512 KiB however slow the stream. | Gathered pages are counted from QEMU's page counters, and a small guest's mark goes down to 128 KiB (ceb6ff8). |
+| A final copy was 1,195 KiB where 679 were reported. `dirty-pages-rate` still held the mean of round one, or was masked by a backlog, in copies with no throttle too. | It is trusted only for the round that it covers, or when no backlog hid writes (ceb6ff8). |
+| The log's pauses were 3 to 10 ms longer than QEMU's, being timed by the agents' loops. | They are dated by QEMU's events (ceb6ff8). |
+| The median of earlier pauses included their final copies. | Each commit records its final copy, and the plan learns the rest, from the later half of the moves (ceb6ff8). |
+| The plan gave the longest final copy by the link's room, and the dispatcher by the guest's own path. | One rule, the dispatcher's (ceb6ff8). |
+| Pilots with empty memory had nothing left at their stop, yet paused as long as others. Their plans were up to 90% over. | Less than 10 ms left counts as 10, which is what the traces showed being sent while the order travels. Two such cases are still 25% and 31% over. |
+| A group's ready member had 0.9 MiB/s while one that lagged had 13.7, and the pause was 250 ms. | A ready member's rate has a floor, and the plan uses it (1400303, b14498c). |
+| A throttle of 99% made the example take 73 s instead of 49. | It stays at 95% where that leaves a fifth of the load (1400303). |
+| The hot set was solved once, from the first short sample. | It is solved again as up to five are averaged, each of three windows. |
+
+`sample-pages` was already at QEMU's most for these guests. The `dirty-bitmap` mode was not built: in v10.0.2 its counter grows only
+in the function that imports an accelerator's bitmap (`include/exec/ram_addr.h`), which emulation does not call.
+
+The same benchmark on an idle machine, with four cores a lab. 481c44d ran six times on the usual guests and twice on the drawn ones.
+
+| | 481c44d | 83a28cb |
+| --- | ---: | ---: |
+| median pause of a single move, usual and drawn guests, ms | 33, 34 | 27, 29 |
+| median pause of a group, ms | 82 | 53 |
+| a group's pause: median error of the plan | 46% | 20% |
+| a single move's pause within 10% | 18 of 68 | 38 of 90 |
+| the same by medians | 6 of 18 | 12 of 18 |
+| a hall's median pause within 10% | 4 of 14 | 4 of 15 |
+| bytes within 10%, usual and drawn | 46 of 48, 15 of 20 | 37 of 40, 43 of 50 |
+| time within 10%, usual and drawn | 45 of 48, 20 of 20 | 33 of 40, 48 of 50 |
+
+The changes were not measured one by one. What went against the guesses:
+
+- Coarse samples were thought to be most of the miss in bytes. The old code did far better in these runs than the 19 of 24
+  that it had before, and the new does no better on the usual guests.
+- Time got worse. A lone move had been charged for sharing the link, and that hid the 0.3 s in which its destination starts.
+  The start could be learned as the pause's overhead is. It is not.
+- The masked dirty rate had made the dispatcher take a guest that writes at its stream's rate for a calm one. Seen rightly, it gets the
+  long final copy that the policy intends: 287 MiB and 131 ms, where it had 320 MiB and 63 ms. In one of six runs at 0cc58b7 it
+  sent 562 MiB, probably because a sample called for a throttle in mid-copy and the attempt began again.
+- Leaving a spinning QEMU unread for 20 ms was meant to block it. It makes about ten empty sections a millisecond and its socket
+  should hold nearly 300, so it hardly blocks. The rest stays, at 10 ms, to gather them into one frame.
+- A group's slow commit was put down to the dispatcher's round on cold code. That took under 1 ms; the wait was for the slowest member.
+- Solving the hot set again for as long as samples agreed would take a slow drift in the rate for a change of hot set. `chatty` was
+  1.0401 with that and 1.0399 with the limit of five, which is within its noise.
