@@ -93,9 +93,96 @@ being stopped, and the group stayed split for 98 s where 40 were allowed. The me
 never counted as stalled. A member now does once it is 2 s later than half as long again as predicted. The same reading
 showed that a group past its last chance never turned back at all, nor did one that was split on its way home.
 
-## What it came to
+## What the first timetable came to
 
 On the twenty halls that this was tuned on, the median gap to the limit fell from 5.2% to 4.0%, and the worst from 16.9% to
 15.1%. Their throttle seconds fell from 29,900 to 20,700. A fixed count is still faster on six of them, where it was on seven.
 Twenty new halls have a median of 4.9% and a worst of 19.7%. Their worst three are held up by destination racks, which
 points at placement: it fills hosts evenly and knows nothing of which rack will set the end until that rack is 60% booked.
+
+## Where the rest went
+
+Each night's gap was split again, this time by replaying its schedule: idle links, room lost to chatter, and each unit's
+resends beside what its members would resend alone. Allowances and TLS take 1.0% of every night. On 49 halls without tight racks, groups
+of over thirty took up to 6.0 points more, smaller groups up to 3.0, and lone VMs under 1 on all but three.
+
+To see how much of that was ours, single groups were put into a fluid model and their order of first rounds and catching up was
+annealed. It sent 5% to 25% less again than the dispatcher for most groups, and 30% to 43% less for the largest throttled ones. The
+latter gain was no use: it caught the throttled members up early and kept them throttled. So most of the cost is the commit's.
+
+## A timetable with both stints
+
+The first timetable gave a member one place, for all that it would send alone. A large group spends its last minutes
+catching up, so the members that it put last in fact waited for minutes, and small hot sets were sent several times. 9e2cde1
+lays both stints on a fluid model, in which members that are held ready take rate from the others.
+
+Busy spells moved a small hall's ratio by a point from one trial to the next, so these trials froze every guest and link at
+its first figures. Cells are the mean ratio and total throttle seconds of thirteen such halls, one run each. The mean varies by about 0.0005.
+
+| step | ratio | throttle s |
+| --- | ---: | ---: |
+| before | 1.1168 | 14,336 |
+| both stints; a member goes early only if that saves the group more than it costs | 1.1138 | 11,976 |
+| a group ranks by what a delay would add, so that it no longer parks lone moves while its hot sets are full | 1.1133 | 12,021 |
+| a throttle leaves a twentieth, not a fifth, and its seconds have a price in the timetable | 1.1117 | 12,215 |
+| nearly ready members get only their hold rate | 1.1095 | 11,255 |
+
+The last row includes the sampling below, which alone gave 1.1112. It also removes the cause of an abort that was seen once: on a
+rack that a group's writes filled to 85%, the ready members' margins left nothing for one that had yet to catch up. Real QEMU later showed that a throttle of 99% stalls the copy too, so it now stops at 95% where it can.
+
+Later steps, each on the halls that it concerns:
+
+| fault | cure | result |
+| --- | --- | --- |
+| A throttle from the start was weighed as if all members were clean, so it began two minutes before a huge group's commit. | weigh it from what is dirty now | 42,072 to 34,520 throttle seconds on 49 halls, at the same ratio |
+| A group behind one rack was laid out on all the links. | lay it on that rack | 1.6704 to 1.6648 on 32 halls with tight racks |
+| A spell that began in round one was noticed after round two. | sample moves every 3 s | 1.1031 to 1.1002 on sixteen halls, some of it luck |
+| A group behind one slow host left gaps, and a host of one stream was left until too late. | keep the port; count such a host from 65% of the night | 1.5916 to 1.5860 on 26 halls with unlike hosts; four gain 3 to 5.5 points, and a few lose up to 1.6 |
+| A huge group waited for a quiet spell while its peers crossed. | [it goes in its turn](quiet-spells.md#groups-that-outlast-a-spell) | seed 31020 from 1.143 to 1.097 |
+
+Tried, and not in the code:
+
+| trial | result |
+| --- | --- |
+| narrower throttles: free the calmest until the group's writes take 60%, 70% or 80% of the links | 13%, 18% and 16% fewer throttle seconds, for 0.17, 0.32 and 0.51 points |
+| wider ones, down to 60% | 0.11 points on average and 1.0 on seed 31005, but it slows guests that convergence does not need slowed |
+| throttle seconds priced at 100 or 400 MB, not 200 | 0.08 points better with 16% more of them; 0.05 worse with 2% fewer |
+| let a lone move overtake a long group, by comparing the two costs | no better than the new rank alone |
+| count hosts of one stream from 53% or 43% of the night | no better on average, with more chatter |
+| begin no move on less than 90% of a port | seed 31022 from 1.108 to 1.133, with aborts |
+| catching up weighted 1.3 or 3; bids averaged over none or all of the places left | within the spread |
+
+## A bound that counts the commit
+
+The earlier attempt at a second bound treated each moment apart, and left out catching up. `bench/one_commit.py` prices the links'
+bytes by their time before the commit, and lets each member find its cheapest way alone; any prices give a true bound.
+For unthrottled groups of 20 to 100 it comes to about half to four fifths of what they really resend, where each member alone gives
+an eighth to a half. It is weak for groups that need a throttle, since it must let the throttled members write nothing
+at all after round one, however many throttle seconds that would take.
+
+## Wrong guesses
+
+- Overlapping groups, restarts and groups begun just before link trouble were all suspected. None mattered, but for overlap on
+  one slow host.
+- The new timetable was expected to gain most on huge groups. At first it gained nothing there: the loss was in how the
+  rate was handed out, not in the order.
+- Counting slow hosts sooner first seemed to gain nothing, because the trial left out hosts exactly as fast as a stream.
+
+## What the second timetable came to
+
+Ratios at 481c44d and 83a28cb, on halls that it was tuned on. The later commit also has cheaper handovers and a new placement.
+
+| seed | limit | with groups | before | after | gap before | gap after |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 31005 | 1.034 | 1.073 | 1.134 | 1.115 | 9.6% | 7.8% |
+| 31020 | 1.026 | 1.054 | 1.125 | 1.097 | 9.6% | 6.9% |
+| 31011 | 1.027 | 1.039 | 1.099 | 1.092 | 7.0% | 6.4% |
+| 31015 | 1.068 | 1.077 | 1.121 | 1.112 | 5.0% | 4.1% |
+| 31018 | 1.078 | 1.090 | 1.132 | 1.116 | 5.0% | 3.6% |
+| 31002 | 1.069 | 1.078 | 1.121 | 1.114 | 4.8% | 4.2% |
+| 31013 | 1.030 | 1.040 | 1.075 | 1.072 | 4.4% | 4.0% |
+| 31022 (before: 08e5ad2) | 1.068 | 1.068 | 1.110 | 1.110 | 3.9% | 3.9% |
+
+The aim of 1% to 2% is missed on all of them. `six-hundred` went from 1.139 to 1.143, with more moves parked at once; the cause
+was not traced. [Twenty new halls](../docs/benchmarks.md#fresh-halls) have a median gap of 3.4%. Their worst, 21.7%, was not
+worked on: placement leaves its small rack 55% full.

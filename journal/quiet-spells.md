@@ -30,6 +30,17 @@ have no slack and chatter takes migration's room. On `chatty`, 0.5 gave 1.0407 a
 A guest that is in a burst when the night begins looks steady. So for the first tenth of the night any guest above
 100 MB/s is hoped to fall by 30%. Without that, `write-heavy` took 1.098 instead of 1.094 at the time.
 
+That tenth is now 16%, which took `chatty` from 1.0398 to 1.0395 for 1% more chatter. This too was set on the reference
+sites; on 49 generated halls it is level. A fifth gave 1.0393, and two fifths broke the target for chatter. A lower price for chatter
+(0.2) and shorter expected spells each gave 1.0393 and broke it too. Sampling twice as often gave 1.0395.
+
+## Groups that outlast a spell
+
+Some member of a group of a hundred is always in a spell, so such a group always looked worth a wait. Its peers crossed
+meanwhile, and their chatter took the links' room for all of its crossing: 6% of the night on seed 31020. A group that takes
+longer to cross than a spell lasts now goes in its turn. On eighteen halls with huge groups, the mean ratio fell from 1.1132 to
+1.1078 and chatter from 7.7 to 5.6 TB. Setting the line at two spells gave 1.1081.
+
 ## Guests that may not be throttled
 
 With throttling forbidden for the lone guests of `write-heavy` that are quiet enough at times, the night took 1.195, and
