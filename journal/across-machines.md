@@ -1,7 +1,7 @@
 # The whole hall across machines
 
 The first run on eleven machines gave a ratio of 1.458 for 1.050 in bytes, and nobody knew why. Its
-records were not kept. Three more runs used machines of the same sizes, and `bench/link-time` was
+records were not kept. Four more runs used machines of the same sizes, and `bench/link-time` was
 written to split a night into its parts.
 
 | run | ratio | `simulate` | unused budget, s | in `simulate` | faults, s | unexplained pauses |
@@ -9,17 +9,19 @@ written to split a night into its parts.
 | shrunk 20, at 18e804d with b5122d2's options | 1.204 | 1.076 | 78.5 | 21.7 | 46 | 2, of 0.4 s |
 | shrunk 40, the first run's faults, at 6cf954a | 1.322 | 1.110 | 81.9 | 23.9 | 23 | 4 of 0.3 to 0.4 s, and one of 22.9 s |
 | shrunk 20, at 08e5ad2 | 1.190 | 1.071 | 68.1 | 22.0 | 45 | one of 14.9 s |
+| shrunk 20, six power losses, at 83a28cb | 1.322 | 1.071 | 101.8 | 22.0 | 112 | 18 of 0.3 to 0.5 s, and one of 12.5 s |
 
 ## The ratio
 
-Unused budget is about the same number of seconds whether the night is 570 s or 1,030, and in the
+In the first three of them, unused budget is about the same number of seconds whether the night is 570 s or 1,030, and in the
 simulator it is 22 to 26 s at a shrink of 10, 20 or 40. So it is a cost for each of the 9,000 moves.
 That it is the handover of a rate is inferred from this and from the protocol; no handover was traced.
 At a shrink of 40 it is 19% of the floor, and faults that last real seconds are 5% more. That accounts
 for 1.32. The rest of 1.458 cannot be assigned without the records; that run's window could not grow.
 
-The last run already had the next move's allowance [logged before its turn](leases.md#cheaper-handovers),
-which saves a commit in each handover. What is left would be 0.4% of a real night.
+The third run already had the next move's allowance [logged before its turn](leases.md#cheaper-handovers),
+which saves a commit in each handover. What is left would be 0.4% of a real night. The fourth run left half as much again unused.
+Its machines, its code and its faults all differed, and the cause was not found.
 
 ## A slow disk
 
@@ -29,7 +31,7 @@ won the next election, since its disk had caught up once nothing was being writt
 terms and 5.7 s of link time. With 812084a it stands last for a minute, and the same fault costs 1.7 s.
 
 With all five disks slow there is nobody to hand over to. The leader stops no guest while commits are
-slow, but a throttled disk is quick in bursts. In both runs with that fault it was taken in twice, and guests paused
+slow, but a throttled disk is quick in bursts. In all three runs with that fault it was taken in twice, and guests paused
 for up to 1.1 s. That is left open.
 
 ## Pauses that no fault explained
@@ -37,14 +39,54 @@ for up to 1.1 s. That is left open.
 The guess was that handshakes were starving a new leader. The collector's log showed a full collection
 of 0.28 s at one of the pauses, by a serial collector that the launcher never chooses. On a machine with few cores
 the lab gave its schedulers the stand-ins' options, with no optimising compiler either (fixed in
-9a31a76). The last run had no such pause, and no collection over 64 ms.
+9a31a76). The third run had no such pause, and no collection over 64 ms.
 
 The 22.9 s was a source whose guest was stopped when the power went. Its handshake waited behind those
 of 990 other agents until it timed out. Such an agent now dials far more often than the rest, and so is
 near the head of the queue (0162b25).
 
-The last run's 14.9 s ended before any leader served, so its commit was already in the log. It waited
-for a scheduler to start on two cores, be elected or repaired, apply the log and reach the destination.
-A destination does not know that its guest is waiting, so it dialled no sooner than any other. One that
-is receiving a guest and has lost every scheduler now dials as often as such a source. That has not been
-tried on separate machines.
+## A stopped guest after a power loss
+
+The third run's 14.9 s ended 7.7 s after the last scheduler was started. The guess was that its destination had dialled late,
+and e6f9d90 had it dial sooner. The schedulers' logs put the time elsewhere:
+
+| step | s |
+| --- | ---: |
+| the JVM's start, and loading the log | 2.7 |
+| the first polls, whose handshakes shared two cores with those of 990 agents | 1.7 |
+| the election, in which two stood | 0.8 |
+| replaying the log, still among those handshakes, until a replica could tell the destination | 2.5 |
+
+`bench/ten-times --power-cut` was written to repeat it, with 1,000 agents and each scheduler on one core of a busy machine.
+The agents had one core too, but for the last row. Seconds until the guest ran, for each cut:
+
+| | s |
+| --- | --- |
+| 481c44d's schedulers, with agents that dial first | 25.1, 18.4, 9.6, 9.0 |
+| such agents say so in their hello, and the others' handshakes wait | 8.6, 6.8, 6.8 |
+| the API waits too, and a snapshot every 5,000 entries for 20,000 | 6.3, 5.4, 5.6, 6.6 |
+| a snapshot every 2,000 (83f2c3b) | 8.0, 7.3, 5.9, 4.2 |
+| the wait lasts while a source still asks, and holds the first plan back (e32cec6) | 9.5, 5.6, 4.3, 5.2 |
+| the same, with four cores for the agents | 5.5, 4.5, 5.5, 5.8 |
+
+Only the first step stands clear of the noise. The slow first cuts were probably the agents' own cold process.
+The lab had also left out the launcher's thresholds for the optimising compiler, which cost each start 1 s of CPU.
+
+| option | verdict |
+| --- | --- |
+| other agents wait a fixed time before they dial | Every restart would pay, with a stopped guest or none. Not built. |
+| a byte before TLS to mark a pressed agent | An older scheduler would refuse it. An offered application protocol is ignored there. |
+| TLS's own callback for that offer | It comes once the handshake has begun, and only for peers that make an offer. The hello is read ahead instead. |
+| keep the commit index, and replay before the election | It would hide about 1 s. But after an operator had vouched, a returning replica would announce outcomes that the cluster had lost. Not built. |
+| higher thresholds for the first compiler | No gain at five times, and a loss at fifteen. |
+
+On separate machines the guests then ran after 3.6, 3.7 and 5.2 s, so **the limit was still missed once**. In that restart the slowest machine
+took 3.0 s to load and 1.6 s more to answer a poll, and the guest ran 0.6 s later. The rule needs all five after a reboot,
+so what is left is one JVM's start and its first handshakes.
+
+## Left open
+
+- Repeating the power loss showed a second fault. After three of the six restarts, a cold leader stopped guests, up to eight at once,
+  and 18 overstayed by up to 0.2 s. That handshakes and compiling starved it is likely, but no profile was taken, and the raised compiler
+  thresholds may have a part in it. A leader that stopped one guest at a time until it was warm was not tried.
+- With no stopped guest nothing holds the handshakes back, and a leader once took 10.9 s to serve.
