@@ -170,7 +170,8 @@ final class Rooms {
     if (isStale(line, nowS)) {
       return nowS < firstAskedS + STALE_S
           ? null
-          : "%s has no fresh counters, so it gets half its %s: check the schedulers' --counters"
+          : ("%s has no fresh counters, so it gets half its %s: check the schedulers' --counters"
+                  + " or --prometheus")
               .formatted(name, isCounted(line) ? "last known room" : "budget");
     } else if (line.capacityBytesPerS <= 0) {
       return name + " is down; it is used again as soon as it is up";
