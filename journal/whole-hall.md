@@ -18,6 +18,9 @@ one, since each needs about 20,000 threads.
 | whole, shrunk 10 | 24 cores alone | Stopped after 5 minutes, with 95.4% of the budget flowing. See below. |
 | whole, shrunk 10 | 24 cores alone | 1.074, all held. |
 | whole, shrunk 10, a fault every 30 s | 24 cores alone | 1.163, all held. |
+| a tenth, not shrunk, with stalls made up for (leases.md) | 8 to 10 cores | 1.056, all held. It was 1.070 before. |
+| whole, shrunk 10, a fault every 30 s | 20 cores and four for the links, with the other eight busy | 1.175. Six pauses broke `one-host`, and three failovers lost over 5 s. See below. |
+| whole, shrunk 10 | 32 cores alone | 1.062, all held. Ready in 114 s, against 85 s before. |
 
 ## Choosing the scale
 
@@ -38,6 +41,15 @@ In the stopped run 98.3% of the budget was leased and 95.4% flowed.
 Releasing a lease at the last byte sent, and not at the confirmation, might give 0.3% more. It was not built: it would be
 0.03% of a real night, and a lane that then had to send a frame again would have no rate.
 
+## What the second run with faults showed
+
+- **A split vote cost 9 s.** Two of the four survivors stood in one term, and the next leader came in the term after. Ratis
+  logs nothing at our level, so the rest is from reading: a candidate with one vote waited out its patience, up to 4 s, for a
+  majority that could no longer come. c71d744 counts refusals, and gives up at once.
+- **Commits took 200 to 300 ms** in the two switchovers that overstayed. The run before had four more cores for its agents and
+  schedulers, and held. Its repair elections also stalled every move during much of a restarted scheduler's handshakes, and its
+  schedulers used the optimising compiler sooner. Which of the three matters was not separated. Pacing a follower's handshakes is the next thing to try.
+
 ## Wrong guesses
 
 - That a high priority would make a crowded machine good enough. It did not, and two runs were lost to it.
@@ -45,3 +57,4 @@ Releasing a lease at the last byte sent, and not at the confirmation, might give
   carried 8% over its budget, and the lab could not show it, since its links leave headers out by the same rule. It
   was found while writing down what the figures assume. A real path now pays for 1,500-byte packets unless the site
   says otherwise.
+- That giving the links four of 24 cores was free. It was meant for 32.
