@@ -27,7 +27,7 @@ public final class Acceptor implements Closeable {
   /** Binds the port. Peers wait in the backlog until {@link #start}. */
   public Acceptor(Address address, int maxConnections) throws IOException {
     this.maxConnections = maxConnections;
-    handshakes = new HandshakeQueue(maxConnections, () -> false);
+    handshakes = new HandshakeQueue(maxConnections, () -> false, () -> false);
     server = new ServerSocket();
     try {
       server.setReuseAddress(true);

@@ -76,12 +76,12 @@ final class CoreDriver implements Backend, AutoCloseable {
     loop = new Loop(clock::nowS, nanos -> turns.record(nanos, TimeUnit.NANOSECONDS), failed);
     core = new SchedulerCore(config.tuning(), config.dispatchers(), new Effects());
     opening = new Opening(clock::nowS);
-    int atOnce = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
-    handshakes = new HandshakeQueue(atOnce, opening::lasts);
     agents = new AgentLines(loop, new FromAgents());
     paths = new PathCheck(agents::send);
     observer = new Observer(id);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
+    int atOnce = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
+    handshakes = new HandshakeQueue(atOnce, opening::lasts, () -> !leads());
     loop.start(core::wake);
     try {
       log = RatisLog.start(config.replica(), feed);

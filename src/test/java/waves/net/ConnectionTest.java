@@ -116,7 +116,8 @@ class ConnectionTest {
             () -> {
               heldBack.countDown();
               return !ready.join();
-            });
+            },
+            () -> false);
     acceptor.close();
     acceptor = new Acceptor(new Address("127.0.0.1", 0), 8).handshakesIn(queue);
     serve();

@@ -15,6 +15,13 @@ public final class Jvms {
   private static final int CORES_TO_SPARE_FROM = 8;
   private static final int STREAMS_OF_A_BUSY_AGENT = 8;
   private static final int SMALL_HALL_VMS = 500;
+
+  /**
+   * A JVM sizes its pools as if it had the machine to itself. Here a collection would then wait for
+   * the last of two dozen threads to get a core, with the leader standing still.
+   */
+  private static final int CORES_OF_A_SCHEDULER = 4;
+
   private static final List<String> QUICK_START =
       List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmn32m");
 
@@ -59,7 +66,11 @@ public final class Jvms {
 
   /** A scheduler starts in half the processor time so, and a small hall asks little of it after. */
   static List<String> forScheduler(int vms) {
-    return vms < SMALL_HALL_VMS ? QUICK_START : SMALL_HEAP;
+    int cores = Math.min(Runtime.getRuntime().availableProcessors(), CORES_OF_A_SCHEDULER);
+    return Stream.concat(
+            (vms < SMALL_HALL_VMS ? QUICK_START : SMALL_HEAP).stream(),
+            Stream.of("-XX:ActiveProcessorCount=" + cores))
+        .toList();
   }
 
   /**
