@@ -50,8 +50,9 @@ final class Receiving extends Transfer {
         .aside(
             () -> {
               host.hypervisor().awaitFullState(id.vm());
+              double arrivedAtS = host.loop().clock().nowS();
               open.confirm();
-              host.loop().post((core, _) -> core.arrived(id.attempt()));
+              host.loop().post((core, _) -> core.arrived(id.attempt(), arrivedAtS));
             },
             this::failed);
     LOG.info("receiving {} source={}", id, attempt.getSource());

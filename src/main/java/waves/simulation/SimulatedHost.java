@@ -85,6 +85,12 @@ final class SimulatedHost implements HostEffects, Node.Program {
     return incoming.contains(attempt.getId());
   }
 
+  void arrived(Attempt attempt) {
+    if (agent != null) {
+      agent.arrived(attempt.getId(), node.nowS());
+    }
+  }
+
   void confirmed(Stream stream) {
     if (agent != null && outgoing(stream.attempt) != null) {
       agent.confirmed(stream.attempt.getId(), node.nowS());

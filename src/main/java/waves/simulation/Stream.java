@@ -242,6 +242,7 @@ final class Stream {
   private void check() {
     if (lastState != null && destination.admits(attempt)) {
       destination.hypervisor.fill(attempt.getVm(), lastState);
+      destination.arrived(attempt);
       halls.reached(Fault.Step.RECEIVED, attempt);
       if (phase == Phase.SENT) {
         phase = Phase.CHECKED;

@@ -31,7 +31,11 @@ final class Ordeal {
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
 
   /** How a trial went. */
-  record Result(Summary summary, List<String> leftovers, List<Event> evidence) {
+  record Result(
+      Summary summary,
+      List<String> leftovers,
+      List<Event> evidence,
+      List<LoggedCosts.Figure> costs) {
     List<String> failures() {
       List<String> all = new ArrayList<>();
       summary
@@ -76,8 +80,13 @@ final class Ordeal {
     }
     meddler.relent();
     List<Event> evidence = simulation.finish((_, _) -> {});
-    Summary summary = Audit.judge(new Night(world, List.of(evidence)));
-    return new Result(summary, leftovers(simulation), evidence);
+    var night = new Night(world, List.of(evidence));
+    Ledger ledger = simulation.ledger();
+    return new Result(
+        Audit.judge(night),
+        leftovers(simulation),
+        evidence,
+        ledger == null ? List.of() : LoggedCosts.of(ledger, night, evidence));
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */

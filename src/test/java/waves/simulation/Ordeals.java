@@ -44,7 +44,7 @@ final class Ordeals {
     List<String> failures;
     try {
       Ordeal.Result result = new Ordeal(seed, Policies.waves(Order.GRAPH)).run();
-      tally(result);
+      tally(seed, result);
       failures = result.failures();
     } catch (RuntimeException e) {
       failures = List.of(Throwables.getStackTraceAsString(e));
@@ -54,12 +54,19 @@ final class Ordeals {
     failures.forEach(failure -> System.out.println("seed " + seed + ": " + failure));
   }
 
-  private void tally(Ordeal.Result result) {
+  private void tally(long seed, Ordeal.Result result) {
     count("VMs moved", result.summary().moved());
     count("VMs left blocked, or killed by a fault", result.summary().blocked().size());
     count("attempts aborted", result.summary().aborts());
     count("groups staged", result.summary().stagedGroups());
     count("pauses that a fault took past their limit", result.summary().longPauses());
+    for (LoggedCosts.Figure figure : result.costs()) {
+      count(figure.what() + " in the log", 1);
+      count(figure.what() + " in the log that are off", figure.off() ? 1 : 0);
+      if (figure.off()) {
+        System.out.println("seed " + seed + ", not a failure: " + figure);
+      }
+    }
     for (Event event : result.evidence()) {
       switch (event) {
         case Event.FaultBegan fault -> count("faults: " + fault.action(), 1);

@@ -14,7 +14,7 @@ final class Destination extends Side {
   /** The stopped guest of this name here was made for this attempt. */
   private boolean ours;
 
-  private boolean arrived;
+  private double arrivedAtS = NEVER;
   private boolean mayHaveRun;
   private boolean destroying;
   private double doneAtS = NEVER;
@@ -33,13 +33,13 @@ final class Destination extends Side {
     }
   }
 
-  void arrived() {
-    arrived = true;
+  void arrived(double atS) {
+    arrivedAtS = atS;
   }
 
   @Override
   boolean holdsStoppedGuest() {
-    return arrived && outcome == Outcome.UNDECIDED;
+    return arrivedAtS < NEVER && outcome == Outcome.UNDECIDED;
   }
 
   @Override
@@ -133,7 +133,11 @@ final class Destination extends Side {
 
   @Override
   AttemptReport.Builder report(double nowS) {
-    return super.report(nowS).setDoneForS(Math.max(0, nowS - doneAtS));
+    AttemptReport.Builder report = super.report(nowS).setDoneForS(Math.max(0, nowS - doneAtS));
+    if (doneAtS < NEVER && arrivedAtS <= doneAtS) {
+      report.setHeldForS(doneAtS - arrivedAtS);
+    }
+    return report;
   }
 
   @Override

@@ -168,6 +168,13 @@ public final class HostAgent {
       effects.superseded();
     } else if (self.reporter().accept(scheduler, grant, nowS)) {
       self.census().acknowledged(grant.getListingSeq());
+      for (Side side : sides.all()) {
+        if (side instanceof Source source
+            && source.meter.hear(grant, nowS)
+            && source.step == Step.DONE) {
+          self.reporter().reportNow(nowS);
+        }
+      }
       for (int i = 0; i < grant.getOrdersCount(); i++) {
         Order order = grant.getOrders(i);
         if (sides.get(order.getAttempt()) instanceof Source source) {
@@ -209,10 +216,10 @@ public final class HostAgent {
     }
   }
 
-  /** This host has the full state, and has confirmed that to the source. */
-  public void arrived(long attempt) {
+  /** This host has the full state, and began to confirm that to the source at this time. */
+  public void arrived(long attempt, double atS) {
     if (sides.get(attempt) instanceof Destination destination) {
-      destination.arrived();
+      destination.arrived(atS);
     }
   }
 

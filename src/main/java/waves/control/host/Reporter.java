@@ -27,6 +27,7 @@ final class Reporter {
 
   private String leader = "";
   private Grant inForce = Grant.getDefaultInstance();
+  private double grantedAtS;
   private double unansweredSinceS = Side.NEVER;
   private long seq;
   private double pollAtS = Side.NEVER;
@@ -50,6 +51,7 @@ final class Reporter {
     }
     leader = scheduler;
     inForce = grant;
+    grantedAtS = nowS;
     unansweredSinceS = Side.NEVER;
     return true;
   }
@@ -102,6 +104,9 @@ final class Reporter {
             .setSentAtS(nowS)
             .setTerm(inForce.getTerm())
             .setGrantSeq(inForce.getSeq());
+    if (inForce.hasClocks()) {
+      report.setSentAfterS(inForce.getClocks().getGrantSentAtS() + (nowS - grantedAtS));
+    }
     double withinS = Timing.QUIET_REPORT_S;
     for (Side side : sides.all()) {
       report.addAttempts(side.report(nowS));

@@ -32,12 +32,10 @@ final class Source extends Side {
   private boolean started;
   private boolean released;
   private double stoppedAtS = NEVER;
-  private double resumedAtS = NEVER;
+  private double readyAtS = NEVER;
   private double giveUpAtS = NEVER;
 
-  private double throttle;
-  private double throttleSinceS;
-  private double throttleS;
+  final Meter meter;
 
   private Progress progress = Progress.getDefaultInstance();
   private double progressAtS = Double.NEGATIVE_INFINITY;
@@ -49,6 +47,7 @@ final class Source extends Side {
   Source(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
     started = adopted;
+    meter = new Meter(attempt.getId());
   }
 
   private boolean streaming() {
@@ -88,7 +87,8 @@ final class Source extends Side {
       effects.startSending(attempt);
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
-      noteThrottle(0, nowS);
+      meter.setThrottle(0, nowS);
+      meter.setStopped(true, nowS);
       step = Step.STOPPED;
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();
@@ -106,16 +106,10 @@ final class Source extends Side {
   }
 
   private void setThrottle(double wanted, double nowS) {
-    if (wanted != throttle) {
-      noteThrottle(wanted, nowS);
+    if (wanted != meter.throttle()) {
+      meter.setThrottle(wanted, nowS);
       effects.throttle(attempt, wanted);
     }
-  }
-
-  private void noteThrottle(double next, double nowS) {
-    throttleS += throttle * (nowS - throttleSinceS);
-    throttleSinceS = nowS;
-    throttle = next;
   }
 
   /** Returns whether an answer is now awaited. */
@@ -145,6 +139,7 @@ final class Source extends Side {
     wake(nowS);
     if (step == Step.STOPPED && outcome == Outcome.UNDECIDED) {
       step = Step.READY;
+      readyAtS = nowS;
       closeStream();
     }
   }
@@ -175,7 +170,7 @@ final class Source extends Side {
       }
     } else if (outcome == Outcome.ABORTED || outcome == Outcome.REVERTED || step == Step.FAILED) {
       closeStream();
-      noteThrottle(0, nowS);
+      meter.setThrottle(0, nowS);
       if (started && !released) {
         busy = true;
         effects.release(attempt, adopted || stoppedAtS < NEVER);
@@ -202,7 +197,7 @@ final class Source extends Side {
       step = Step.DONE;
     } else {
       released = true;
-      resumedAtS = nowS;
+      meter.setStopped(false, nowS);
       advance(nowS);
     }
   }
@@ -219,7 +214,7 @@ final class Source extends Side {
 
   @Override
   double wakeAtS() {
-    if (streaming() && (step == Step.STOPPED || throttle > 0)) {
+    if (streaming() && (step == Step.STOPPED || meter.throttle() > 0)) {
       return Math.min(giveUpAtS, leaseUntilS);
     }
     return super.wakeAtS();
@@ -256,11 +251,8 @@ final class Source extends Side {
   @Override
   AttemptReport.Builder report(double nowS) {
     AttemptReport.Builder report =
-        super.report(nowS)
-            .setStreamClosed(streamClosed)
-            .setOwesRate(nowS < owedUntilS)
-            .setThrottle(throttle)
-            .setThrottleS(throttleS + throttle * (nowS - throttleSinceS));
+        super.report(nowS).setStreamClosed(streamClosed).setOwesRate(nowS < owedUntilS);
+    meter.report(report, outcome != Outcome.LANDED, nowS);
     if (progressAtS > Double.NEGATIVE_INFINITY) {
       report
           .setProgress(progress)
@@ -269,8 +261,10 @@ final class Source extends Side {
           .setProgressGrantSeq(progressGrant.getSeq());
     }
     if (stoppedAtS < NEVER) {
-      report.setStoppedForS(Math.min(nowS, resumedAtS) - stoppedAtS);
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);
+    }
+    if (readyAtS < NEVER) {
+      report.setReadyAfterS(readyAtS - stoppedAtS - report.getStopLagS());
     }
     return report;
   }

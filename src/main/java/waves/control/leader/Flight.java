@@ -46,6 +46,7 @@ final class Flight implements Move {
   private double remainingBytes;
 
   double stoppedAtS = NEVER;
+  final Pause pause = new Pause();
 
   Pace pace = Pace.PARKED;
 
@@ -142,6 +143,10 @@ final class Flight implements Move {
   }
 
   boolean stopped() {
+    return isStopped(step);
+  }
+
+  static boolean isStopped(Step step) {
     return step == Step.STOPPED || step == Step.READY;
   }
 
@@ -232,7 +237,9 @@ final class Flight implements Move {
     return Cost.newBuilder()
         .setAttempt(attempt.getId())
         .setSentBytes(sentBytes())
-        .setThrottleS(sent.getThrottleS())
+        .setThrottleS(Math.max(0, sent.getThrottleS() - sent.getUnsureThrottleS()))
+        .setThrottleSoFar(true)
+        .setReadyAfterS(pause.readyAfterS())
         .build();
   }
 

@@ -85,6 +85,7 @@ final class Flights {
     }
     if (attempt.getSourceSettled() && attempt.getDestinationSettled()) {
       all.remove(attempt.getId());
+      flight.sender.metered.remove(flight);
     }
     if (before != attempt.getOutcome()) {
       roll.check(flight.sender);
@@ -139,16 +140,22 @@ final class Flights {
     boolean wasNear = flight.near();
     boolean followUp = part.getStep() != flight.sent.getStep();
     flight.hearSource(part, nowS);
+    flight.pause.hearSource(report, part, report.getTerm() == term);
+    if (part.getUnsure()) {
+      flight.sender.metered.add(flight);
+    } else {
+      flight.sender.metered.remove(flight);
+    }
     if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {
       long grantSeq = report.getTerm() == term ? report.getGrantSeq() : 0;
       long progressSeq = part.getProgressTerm() == term ? part.getProgressGrantSeq() : 0;
       followUp |= leases.receipts().hear(flight, part, grantSeq, progressSeq, nowS);
     }
-    if (part.getStep() == Step.DONE && !flight.sourceSettling) {
+    if (part.getStep() == Step.DONE && !part.getUnsure() && !flight.sourceSettling) {
       flight.sourceSettling = true;
       boolean resumed = part.getOutcome() != Outcome.LANDED;
-      settle.addAttempts(
-          flight.cost().toBuilder().setPauseS(resumed ? flight.stoppedForS(nowS) : 0));
+      double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
+      settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? pauseS : 0));
     }
     if (flight.undecided() && (isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;
@@ -187,7 +194,9 @@ final class Flights {
   private void settleDestination(
       Flight flight, AttemptReport part, Settle.Builder settle, double nowS) {
     boolean resumed = part.getOutcome() == Outcome.COMMITTED;
-    boolean stopUnknown = !flight.sourceHeard() && nowS - flight.seenAtS < SOURCE_AWAITED_S;
+    boolean stopUnknown =
+        (!flight.sourceHeard() || (flight.stopped() && !flight.pause.dated()))
+            && nowS - flight.seenAtS < SOURCE_AWAITED_S;
     if (flight.destinationSettling || (resumed && stopUnknown)) {
       return;
     }
@@ -196,12 +205,8 @@ final class Flights {
     if (resumed && flight.committingSinceS < Flight.NEVER) {
       landings.took(resumedAtS - flight.committingSinceS, nowS);
     }
-    double pauseS = resumedAtS - flight.stoppedAtS - flight.sent.getStopLagS();
-    settle.addAttempts(pause(flight, resumed ? Math.max(0, pauseS) : 0));
-  }
-
-  private static Cost pause(Flight flight, double pauseS) {
-    return Cost.newBuilder().setAttempt(flight.attempt()).setPauseS(pauseS).build();
+    double pauseS = resumed ? flight.pause.lengthS(flight, part, nowS) : 0;
+    settle.addAttempts(Cost.newBuilder().setAttempt(flight.attempt()).setPauseS(pauseS));
   }
 
   /** What an earlier incarnation said, and had under way, no longer counts. */

@@ -4,6 +4,7 @@ import java.util.Map;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.ledger.Ledger;
+import waves.control.proto.Clocks;
 import waves.control.proto.Grant;
 import waves.control.proto.Lane;
 import waves.control.proto.Order;
@@ -13,6 +14,9 @@ import waves.control.proto.ToAgent;
 final class Granter {
   /** An order to stop is repeated for this share of the time that the switchover has. */
   private static final double ORDER_SHARE = 0.25;
+
+  /** A new leader waits this long to learn a destination's clock. */
+  private static final double PEER_AWAITED_S = 1;
 
   private static final String ANY_LINK = "*";
 
@@ -47,11 +51,38 @@ final class Granter {
       for (Flight flight : session.sending) {
         if (flight.streaming() && flight.sourceHeard()) {
           flight.leaseEndsAtS = leases.endOf(session.proved);
-          grant.addOrders(order(flight, nowS));
+          Order order = order(flight, nowS);
+          grant.addOrders(order);
+          if (order.getThrottle() > 0 || order.getStopForS() > 0) {
+            session.metered.add(flight);
+          }
         }
       }
     }
+    if (session.heard()) {
+      stateClocks(session, grant, nowS);
+    }
     effects.send(session.host, envelope.setGrant(grant.build()).build());
+  }
+
+  private static void stateClocks(Session session, Grant.Builder grant, double nowS) {
+    Clocks.Builder clocks =
+        Clocks.newBuilder()
+            .setReportSentAtS(session.latest.sentAtS())
+            .setReportArrivedAtS(session.latest.arrivedAtS())
+            .setGrantSentAtS(nowS);
+    for (Flight flight : session.metered) {
+      Session peer = flight.receiver;
+      if (peer.incarnation != flight.attempt.getDestinationIncarnation()) {
+        continue;
+      }
+      if (peer.heard()) {
+        clocks.putPeerAheadS(flight.attempt(), peer.latest.sentAtS() - peer.latest.arrivedAtS());
+      } else if (nowS - flight.seenAtS < PEER_AWAITED_S) {
+        return;
+      }
+    }
+    grant.setClocks(clocks);
   }
 
   private Order order(Flight flight, double nowS) {

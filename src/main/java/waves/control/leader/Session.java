@@ -1,7 +1,9 @@
 package waves.control.leader;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.proto.Listing;
@@ -22,6 +24,9 @@ final class Session {
 
   /** The moves that this host sends, for as long as they may hold a lease. */
   final List<Flight> sending = new ArrayList<>();
+
+  /** Those of its moves that run up a throttle or a pause, or have yet to have one checked. */
+  final Set<Flight> metered = new LinkedHashSet<>();
 
   boolean connected;
   boolean joining;
@@ -55,6 +60,11 @@ final class Session {
     proved = Ask.NONE;
     timed = Ask.NONE;
     reportSeq = 0;
+    metered.clear();
+  }
+
+  boolean heard() {
+    return latest.arrivedAtS() > LONG_AGO;
   }
 
   /** Returns false for a report that a later one has overtaken. */

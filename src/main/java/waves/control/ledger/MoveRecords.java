@@ -94,7 +94,7 @@ final class MoveRecords {
     Set<String> groups = new TreeSet<>();
     for (int i = 0; i < named.size(); i++) {
       Attempt attempt = named.get(i);
-      put(attempt.toBuilder().setOutcome(Outcome.COMMITTED));
+      put(noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
       charge(attempt, commit.getAttempts(i));
       fleet.update(
           attempt.getVm(),
@@ -134,7 +134,7 @@ final class MoveRecords {
     for (Cost cost : abort.getAttemptsList()) {
       Attempt attempt = attempts.find(cost.getAttempt());
       if (attempt != null && undecided(attempt)) {
-        abort(attempt.toBuilder(), abort.getReason());
+        abort(noting(attempt, cost), abort.getReason());
         charge(attempt, cost);
       }
     }
@@ -186,9 +186,7 @@ final class MoveRecords {
         }
       }
       put(next);
-      charge(
-          attempt,
-          attempt.getUncharged() ? cost : Cost.newBuilder().setPauseS(cost.getPauseS()).build());
+      charge(attempt, attempt.getUncharged() ? cost : rest(attempt, cost));
       ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
     }
   }
@@ -232,6 +230,20 @@ final class MoveRecords {
     if (cause.getStaged() && !fleet.isSplit(group)) {
       abortUnwanted("its group is whole again");
     }
+  }
+
+  private static Attempt.Builder noting(Attempt attempt, Cost cost) {
+    Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS());
+    return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
+  }
+
+  /** What a settling adds to the charge of the attempt's decision. */
+  private static Cost rest(Attempt attempt, Cost cost) {
+    Cost.Builder rest = Cost.newBuilder().setPauseS(cost.getPauseS());
+    if (attempt.hasChargedThrottleS()) {
+      rest.setThrottleS(Math.max(0, cost.getThrottleS() - attempt.getChargedThrottleS()));
+    }
+    return rest.build();
   }
 
   private void charge(Attempt attempt, Cost cost) {

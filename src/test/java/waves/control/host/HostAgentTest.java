@@ -179,7 +179,7 @@ class HostAgentTest {
     tell(false, Outcome.UNDECIDED, 0);
     agent.prepared(ID, 0);
     assertThat(agent.holdsStoppedGuest()).isFalse();
-    agent.arrived(ID);
+    agent.arrived(ID, 0);
     agent.wake(100);
     assertThat(agent.holdsStoppedGuest()).isTrue();
     tell(false, Outcome.COMMITTED, 101);

@@ -57,7 +57,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   void arrived(Attempt attempt) {
-    soon(_ -> agent.arrived(attempt.getId()));
+    soon(nowS -> agent.arrived(attempt.getId(), nowS));
   }
 
   double leasedBytesPerS(double nowS) {

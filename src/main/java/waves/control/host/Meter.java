@@ -1,0 +1,141 @@
+package waves.control.host;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import waves.control.Timing;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Clocks;
+import waves.control.proto.Grant;
+
+/**
+ * For how long a source's guest has been throttled and stopped. An agent cannot tell a leap of its
+ * clock from a freeze, so each stretch stays unsure until a grant shows how long the leader took it
+ * to be. A leap or a late message can only lengthen a span, so the shorter reading is the truer.
+ */
+final class Meter {
+  /** Two sound clocks differ by less than this share. */
+  private static final double DRIFT = 0.1;
+
+  /** A source reports more often than this, unless it is frozen or its clock leaps. */
+  private static final double GAP_S = 1.2 * Timing.REPORT_S;
+
+  private record Stretch(double fromS, double untilS, double throttle, boolean stopped) {
+    double lengthS() {
+      return untilS - fromS;
+    }
+  }
+
+  /**
+   * When this clock read {@code ownS}, that of the term's leader read {@code leaderS} or more.
+   *
+   * @param peerAheadS the destination's clock less that leader's, or NaN
+   */
+  private record Mark(long term, double ownS, double leaderS, double peerAheadS) {}
+
+  private final long attempt;
+  private final List<Stretch> unsure = new ArrayList<>();
+  private Mark mark = new Mark(-1, Double.NEGATIVE_INFINITY, Double.NaN, Double.NaN);
+  private double readAtS = Double.NaN;
+  private double throttle;
+  private boolean stopped;
+  private double throttleS;
+  private double stoppedS;
+
+  Meter(long attempt) {
+    this.attempt = attempt;
+  }
+
+  double throttle() {
+    return throttle;
+  }
+
+  void setThrottle(double share, double nowS) {
+    advance(nowS);
+    throttle = share;
+  }
+
+  void setStopped(boolean isStopped, double nowS) {
+    advance(nowS);
+    stopped = isStopped;
+  }
+
+  private void advance(double nowS) {
+    double lengthS = nowS - readAtS;
+    if (lengthS > 0 && (throttle > 0 || stopped || lengthS > GAP_S)) {
+      unsure.add(new Stretch(readAtS, nowS, throttle, stopped));
+      count(unsure.getLast(), lengthS);
+    }
+    readAtS = nowS;
+  }
+
+  private void count(Stretch stretch, double lengthS) {
+    throttleS += stretch.throttle() * lengthS;
+    stoppedS += stretch.stopped() ? lengthS : 0;
+  }
+
+  /** Checks all that passed before the report that the grant names, and says if there was any. */
+  boolean hear(Grant grant, double nowS) {
+    Clocks clocks = grant.getClocks();
+    double ownS = clocks.getReportSentAtS();
+    if (!grant.hasClocks() || ownS < mark.ownS()) {
+      return false;
+    }
+    boolean sameLeader = grant.getTerm() == mark.term();
+    double peerAheadS =
+        clocks.getPeerAheadSOrDefault(attempt, sameLeader ? mark.peerAheadS() : Double.NaN);
+    // The destination's clock carries the mark over to a new leader's.
+    double markS = mark.leaderS() + (sameLeader ? 0 : mark.peerAheadS() - peerAheadS);
+    double spanS = ownS - mark.ownS();
+    double mostS = Math.max(0, clocks.getReportArrivedAtS() - markS);
+    if (spanS > (1 + DRIFT) * mostS) {
+      takeOut(spanS - mostS, ownS, sameLeader ? 0 : GAP_S);
+    }
+    int before = unsure.size();
+    while (!unsure.isEmpty() && unsure.getFirst().untilS() <= ownS) {
+      unsure.removeFirst();
+    }
+    double leaderS = clocks.getGrantSentAtS() - (nowS - ownS);
+    if (spanS <= (1 + DRIFT) * mostS && sameLeader) {
+      leaderS = Math.max(leaderS, markS + (1 - DRIFT) * spanS);
+    }
+    mark = new Mark(grant.getTerm(), ownS, leaderS, peerAheadS);
+    return unsure.size() < before;
+  }
+
+  /** A leap lengthens the stretch that it falls in, so it is looked for in the longest. */
+  private void takeOut(double leapS, double untilS, double shortestS) {
+    List<Stretch> suspects =
+        unsure.stream()
+            .filter(stretch -> stretch.untilS() <= untilS && stretch.lengthS() > shortestS)
+            .sorted(Comparator.comparingDouble(Stretch::lengthS).reversed())
+            .toList();
+    double leftS = leapS;
+    for (Stretch stretch : suspects) {
+      double cutS = Math.min(leftS, stretch.lengthS());
+      count(stretch, -cutS);
+      leftS -= cutS;
+    }
+  }
+
+  /**
+   * Adds its figures to a report.
+   *
+   * @param pauseCounts whether the pause may yet be logged from this side's figure
+   */
+  void report(AttemptReport.Builder report, boolean pauseCounts, double nowS) {
+    advance(nowS);
+    double unsureThrottleS = 0;
+    boolean unsurePause = false;
+    for (int i = 0; i < unsure.size(); i++) {
+      unsureThrottleS += unsure.get(i).throttle() * unsure.get(i).lengthS();
+      unsurePause |= unsure.get(i).stopped();
+    }
+    report
+        .setThrottle(throttle)
+        .setThrottleS(throttleS)
+        .setStoppedForS(stoppedS)
+        .setUnsureThrottleS(unsureThrottleS)
+        .setUnsure(unsureThrottleS > 0 || (unsurePause && pauseCounts));
+  }
+}

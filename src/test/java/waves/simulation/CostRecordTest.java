@@ -1,0 +1,126 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.GuestHistory;
+import waves.audit.Night;
+import waves.audit.evidence.Event;
+import waves.control.proto.Cancel;
+import waves.control.proto.Command;
+import waves.control.proto.VmState;
+import waves.world.Fault;
+import waves.world.Fault.Action;
+import waves.world.Fault.Kind;
+
+/** The pause and the throttle in the log are the guest's own. */
+class CostRecordTest {
+  @ParameterizedTest
+  @EnumSource
+  void thoughTheSchedulersFail(Fault.Step step) {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(step, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 10));
+    check(drill.evacuate());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a0, CUT_OUT", "b0, CUT_OUT", "a0, CUT_IN", "b0, CUT_IN"})
+  void thoughMessagesAreHeldUp(String host, Action cut) {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.RESUME, _ -> drill.fault(cut, host, 0.3));
+    assertThat(check(drill.evacuate()).getPauseS()).isLessThan(0.3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BUSY_SOURCE, 0.05",
+    "BUSY_SOURCE, 0.5",
+    "BUSY_SOURCE, 1866",
+    "BUSY_DESTINATION, 60",
+    "LEADER, 0.05",
+    "LEADER, 20"
+  })
+  void thoughAClockLeapsAtAnyStep(Kind clock, double leapS) {
+    for (Fault.Step step : Fault.Step.values()) {
+      var drill = new Drill(Drill.hall(1));
+      drill.simulation.injector.inject(
+          new Fault(0, Action.CLOCK_JUMP, Fault.Target.of(clock), 1, step, leapS));
+      check(drill.evacuate());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a0, 0.5", "a0, 1500", "b0, 60"})
+  void thoughAClockLeapsWhileTheGuestIsStoppedAndNobodyLeads(String host, double leapS) {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.RECEIVED, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 3));
+    drill.evacuate().untilSeen(Event.FaultBegan.class).pass(1);
+    leap(drill, host, leapS);
+    assertThat(check(drill).getPauseS()).isBetween(3.0, 6.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1500})
+  void thoughTheSourceLeapsWhileFrozenInAPauseAndTheLeaderChanges(double leapS) {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Action.PAUSE, "a0", 3));
+    drill.evacuate().untilSeen(Event.FaultBegan.class).fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill, "a0", leapS);
+    assertThat(check(drill).getPauseS()).isCloseTo(3, within(0.05));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, false", "1500, false", "0.5, true", "1500, true"})
+  void thoughTheSourceLeapsInAThrottle(double leapS, boolean nobodyLeads) {
+    Drill drill = throttled();
+    if (nobodyLeads) {
+      drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 3).pass(0.2);
+    }
+    leap(drill, "a0", leapS);
+    check(drill);
+  }
+
+  @Test
+  void thoughTheLeaderThatSawALeapIsGone() {
+    Drill drill = throttled();
+    leap(drill, "a0", 1500);
+    check(drill.pass(0.5).fault(Action.KILL, Kind.ALL_SCHEDULERS, 3));
+  }
+
+  @Test
+  void thoughTheSourceIsFrozenInAThrottleAndTheMoveIsCancelledMeanwhile() {
+    Drill drill = throttled().fault(Action.PAUSE, "a0", 8);
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    assertThat(check(drill.pass(9)).getThrottleS()).isGreaterThan(2);
+  }
+
+  private static Drill throttled() {
+    var drill = new Drill(Drill.writing(Drill.hall(1), 2000, "vm0")).evacuate();
+    return drill
+        .until(() -> drill.events(Event.Throttled.class).stream().anyMatch(t -> t.throttle() > 0))
+        .pass(0.6);
+  }
+
+  private static void leap(Drill drill, String host, double leapS) {
+    drill.simulation.halls.host(host).node.changeClock(leapS, 0);
+  }
+
+  private static VmState check(Drill drill) {
+    List<Event> evidence = drill.simulation.finish((_, _) -> {});
+    GuestHistory guest =
+        new Night(drill.simulation.scene.world, List.of(evidence)).guests().iterator().next();
+    double pauseS =
+        guest.pauses().stream().mapToDouble(GuestHistory.Pause::lengthS).max().orElse(0);
+    VmState logged = drill.ledger().fleet().get("vm0").state();
+    assertThat(logged.getPauseS()).isCloseTo(pauseS, within(0.01));
+    // Drift is allowed for, so a leap may leave a tenth of the time between two reports behind.
+    assertThat(logged.getThrottleS()).isCloseTo(guest.throttleS(), within(0.03));
+    return logged;
+  }
+}
