@@ -18,8 +18,9 @@ final class CounterHistory {
    * The counters at one time.
    *
    * @param doubtS they were read at most this long before or after {@code atS}
+   * @param gapsS how much of the clock's reading so far may be leaps
    */
-  record Sample(double atS, double doubtS, double octets, @Nullable Double migrationOctets) {}
+  record Sample(double atS, double doubtS, double gapsS, double octets, @Nullable Double migrationOctets) {}
 
   private final Deque<Sample> newestFirst = new ArrayDeque<>();
 
@@ -43,7 +44,8 @@ final class CounterHistory {
     Sample last = newestFirst.peekFirst();
     for (Sample first : newestFirst) {
       double spanS = last.atS() - first.atS();
-      if (spanS >= LEAST_SPAN_S && first.doubtS() + last.doubtS() <= TOLERANCE * spanS) {
+      double doubtS = first.doubtS() + last.doubtS() + last.gapsS() - first.gapsS();
+      if (spanS >= LEAST_SPAN_S && doubtS <= TOLERANCE * spanS) {
         Double migration =
             first.migrationOctets() == null || last.migrationOctets() == null
                 ? null

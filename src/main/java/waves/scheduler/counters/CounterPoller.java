@@ -30,10 +30,11 @@ public final class CounterPoller implements AutoCloseable {
   private static void poll(
       CounterSource source, BooleanSupplier leading, Consumer<LinkReading> readings) {
     boolean failing = false;
+    int periods = 0;
     try {
       while (true) {
         try {
-          source.read().forEach(readings);
+          source.read(source.period().multipliedBy(periods)).forEach(readings);
           if (failing) {
             EventLog.info("counters_back", "source", source);
           }
@@ -44,7 +45,7 @@ public final class CounterPoller implements AutoCloseable {
           }
           failing = true;
         }
-        int periods = 0;
+        periods = 0;
         do {
           Thread.sleep(source.period());
         } while (++periods < FOLLOWER_PERIODS && !leading.getAsBoolean());

@@ -12,8 +12,12 @@ public interface CounterSource {
   String MIGRATION_OCTETS = "waves_link_migration_octets_total";
   String LINK_LABEL = "link";
 
-  /** The latest rates, each with its age now. A link with too few samples yet is left out. */
-  List<LinkReading> read() throws IOException, InterruptedException;
+  /**
+   * The latest rates, each with its age now. A link with too few samples yet is left out.
+   *
+   * @param waited how long the caller meant to sleep since its last read
+   */
+  List<LinkReading> read(Duration waited) throws IOException, InterruptedException;
 
   /** The wait between two reads. */
   Duration period();

@@ -22,9 +22,15 @@ public final class ExporterCounters implements CounterSource {
       Pattern.compile("(\\w+)\\s*=\\s*\"((?:[^\"\\\\]++|\\\\.)*+)\"");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
+  /** A read that is later than this may follow a leap of the clock, which would thin the rates. */
+  private static final double LATEST_TRUSTED_S = 0.15;
+
   private final URI uri;
   private final DoubleSupplier clockS;
   private final Map<String, CounterHistory> histories = new HashMap<>();
+  private double lastAnsweredS = Double.NaN;
+  private double lastFetchS;
+  private double gapsS;
 
   public ExporterCounters(URI uri, DoubleSupplier clockS) {
     this.uri = uri;
@@ -32,18 +38,22 @@ public final class ExporterCounters implements CounterSource {
   }
 
   @Override
-  public List<LinkReading> read() throws IOException, InterruptedException {
+  public List<LinkReading> read(Duration waited) throws IOException, InterruptedException {
     double askedS = clockS.getAsDouble();
     String page = Fetcher.get(uri);
-    return readings(page, askedS, clockS.getAsDouble());
+    return readings(page, (double) waited.toMillis() / 1000, askedS, clockS.getAsDouble());
   }
 
-  List<LinkReading> readings(String page, double askedS, double answeredS) throws IOException {
+  List<LinkReading> readings(String page, double waitedS, double askedS, double answeredS) throws IOException {
     Map<String, Map<String, Double>> byLink = parse(page);
     if (byLink.isEmpty()) {
       throw new IOException("the page has no " + OCTETS + " with a label '" + LINK_LABEL + "'");
     }
     histories.keySet().retainAll(byLink.keySet());
+    double lateS = answeredS - lastAnsweredS - waitedS - 2 * lastFetchS;
+    gapsS += lateS > LATEST_TRUSTED_S ? lateS : 0;
+    lastAnsweredS = answeredS;
+    lastFetchS = answeredS - askedS;
     double doubtS = (answeredS - askedS) / 2;
     List<LinkReading> readings = new ArrayList<>();
     for (var entry : byLink.entrySet()) {
@@ -55,7 +65,7 @@ public final class ExporterCounters implements CounterSource {
       }
       Double migration = entry.getValue().get(MIGRATION_OCTETS);
       CounterHistory history = histories.computeIfAbsent(link, _ -> new CounterHistory());
-      history.add(new CounterHistory.Sample(askedS + doubtS, doubtS, octets, migration));
+      history.add(new CounterHistory.Sample(askedS + doubtS, doubtS, gapsS, octets, migration));
       history.reading(link, speed, answeredS).ifPresent(readings::add);
     }
     return readings;

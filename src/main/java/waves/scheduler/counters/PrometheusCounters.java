@@ -46,7 +46,7 @@ public final class PrometheusCounters implements CounterSource {
   }
 
   @Override
-  public List<LinkReading> read() throws IOException, InterruptedException {
+  public List<LinkReading> read(Duration waited) throws IOException, InterruptedException {
     double askedS = clockS.getAsDouble();
     double serverS = Fetcher.number(query("time()").path(1).asText());
     Map<String, JsonNode> speeds = byLink(queries.bitsPerS());
@@ -67,7 +67,7 @@ public final class PrometheusCounters implements CounterSource {
         var history = new CounterHistory();
         samples(entry.getValue())
             .forEach(
-                (atS, all) -> history.add(new CounterHistory.Sample(atS, 0, all, ours.get(atS))));
+                (atS, all) -> history.add(new CounterHistory.Sample(atS, 0, 0, all, ours.get(atS))));
         double bitsPerS = Fetcher.number(speed.path("value").path(1).asText());
         history.reading(link, bitsPerS, serverNowS).ifPresent(readings::add);
       }

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.planner.LinkReading;
 
 class CountersTest {
@@ -29,28 +33,49 @@ class CountersTest {
         waves_link_migration_octets_total{link="a \\"b\\", link=\\"c\\""} %d
         node_load1 0.5
         """;
-    assertThat(exporter.readings(page.formatted(100, 10), 1, 1)).isEmpty();
-    assertThat(exporter.readings(page.formatted(600, 110), 1.5, 1.5))
+    assertThat(exporter.readings(page.formatted(100, 10), 0, 1, 1)).isEmpty();
+    assertThat(exporter.readings(page.formatted(600, 110), 0.5, 1.5, 1.5))
         .containsExactly(new LinkReading("a \"b\", link=\"c\"", 2000, 1000, 200.0, 0.5, 0));
   }
 
   @Test
   void aCounterThatWasResetGivesNoRateUntilItHasTwoNewSamples() throws IOException {
-    exporter.readings(page(5000), 0, 0);
-    assertThat(exporter.readings(page(10), 1, 1)).isEmpty();
-    assertThat(exporter.readings(page(110), 2, 2).getFirst().totalBytesPerS()).isEqualTo(100);
+    exporter.readings(page(5000), 0, 0, 0);
+    assertThat(exporter.readings(page(10), 1, 1, 1)).isEmpty();
+    assertThat(exporter.readings(page(110), 1, 2, 2).getFirst().totalBytesPerS()).isEqualTo(100);
   }
 
   @Test
   void aSampleTakenAcrossAFreezeIsNotTrustedForItsTime() throws IOException {
-    exporter.readings(page(0), 0, 0);
-    assertThat(exporter.readings(page(100), 1, 9)).isEmpty();
-    assertThat(exporter.readings(page(1000), 10, 10).getFirst().totalBytesPerS()).isEqualTo(100);
+    exporter.readings(page(0), 0, 0, 0);
+    assertThat(exporter.readings(page(100), 1, 1, 9)).isEmpty();
+    assertThat(exporter.readings(page(1000), 1, 10, 10)).as("it may have been a leap").isEmpty();
+    assertThat(exporter.readings(page(1100), 1, 11, 11).getFirst().totalBytesPerS()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 19, 3600})
+  void aLeapOfTheClockDoesNotThinTheRates(double leapS) throws IOException {
+    List<LinkReading> readings = new ArrayList<>();
+    for (int poll = 0; poll < 8; poll++) {
+      double atS = 0.25 * poll + (poll < 4 ? 0 : leapS);
+      readings.addAll(exporter.readings(page(25L * poll), 0.25, atS, atS));
+    }
+    assertThat(readings).extracting(LinkReading::totalBytesPerS).hasSize(4).containsOnly(100.0);
+  }
+
+  @Test
+  void anExporterThatIsAlwaysSlowIsReadOverALongSpan() throws IOException {
+    List<LinkReading> readings = List.of();
+    for (int poll = 0; poll < 25; poll++) {
+      readings = exporter.readings(page(100L * poll), 0.25, poll, poll + 0.75);
+    }
+    assertThat(readings).containsExactly(new LinkReading("a", 1000, 100, null, 15, 0.375));
   }
 
   @Test
   void aPageWithoutLinksIsAnError() {
-    assertThatThrownBy(() -> exporter.readings("<html>", 0, 0))
+    assertThatThrownBy(() -> exporter.readings("<html>", 0, 0, 0))
         .hasMessageContaining("no waves_link_octets_total");
   }
 
@@ -81,7 +106,7 @@ class CountersTest {
     try {
       URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
       var queries = new PrometheusCounters.Queries("out", "ours", "speed", "ifAlias");
-      List<LinkReading> readings = new PrometheusCounters(uri, queries, () -> 7).read();
+      List<LinkReading> readings = new PrometheusCounters(uri, queries, () -> 7).read(Duration.ZERO);
       assertThat(readings).containsExactly(new LinkReading("north", 1e9, 20, null, 15, 30));
     } finally {
       server.stop(0);
