@@ -40,10 +40,18 @@ public final class SiteCheck {
    * @throws BadInput with every problem, parts left null by a JSON reader included
    */
   public static Site require(Site site) {
+    return require(site, List.of(), List.of());
+  }
+
+  /** The same, given where each host and each VM was read from. */
+  public static Site require(Site site, List<Place> hosts, List<Place> vms) {
+    var places = new Places();
+    places.hosts.addAll(hosts);
+    places.vms.addAll(vms);
     var problems = new Problems();
     MissingParts.report(site, "site", problems);
     problems.throwIfAny();
-    var check = new SiteCheck(problems, new Places());
+    var check = new SiteCheck(problems, places);
     check.settings(new Settings(site.links(), site.limits(), site.evacuation()));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);

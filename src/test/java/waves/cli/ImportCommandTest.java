@@ -84,29 +84,73 @@ class ImportCommandTest {
 
   @Test
   void skipsAQuarantinedHostAndTellsTwinsApartByUuid() throws IOException {
-    try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
-        var workbook = new Workbook(out, "test", "1.0")) {
-      fill(
-          workbook.newWorksheet("vInfo"),
+    writeWorkbook(
           """
           VM|Powerstate|CPUs|Memory|Provisioned MiB|VM UUID|Host
           web|poweredOn|2|4096|51200|4201|esx-1
           web|poweredOn|2|2048|51200|4202|esx-1
-          """);
-      fill(
-          workbook.newWorksheet("vHost"),
+          """,
           """
           Host|Cluster|in Maintenance Mode|in Quarantine Mode|#CPU|Cores per CPU|# Cores|# Memory|Memory usage %
           esx-1|old|False|False|2|16|32|262144|40
           esx-2|new|False|False|2|32|64|524288|3
           esx-3|new|False|True|2|32|64|524288|3
           """);
-    }
     assertThat(waves(RVTOOLS + "old")).isZero();
     assertThat(site().hosts())
         .extracting(Host::name, Host::cores, Host::memoryBytes)
         .containsExactly(tuple("esx-1", 32.0, 256L << 30), tuple("esx-2", 64.0, 512L << 30));
     assertThat(site().vms()).extracting(Vm::name).containsExactly("web-4201", "web-4202");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VM|Powerstate|Connection state|CPUs|Memory|Host|VM ID\nHost|in Quarantine Mode|# Cores|# Memory",
+        "vInfoVMName|vInfoPowerstate|vInfoConnectionState|vInfoCPUs|vInfoMemory|vInfoHost|vInfoObjectID\n"
+            + "vHostName|vHostinQuarantineMode|vHostNumCpuCores|vHostMemorySize"
+      })
+  void aMergedWorkbookGivesNoVmsToAHostThatIsDisconnectedOrInQuarantine(String headers)
+      throws IOException {
+    writeWorkbook(
+        """
+        %s
+        web|poweredOn|connected|2|4096|esx-1|vm-1
+        %<s
+        web|poweredOn|connected|2|4096|esx-1|vm-2
+        far|poweredOn|disconnected|2|4096|esx-3|vm-3
+        """
+            .formatted(headers.lines().toList().getFirst()),
+        """
+        %s
+        esx-1|False|32|262144
+        esx-2|False|32|262144
+        esx-3|False|32|262144
+        esx-4|True|32|262144
+        esx-5|yes|32|262144
+        """
+            .formatted(headers.lines().toList().getLast()));
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(site().hosts()).extracting(Host::name).containsExactly("esx-1", "esx-2");
+    assertThat(site().vms()).extracting(Vm::name).containsExactly("web-vm-1", "web-vm-2");
+  }
+
+  @Test
+  void aFlagInAnotherLanguageIsNotTakenForFalse() throws IOException {
+    writeWorkbook(
+        "VM|Powerstate|CPUs|Memory|Host\nweb|poweredOn|2|4096|esx-1",
+        "Host|in Maintenance Mode|# Cores|# Memory\nesx-1||32|262144\nesx-2|WAHR|32|262144");
+    assertThat(waves(RVTOOLS + "esx-1")).isEqualTo(2);
+    assertThat(said.toString()).contains("rv.xlsx:vHost:3: in_maintenance_mode is \"WAHR\"");
+  }
+
+  @Test
+  void aFaultOfTheSiteIsToldByTheFileThatHasIt() throws IOException {
+    writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 0");
+    write("servers", Files.readString(folder.resolve("servers")).replace("web", ""));
+    assertThat(waves(OPENSTACK)).isEqualTo(2);
+    assertThat(said.toString())
+        .contains("servers[0]: vm is empty", "hypervisors[1]: memory_gib must be more than 0");
   }
 
   @Test
@@ -232,10 +276,7 @@ class ImportCommandTest {
   }
 
   private void writeWorkbook() throws IOException {
-    try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
-        var workbook = new Workbook(out, "test", "1.0")) {
-      fill(
-          workbook.newWorksheet("vInfo"),
+    writeWorkbook(
           """
           VM|VM ID|Powerstate|CPUs|Memory|Host|Cluster|Primary IP Address|Cluster rule(s)|Cluster rule name(s)
           web|vm-1|poweredOn|2|4096|esx-1|old|10.0.0.1|Anti Affinity, Affinity|webs, pair
@@ -244,15 +285,20 @@ class ImportCommandTest {
           log|vm-4|poweredOn|1|1024|esx-9|old||Affinity|store
           orphan|vm-6|poweredOn
           off|vm-5|poweredOff|1|1024|esx-1|old\
-          """);
-      fill(
-          workbook.newWorksheet("vHost"),
+          """,
           """
           Host|Cluster|in Maintenance Mode|# CPU|# Cores|# Memory
           esx-1|old|False|2|32|262144
           esx-2|new|False|2|64|524288
           esx-3|new|True|2|64|524288\
           """);
+  }
+
+  private void writeWorkbook(String vms, String hosts) throws IOException {
+    try (OutputStream out = Files.newOutputStream(folder.resolve("rv.xlsx"));
+        var workbook = new Workbook(out, "test", "1.0")) {
+      fill(workbook.newWorksheet("vInfo"), vms);
+      fill(workbook.newWorksheet("vHost"), hosts);
     }
   }
 

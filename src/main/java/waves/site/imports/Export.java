@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import waves.site.Problems.Place;
 import waves.site.Units;
 
 /** What a virtualisation system knows of its hosts and VMs, whichever system it is. */
@@ -17,6 +18,7 @@ public record Export(List<Machine> hosts, List<Guest> vms) {
    * @param inService whether it may be given VMs
    */
   public record Machine(
+      Place place,
       String name,
       List<String> within,
       String rack,
@@ -34,6 +36,7 @@ public record Export(List<Machine> hosts, List<Guest> vms) {
    * @param apart the rules that keep it from other VMs
    */
   public record Guest(
+      Place place,
       String name,
       String id,
       String host,
@@ -60,7 +63,8 @@ public record Export(List<Machine> hosts, List<Guest> vms) {
       long memoryBytes =
           Math.max((long) Units.GIB, guests.stream().mapToLong(Guest::memoryBytes).sum());
       double cores = Math.max(1, guests.stream().mapToDouble(Guest::vcpus).sum());
-      all.add(new Machine(name, guests.getFirst().within(), "", memoryBytes, cores, false));
+      Guest first = guests.getFirst();
+      all.add(new Machine(first.place(), name, first.within(), "", memoryBytes, cores, false));
     });
     return new Export(all, vms);
   }

@@ -117,6 +117,7 @@ public final class OpenStack {
     Row flavor = live && !host.isEmpty() ? flavor(row) : null;
     zonesByHost.put(host, row.text("availability_zone"));
     return new Guest(
+        row.place(),
         row.text("name"),
         id,
         host,
@@ -166,6 +167,7 @@ public final class OpenStack {
   private Machine host(Row row) {
     String name = row.text("hypervisor_hostname");
     return new Machine(
+        row.place(),
         name,
         List.copyOf(zonesByHost.get(name)),
         "",

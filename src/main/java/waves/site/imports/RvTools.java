@@ -4,9 +4,11 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -32,22 +34,29 @@ public final class RvTools {
 
   /** The internal names that are more than the sheet's name and the heading. */
   private static final Map<String, String> INTERNAL =
-      Map.of(
-          "vinfovmname", "vm",
-          "vinfoprimaryipaddress", "primary_ip_address",
-          "vinfoclusterrule", "cluster_rule_s",
-          "vinfoclusterrulename", "cluster_rule_name_s",
-          "vhostname", "host",
-          "vhostnumcpucores", "cores",
-          "vhostmemorysize", "memory",
-          "vhostinmaintenancemode", "in_maintenance_mode",
-          "vhostvsanfaultdomainname", "vsan_fault_domain_name");
+      Map.ofEntries(
+          Map.entry("vinfovmname", "vm"),
+          Map.entry("vinfoobjectid", "vm_id"),
+          Map.entry("vinfouuid", "vm_uuid"),
+          Map.entry("vinfoconnectionstate", "connection_state"),
+          Map.entry("vinfoprimaryipaddress", "primary_ip_address"),
+          Map.entry("vinfoclusterrule", "cluster_rule_s"),
+          Map.entry("vinfoclusterrulename", "cluster_rule_name_s"),
+          Map.entry("vhostname", "host"),
+          Map.entry("vhostnumcpucores", "cores"),
+          Map.entry("vhostmemorysize", "memory"),
+          Map.entry("vhostinmaintenancemode", "in_maintenance_mode"),
+          Map.entry("vhostinquarantinemode", "in_quarantine_mode"),
+          Map.entry("vhostvsanfaultdomainname", "vsan_fault_domain_name"));
 
   private static final Splitter RULES = Splitter.on(',').trimResults().omitEmptyStrings();
   private static final long MOST_UNPACKED_BYTES = 2L << 30;
 
   private final Path file;
   private final Problems problems = new Problems();
+
+  /** Only its VMs show that vCenter has lost touch with a host. */
+  private final Set<String> disconnected = new HashSet<>();
 
   private RvTools(Path file) {
     this.file = file;
@@ -70,16 +79,14 @@ public final class RvTools {
       }
     }
     try (var workbook = new ReadableWorkbook(file.toFile())) {
-      var export =
-          new Export(
-              sheet(workbook, "vHost", HOSTS, RvTools::host),
-              sheet(workbook, "vInfo", VMS, this::vm));
+      List<Guest> vms = sheet(workbook, "vInfo", VMS, this::vm);
+      List<Machine> hosts = sheet(workbook, "vHost", HOSTS, this::host);
       problems.throwIfAny();
-      return export;
+      return new Export(hosts, vms);
     }
   }
 
-  /** Rows with nothing in the table's first column are the sheet's padding. */
+  /** Rows with nothing in the first column are padding. A merged workbook may repeat its header. */
   private <T> List<T> sheet(
       ReadableWorkbook workbook, String name, Table table, Function<Row, T> parser)
       throws IOException {
@@ -96,12 +103,16 @@ public final class RvTools {
       var rows = table.under(headings(lines, table, name), where, problems);
       lines.forEachRemaining(line -> {
         Row row = rows.apply(new Place(where, line.getRowNum()), cells(line));
-        if (!row.text(table.required().getFirst()).isEmpty()) {
+        if (!row.text(table.required().getFirst()).isEmpty() && !isHeader(row, table, name)) {
           items.add(parser.apply(row));
         }
       });
     }
     return items;
+  }
+
+  private static boolean isHeader(Row row, Table table, String sheet) {
+    return table.required().stream().allMatch(column -> shown(row.text(column), sheet).equals(column));
   }
 
   /** The first row that names the table's first column. People put titles above it. */
@@ -110,7 +121,7 @@ public final class RvTools {
     for (int above = 0; above <= Table.MOST_TITLE_ROWS && lines.hasNext(); above++) {
       List<String> keys =
           cells(lines.next()).stream()
-              .map(cell -> shown(Table.key(cell), Table.key(sheet)))
+              .map(cell -> shown(cell, sheet))
               .toList();
       if (keys.contains(table.required().getFirst())) {
         return keys;
@@ -120,8 +131,9 @@ public final class RvTools {
   }
 
   /** RVTools can also export its internal column names, such as vInfoVMName for VM. */
-  private static String shown(String key, String sheet) {
-    String rest = key.startsWith(sheet) ? key.substring(sheet.length()) : "";
+  private static String shown(String heading, String sheet) {
+    String key = Table.key(heading);
+    String rest = key.startsWith(Table.key(sheet)) ? key.substring(sheet.length()) : "";
     return rest.isEmpty() ? key : INTERNAL.getOrDefault(key, rest);
   }
 
@@ -129,20 +141,26 @@ public final class RvTools {
     return line.stream().map(cell -> cell == null ? "" : cell.getText()).toList();
   }
 
-  private static Machine host(Row row) {
+  private Machine host(Row row) {
     return new Machine(
+        row.place(),
         row.text("host"),
         within(row),
         row.text("vsan_fault_domain_name"),
         Math.round(row.whole("memory") * Units.MIB),
         row.whole("cores"),
-        !isTrue(row, "in_maintenance_mode") && !isTrue(row, "in_quarantine_mode"));
+        !isTrue(row, "in_maintenance_mode")
+            && !isTrue(row, "in_quarantine_mode")
+            && !disconnected.contains(row.text("host")));
   }
 
   private Guest vm(Row row) {
     String state = Table.key(row.text("powerstate"));
     if (!List.of("poweredon", "poweredoff", "suspended").contains(state)) {
       problems.add(row.place(), "unknown Powerstate " + Problems.quote(row.text("powerstate")));
+    }
+    if (row.text("connection_state").equalsIgnoreCase("disconnected")) {
+      disconnected.add(row.text("host"));
     }
     List<String> kinds = RULES.splitToList(row.text("cluster_rule_s"));
     List<String> names =
@@ -167,6 +185,7 @@ public final class RvTools {
     boolean sized = live && !row.text("host").isEmpty();
     String ip = row.text("primary_ip_address");
     return new Guest(
+        row.place(),
         row.text("vm"),
         row.text("vm_id").isEmpty() ? row.text("vm_uuid") : row.text("vm_id"),
         row.text("host"),
@@ -184,7 +203,15 @@ public final class RvTools {
     return List.of(row.text("cluster"), row.text("datacenter"));
   }
 
-  private static boolean isTrue(Row row, String column) {
-    return row.text(column).equalsIgnoreCase("true");
+  private boolean isTrue(Row row, String column) {
+    String text = row.text(column);
+    return switch (Table.key(text)) {
+      case "true", "yes", "1" -> true;
+      case "false", "no", "0", "" -> false;
+      default -> {
+        problems.add(row.place(), column + " is " + Problems.quote(text) + ", not True or False");
+        yield false;
+      }
+    };
   }
 }

@@ -18,6 +18,7 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Problems;
+import waves.site.Problems.Place;
 import waves.site.Site;
 import waves.site.SiteCheck;
 import waves.site.Vm;
@@ -37,6 +38,7 @@ public final class SiteImport {
   private final Export export;
   private final Layout layout;
   private final Consumer<String> notes;
+  private final List<Place> hostPlaces = new ArrayList<>();
 
   private SiteImport(Export export, Layout layout, Consumer<String> notes) {
     this.export = export;
@@ -45,7 +47,7 @@ public final class SiteImport {
   }
 
   public static Site of(Export export, Layout layout, Consumer<String> notes) {
-    return SiteCheck.require(new SiteImport(export.withUnlistedHosts(), layout, notes).site());
+    return new SiteImport(export.withUnlistedHosts(), layout, notes).site();
   }
 
   private Site site() {
@@ -56,7 +58,9 @@ public final class SiteImport {
     Limits limits = Limits.usual(layout.rackUplinkBytesPerS());
     List<Host> hosts = hosts();
     var evacuation = new Evacuation(SOURCE, DESTINATION, layout.withinS(), null);
-    return new Site(links, limits, evacuation, hosts, vms(guestsOn(hosts), limits), List.of());
+    List<Guest> guests = guestsOn(hosts);
+    var site = new Site(links, limits, evacuation, hosts, vms(guests, limits), List.of());
+    return SiteCheck.require(site, hostPlaces, guests.stream().map(Guest::place).toList());
   }
 
   private List<Host> hosts() {
@@ -66,6 +70,7 @@ public final class SiteImport {
     for (Machine machine : export.hosts()) {
       if (leaving.test(machine) || (receiving.test(machine) && machine.inService())) {
         String rack = layout.racks().getOrDefault(machine.name(), machine.rack());
+        hostPlaces.add(machine.place());
         hosts.add(
             new Host(
                 machine.name(),
@@ -137,7 +142,7 @@ public final class SiteImport {
     return guests.stream()
         .map(vm ->
             new Vm(
-                names.count(vm.name()) > 1
+                names.count(vm.name()) > 1 && !vm.name().isEmpty()
                     ? vm.name() + "-" + (vm.id().isEmpty() ? vm.host() : vm.id())
                     : vm.name(),
                 vm.host(),
