@@ -25,6 +25,7 @@ import waves.control.proto.Evacuate;
 import waves.net.ClusterFile;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Transport;
+import waves.scheduler.raft.ReplicaHealth;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.SiteWriter;
@@ -37,7 +38,7 @@ public final class ApiBench {
   private final String launcher;
   private final Site site;
   private final String vm;
-  private final LocalCluster cluster;
+  private LocalCluster cluster;
   private final Map<String, Process> schedulers = new LinkedHashMap<>();
 
   private ApiBench(Path folder, String launcher, int vms) throws IOException {
@@ -69,17 +70,7 @@ public final class ApiBench {
         "%n%,d VMs, %,d hosts%n%-36s %9s %9s%n",
         site.vms().size(), site.hosts().size(), "", "median ms", "p99 ms");
     for (ClusterFile.Scheduler one : cluster.file.schedulers()) {
-      String id = one.id();
-      var start =
-          waves(
-              "scheduler",
-              "--id",
-              id,
-              "--data",
-              folder + "/" + id,
-              "--runtime",
-              folder + "/run-" + id);
-      schedulers.put(id, start.redirectError(folder.resolve(id + ".log").toFile()).start());
+      start(one.id(), "run-");
     }
     try (ApiClient client = cluster.client(LocalCluster.OPERATOR);
         var raw =
@@ -107,8 +98,18 @@ public final class ApiBench {
       endpoints(client, raw);
       metrics(raw);
       commands();
-      failover(client);
+      replace(failover(client));
     }
+    vouch();
+  }
+
+  private void start(String id, String runtime) throws IOException {
+    var start = waves("scheduler", "--id", id, "--data", folder + "/" + id, "--runtime", folder + "/" + runtime + id);
+    schedulers.put(id, start.redirectError(folder.resolve(id + ".log").toFile()).start());
+  }
+
+  private void kill(String id) throws InterruptedException {
+    Objects.requireNonNull(schedulers.remove(id)).destroyForcibly().waitFor();
   }
 
   private int connect(ApiClient client) throws Exception {
@@ -195,6 +196,8 @@ public final class ApiBench {
             "staging GROUP",
             "token",
             "revoke viewer:lost",
+            "resolve VM",
+            "resolve --host-off HOST",
             "report --out OUT",
             "plan SITE",
             "evacuate SITE",
@@ -203,18 +206,18 @@ public final class ApiBench {
           Arrays.stream(line.split(" "))
               .map(word -> names.getOrDefault(word, word))
               .toArray(String[]::new);
-      time(
-          "waves " + line,
-          1,
-          3,
-          () -> {
-            int exit = waves(args).redirectError(Redirect.DISCARD).start().waitFor();
-            if (exit != 0 && !line.contains("SITE")) {
-              throw new IOException("waves " + line + " exited with " + exit);
-            }
-            return exit;
-          });
+      // No guest is in doubt here, so that resolve is logged as refused.
+      boolean mayFail = line.contains("SITE") || line.equals("resolve VM");
+      time("waves " + line, 1, 3, () -> command(mayFail, args));
     }
+  }
+
+  private int command(boolean mayFail, String... args) throws IOException, InterruptedException {
+    int exit = waves(args).redirectError(Redirect.DISCARD).start().waitFor();
+    if (exit != 0 && !mayFail) {
+      throw new IOException("waves " + String.join(" ", args) + " exited with " + exit);
+    }
+    return exit;
   }
 
   private static void metrics(Transport raw) throws IOException {
@@ -226,15 +229,41 @@ public final class ApiBench {
         .forEach(System.out::println);
   }
 
-  private void failover(ApiClient client) throws Exception {
+  /** Returns the scheduler that it leaves dead. */
+  private String failover(ApiClient client) throws Exception {
     String pid =
         Long.toString(Objects.requireNonNull(schedulers.get(client.status().leader())).pid());
     new ProcessBuilder("kill", "-STOP", pid).start().waitFor();
     time("status past a frozen leader", 1, 1, client::status);
     new ProcessBuilder("kill", "-CONT", pid).start().waitFor();
     Thread.sleep(8_000);
-    Objects.requireNonNull(schedulers.get(client.status().leader())).destroyForcibly();
+    String leader = client.status().leader();
+    Objects.requireNonNull(schedulers.remove(leader)).destroyForcibly();
     time("status past a killed leader", 1, 1, client::status);
+    return leader;
+  }
+
+  private void replace(String dead) throws Exception {
+    cluster = cluster.replacing(dead, "new");
+    start("new", "run-");
+    Thread.sleep(8_000);
+    time("waves replicas --replace", 1, 1, () -> command(false, "replicas", "--replace", dead, "--with", "new"));
+  }
+
+  /** One scheduler is down, and another has lost the mark that would prove its disk. */
+  private void vouch() throws Exception {
+    List<String> ids = List.copyOf(schedulers.keySet());
+    kill(ids.get(0));
+    kill(ids.get(1));
+    start(ids.get(1), "rebooted-");
+    Thread.sleep(8_000);
+    try (ApiClient client = cluster.client(LocalCluster.OPERATOR)) {
+      if (client.replica(ids.get(1)).state() != ReplicaHealth.State.WAITING) {
+        throw new IOException(ids.get(1) + " needs nobody to vouch for it");
+      }
+      time("waves replicas --vouch", 1, 1, () -> command(false, "replicas", "--vouch", ids.get(1)));
+      time("status after it", 1, 1, client::status);
+    }
   }
 
   private ProcessBuilder waves(String... args) {
