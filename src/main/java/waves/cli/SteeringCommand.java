@@ -48,7 +48,7 @@ abstract class SteeringCommand extends ClientCommand {
     if (ack.accepted()) {
       return Exit.OK;
     }
-    return ack.message().startsWith(Ack.MISFIT) ? Exit.DOES_NOT_FIT : Exit.BAD_INPUT;
+    return ack.doesNotFit() ? Exit.DOES_NOT_FIT : Exit.BAD_INPUT;
   }
 
   static void describe(Ack ack, PrintWriter out) {

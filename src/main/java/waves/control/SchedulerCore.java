@@ -134,12 +134,8 @@ public final class SchedulerCore {
     }
   }
 
-  /**
-   * Replies once the command has committed, or once this replica is known not to lead.
-   *
-   * @param veto unless empty, the command is logged as refused for this reason
-   */
-  public void command(Command command, String veto, Consumer<Reply> replyTo, double nowS) {
+  /** Replies once the command has committed, or once this replica is known not to lead. */
+  public void command(Command command, Veto veto, Consumer<Reply> replyTo, double nowS) {
     if (leader == null) {
       replyTo.accept(Reply.getDefaultInstance());
     } else {

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
+import waves.control.Veto;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
@@ -131,7 +132,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> command(Command command, String veto) {
+  public CompletableFuture<Reply> command(Command command, Veto veto) {
     var reply = new CompletableFuture<Reply>();
     intakes.prepare(command, () -> loop.call(this::knownVms), reply);
     loop.post(() -> core.command(command, veto, reply::complete, clock.nowS()));

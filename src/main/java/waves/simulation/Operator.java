@@ -15,6 +15,7 @@ import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Standing;
 import waves.control.SchedulerCore;
+import waves.control.Veto;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
@@ -68,7 +69,7 @@ final class Operator {
         (replica, core) ->
             core.command(
                 command,
-                "",
+                Veto.NONE,
                 reply -> {
                   if (reply.getResult() != Reply.Result.NOT_LEADER) {
                     carry(replica.node, node, () -> once.accept(reply));

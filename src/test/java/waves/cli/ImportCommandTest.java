@@ -85,17 +85,17 @@ class ImportCommandTest {
   @Test
   void skipsAQuarantinedHostAndTellsTwinsApartByUuid() throws IOException {
     writeWorkbook(
-          """
-          VM|Powerstate|CPUs|Memory|Provisioned MiB|VM UUID|Host
-          web|poweredOn|2|4096|51200|4201|esx-1
-          web|poweredOn|2|2048|51200|4202|esx-1
-          """,
-          """
-          Host|Cluster|in Maintenance Mode|in Quarantine Mode|#CPU|Cores per CPU|# Cores|# Memory|Memory usage %
-          esx-1|old|False|False|2|16|32|262144|40
-          esx-2|new|False|False|2|32|64|524288|3
-          esx-3|new|False|True|2|32|64|524288|3
-          """);
+        """
+        VM|Powerstate|CPUs|Memory|Provisioned MiB|VM UUID|Host
+        web|poweredOn|2|4096|51200|4201|esx-1
+        web|poweredOn|2|2048|51200|4202|esx-1
+        """,
+        """
+        Host|Cluster|in Maintenance Mode|in Quarantine Mode|#CPU|Cores per CPU|# Cores|# Memory|Memory usage %
+        esx-1|old|False|False|2|16|32|262144|40
+        esx-2|new|False|False|2|32|64|524288|3
+        esx-3|new|False|True|2|32|64|524288|3
+        """);
     assertThat(waves(RVTOOLS + "old")).isZero();
     assertThat(site().hosts())
         .extracting(Host::name, Host::cores, Host::memoryBytes)
@@ -106,7 +106,8 @@ class ImportCommandTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "VM|Powerstate|Connection state|CPUs|Memory|Host|VM ID\nHost|in Quarantine Mode|# Cores|# Memory",
+        "VM|Powerstate|Connection state|CPUs|Memory|Host|VM ID\n"
+            + "Host|in Quarantine Mode|# Cores|# Memory",
         "vInfoVMName|vInfoPowerstate|vInfoConnectionState|vInfoCPUs|vInfoMemory|vInfoHost|vInfoObjectID\n"
             + "vHostName|vHostinQuarantineMode|vHostNumCpuCores|vHostMemorySize"
       })
@@ -277,21 +278,21 @@ class ImportCommandTest {
 
   private void writeWorkbook() throws IOException {
     writeWorkbook(
-          """
-          VM|VM ID|Powerstate|CPUs|Memory|Host|Cluster|Primary IP Address|Cluster rule(s)|Cluster rule name(s)
-          web|vm-1|poweredOn|2|4096|esx-1|old|10.0.0.1|Anti Affinity, Affinity|webs, pair
-          web|vm-2|poweredOn|2|1536|esx-1|old||Anti Affinity|webs
-          db|vm-3|poweredOn|4|8192|esx-1|old|fd00::3|Affinity, Affinity|store, pair
-          log|vm-4|poweredOn|1|1024|esx-9|old||Affinity|store
-          orphan|vm-6|poweredOn
-          off|vm-5|poweredOff|1|1024|esx-1|old\
-          """,
-          """
-          Host|Cluster|in Maintenance Mode|# CPU|# Cores|# Memory
-          esx-1|old|False|2|32|262144
-          esx-2|new|False|2|64|524288
-          esx-3|new|True|2|64|524288\
-          """);
+        """
+        VM|VM ID|Powerstate|CPUs|Memory|Host|Cluster|Primary IP Address|Cluster rule(s)|Cluster rule name(s)
+        web|vm-1|poweredOn|2|4096|esx-1|old|10.0.0.1|Anti Affinity, Affinity|webs, pair
+        web|vm-2|poweredOn|2|1536|esx-1|old||Anti Affinity|webs
+        db|vm-3|poweredOn|4|8192|esx-1|old|fd00::3|Affinity, Affinity|store, pair
+        log|vm-4|poweredOn|1|1024|esx-9|old||Affinity|store
+        orphan|vm-6|poweredOn
+        off|vm-5|poweredOff|1|1024|esx-1|old\
+        """,
+        """
+        Host|Cluster|in Maintenance Mode|# CPU|# Cores|# Memory
+        esx-1|old|False|2|32|262144
+        esx-2|new|False|2|64|524288
+        esx-3|new|True|2|64|524288\
+        """);
   }
 
   private void writeWorkbook(String vms, String hosts) throws IOException {

@@ -104,7 +104,15 @@ public final class ApiBench {
   }
 
   private void start(String id, String runtime) throws IOException {
-    var start = waves("scheduler", "--id", id, "--data", folder + "/" + id, "--runtime", folder + "/" + runtime + id);
+    var start =
+        waves(
+            "scheduler",
+            "--id",
+            id,
+            "--data",
+            folder + "/" + id,
+            "--runtime",
+            folder + "/" + runtime + id);
     schedulers.put(id, start.redirectError(folder.resolve(id + ".log").toFile()).start());
   }
 
@@ -247,7 +255,11 @@ public final class ApiBench {
     cluster = cluster.replacing(dead, "new");
     start("new", "run-");
     Thread.sleep(8_000);
-    time("waves replicas --replace", 1, 1, () -> command(false, "replicas", "--replace", dead, "--with", "new"));
+    time(
+        "waves replicas --replace",
+        1,
+        1,
+        () -> command(false, "replicas", "--replace", dead, "--with", "new"));
   }
 
   /** One scheduler is down, and another has lost the mark that would prove its disk. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.Tuning;
+import waves.control.Veto;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
@@ -231,13 +232,14 @@ public final class Leader {
     }
   }
 
-  public void command(Command command, String veto, Consumer<Reply> replyTo, double nowS) {
+  public void command(Command command, Veto veto, Consumer<Reply> replyTo, double nowS) {
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
     Entry.Builder entry =
         Entry.newBuilder()
             .setCommand(command)
-            .setVeto(veto)
+            .setVeto(veto.reason())
+            .setDoesNotFit(veto.doesNotFit())
             .setCancelsExcluded(command.hasCancel());
     if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
       entry.setVeto(

@@ -79,7 +79,11 @@ final class Commands {
     } catch (Refusal refusal) {
       // It may quote the command, and the history keeps it.
       String why = Ascii.truncate(String.valueOf(refusal.getMessage()), MOST_REASON_CHARS, "...");
-      reply = Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(why);
+      reply =
+          Reply.newBuilder()
+              .setResult(Reply.Result.REFUSED)
+              .setMessage(why)
+              .setDoesNotFit(entry.getDoesNotFit());
     }
     Action action =
         Action.newBuilder()

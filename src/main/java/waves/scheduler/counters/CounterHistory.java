@@ -20,7 +20,8 @@ final class CounterHistory {
    * @param doubtS they were read at most this long before or after {@code atS}
    * @param gapsS how much of the clock's reading so far may be leaps
    */
-  record Sample(double atS, double doubtS, double gapsS, double octets, @Nullable Double migrationOctets) {}
+  record Sample(
+      double atS, double doubtS, double gapsS, double octets, @Nullable Double migrationOctets) {}
 
   private final Deque<Sample> newestFirst = new ArrayDeque<>();
 

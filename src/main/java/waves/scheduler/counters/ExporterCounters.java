@@ -44,7 +44,8 @@ public final class ExporterCounters implements CounterSource {
     return readings(page, (double) waited.toMillis() / 1000, askedS, clockS.getAsDouble());
   }
 
-  List<LinkReading> readings(String page, double waitedS, double askedS, double answeredS) throws IOException {
+  List<LinkReading> readings(String page, double waitedS, double askedS, double answeredS)
+      throws IOException {
     Map<String, Map<String, Double>> byLink = parse(page);
     if (byLink.isEmpty()) {
       throw new IOException("the page has no " + OCTETS + " with a label '" + LINK_LABEL + "'");

@@ -66,8 +66,8 @@ public final class PrometheusCounters implements CounterSource {
             migration.containsKey(link) ? samples(migration.get(link)) : Map.of();
         var history = new CounterHistory();
         samples(entry.getValue())
-            .forEach(
-                (atS, all) -> history.add(new CounterHistory.Sample(atS, 0, 0, all, ours.get(atS))));
+            .forEach((atS, all) ->
+                history.add(new CounterHistory.Sample(atS, 0, 0, all, ours.get(atS))));
         double bitsPerS = Fetcher.number(speed.path("value").path(1).asText());
         history.reading(link, bitsPerS, serverNowS).ifPresent(readings::add);
       }

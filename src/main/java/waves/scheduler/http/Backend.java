@@ -2,6 +2,7 @@ package waves.scheduler.http;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import waves.control.Veto;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
 import waves.net.Revocations;
@@ -17,12 +18,8 @@ import waves.scheduler.view.Picture;
  * or is empty because this scheduler does not lead.
  */
 public interface Backend {
-  /**
-   * Completes once the command is committed, or this scheduler is known not to lead.
-   *
-   * @param veto unless empty, the command is logged as refused for this reason
-   */
-  CompletableFuture<Reply> command(Command command, String veto);
+  /** Completes once the command is committed, or this scheduler is known not to lead. */
+  CompletableFuture<Reply> command(Command command, Veto veto);
 
   CompletableFuture<Optional<Picture>> picture();
 

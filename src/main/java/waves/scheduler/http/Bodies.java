@@ -2,6 +2,8 @@ package waves.scheduler.http;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import waves.scheduler.EventLog;
 
 /** Bounds the requests' bodies, each alone and all together. */
 final class Bodies {
@@ -14,6 +16,16 @@ final class Bodies {
   /** Room for this request's body, to be taken before it is read. */
   Quota.Share admit(Context context) {
     return mib.take(length(context) >> 20);
+  }
+
+  /** A sender that hangs up or falls silent halfway is no fault of this process. */
+  static byte[] read(Context context) {
+    try {
+      return context.bodyInputStream().readAllBytes();
+    } catch (IOException e) {
+      EventLog.info("request_cut_short", "user", Gate.caller(context).name(), "cause", e);
+      throw new Refusal(HttpStatus.BAD_REQUEST, "The request was cut short, and had no effect.");
+    }
   }
 
   /** A page on another site cannot make a browser send this type. */

@@ -40,7 +40,7 @@ final class Membership {
     JsonNode body;
     Address raft;
     try (Quota.Share _ = bodies.admit(context)) {
-      body = Json.MAPPER.readTree(context.bodyInputStream());
+      body = Json.MAPPER.readTree(Bodies.read(context));
       raft = Address.parse(body.path("raft").asText());
     } catch (JsonProcessingException | IllegalArgumentException e) {
       throw new BadInput("This is not a replacement: " + e.getMessage(), e);

@@ -2,7 +2,7 @@ package waves.scheduler.http;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
-import java.io.IOException;
+import waves.control.Veto;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -29,21 +29,21 @@ final class Steering {
     this.bodies = bodies;
   }
 
-  Ack command(Context context) throws IOException {
+  Ack command(Context context) {
     boolean json = !ApiClient.PROTOBUF.equals(context.contentType());
     if (json) {
       Bodies.requireJson(context);
     }
     try (Quota.Share _ = bodies.admit(context)) {
-      byte[] body = context.bodyInputStream().readAllBytes();
+      byte[] body = Bodies.read(context);
       leader.require();
       Command command = CommandReader.read(body, json, Gate.caller(context).name());
-      String veto = "";
+      Veto veto = Veto.NONE;
       if (command.hasEvacuate()) {
-        veto = command.getEvacuate().getAnyway() ? "" : misfit(command);
+        veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(command);
         Command.Builder logged = command.toBuilder();
         logged.getEvacuateBuilder().clearAnyway();
-        if (!veto.isEmpty()) {
+        if (!veto.equals(Veto.NONE)) {
           logged.getEvacuateBuilder().clearInventory();
         }
         command = logged.build();
@@ -63,27 +63,27 @@ final class Steering {
     return leader.paths();
   }
 
-  /** Why the evacuation would not fit. Empty if it would, or the log has the answer. */
-  private String misfit(Command command) {
+  /** Why the evacuation would not fit. None if it would, or the log has the answer. */
+  private Veto misfit(Command command) {
     try (Quota.Share _ = plans.take(1)) {
       Picture picture = leader.picture();
       Evacuate asked = command.getEvacuate();
       Site site = asked.hasInventory() ? Inventories.decode(asked.getInventory()) : picture.site();
       if (site == null
           || picture.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
-        return "";
+        return Veto.NONE;
       }
       Assessment plan =
           new Preview(site, picture.status(), picture.vms(), leader.measurements())
               .ofNewWork(asked);
-      return plan == null || plan.fits() ? "" : words(plan);
+      return plan == null || plan.fits() ? Veto.NONE : new Veto(words(plan), true);
     } catch (BadInput unknownPlace) {
-      return String.valueOf(unknownPlace.getMessage());
+      return new Veto(String.valueOf(unknownPlace.getMessage()), false);
     }
   }
 
   private static String words(Assessment plan) {
-    return "%s. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\". Either way, use a new id"
-        .formatted(Ack.MISFIT, String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
+    return "the hall does not fit. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\". Either way, use a new id"
+        .formatted(String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
   }
 }

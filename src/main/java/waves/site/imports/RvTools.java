@@ -112,17 +112,15 @@ public final class RvTools {
   }
 
   private static boolean isHeader(Row row, Table table, String sheet) {
-    return table.required().stream().allMatch(column -> shown(row.text(column), sheet).equals(column));
+    return table.required().stream()
+        .allMatch(column -> shown(row.text(column), sheet).equals(column));
   }
 
   /** The first row that names the table's first column. People put titles above it. */
   private static List<String> headings(
       Iterator<org.dhatim.fastexcel.reader.Row> lines, Table table, String sheet) {
     for (int above = 0; above <= Table.MOST_TITLE_ROWS && lines.hasNext(); above++) {
-      List<String> keys =
-          cells(lines.next()).stream()
-              .map(cell -> shown(cell, sheet))
-              .toList();
+      List<String> keys = cells(lines.next()).stream().map(cell -> shown(cell, sheet)).toList();
       if (keys.contains(table.required().getFirst())) {
         return keys;
       }

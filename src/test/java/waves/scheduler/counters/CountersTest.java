@@ -106,7 +106,8 @@ class CountersTest {
     try {
       URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
       var queries = new PrometheusCounters.Queries("out", "ours", "speed", "ifAlias");
-      List<LinkReading> readings = new PrometheusCounters(uri, queries, () -> 7).read(Duration.ZERO);
+      List<LinkReading> readings =
+          new PrometheusCounters(uri, queries, () -> 7).read(Duration.ZERO);
       assertThat(readings).containsExactly(new LinkReading("north", 1e9, 20, null, 15, 30));
     } finally {
       server.stop(0);

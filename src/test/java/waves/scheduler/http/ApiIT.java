@@ -220,6 +220,7 @@ class ApiIT {
 
     Ack refused = client.command(Command.newBuilder().setEvacuate(evacuate));
     assertThat(refused.accepted()).isFalse();
+    assertThat(refused.doesNotFit()).isTrue();
     assertThat(refused.message()).contains("no host for 1 VM", "anyway");
     assertThat(client.vms()).hasSize(14);
     String repeat = "{\"id\": \"again\", \"evacuate\": {}}";
@@ -237,6 +238,7 @@ class ApiIT {
     var evacuate = Evacuate.newBuilder().addRacks("nowhere" + "!".repeat(100_000));
     Ack refused = client.command(Command.newBuilder().setId("rack").setEvacuate(evacuate));
 
+    assertThat(refused.doesNotFit()).isFalse();
     assertThat(refused.message()).contains("no rack nowhere").hasSizeLessThan(5_000);
     assertThat(client.actions())
         .filteredOn(action -> action.id().equals("rack"))

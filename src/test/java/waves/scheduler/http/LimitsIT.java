@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.net.Address;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
@@ -92,6 +94,17 @@ class LimitsIT {
         .atMost(Duration.ofSeconds(60))
         .ignoreExceptions()
         .until(() -> first(send(1, whole)).startsWith("HTTP/1.1 400"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/commands", "/v1/replica/replace"})
+  void aRequestThatIsCutShortIsItsSendersFault(String path) throws IOException {
+    String head = "POST %s HTTP/1.1\r\nHost: s\r\nContent-Type: application/json\r\n";
+
+    var answers = send(1, head.formatted(path) + "Content-Length: 100\r\n\r\n{");
+    sockets.getFirst().shutdownOutput();
+
+    assertThat(first(answers)).startsWith("HTTP/1.1 400");
   }
 
   /** The heads of the answers to one request on each of several connections. */
