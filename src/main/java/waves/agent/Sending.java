@@ -81,6 +81,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
               .setSentBytes(copied.sentBytes())
               .setRemainingBytes(copied.remainingBytes() + stream.status().bufferedBytes())
               .setEmptyBytes(copied.emptyBytes())
+              .setSweepS(host.hypervisor().sweepS(id.vm()))
               .setRound(copied.round())
               .setDirtyBytesPerS(copied.dirtyBytesPerS()));
     });

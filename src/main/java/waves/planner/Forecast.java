@@ -24,7 +24,11 @@ public record Forecast(
   /**
    * From the spell before until this time: the share of the links' room in use, and the chatter.
    */
-  public record Spell(double untilS, double usedShare, double chatterBytesPerS) {}
+  public record Spell(double untilS, double usedShare, double chatterBytesPerS) {
+    Spell delayed(double byS) {
+      return new Spell(untilS + byS, usedShare, chatterBytesPerS);
+    }
+  }
 
   /** The time that the busiest thing of one kind needs for its own share of the bytes. */
   public record Bound(Kind kind, String name, double bytes, double timeS) {}

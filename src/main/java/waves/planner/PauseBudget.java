@@ -11,6 +11,15 @@ public final class PauseBudget {
   /** The final copy to aim for: short enough that the rest of the pause is mostly the commit. */
   public static final double SHORT_COPY_S = 0.02;
 
+  /**
+   * About this much of what is left has arrived unacknowledged, or is sent while the order to stop
+   * travels. So less being left saves nothing.
+   */
+  public static final double EARLY_COPY_S = 0.007;
+
+  /** How long a lone guest's stop is put off for a sweep to bring what is left down to that. */
+  public static final double MOST_SWEEP_WAIT_S = 0.25;
+
   /** A source times its polls to land this far inside the mark that the leader is waiting for. */
   public static final double NEAR_AIM = 0.8;
 
@@ -81,10 +90,19 @@ public final class PauseBudget {
   }
 
   /**
-   * What is usually left when a guest is stopped, as a time. Polls are timed for {@link #NEAR_AIM}
-   * of the mark, and the guest's own writes make them fall short of that.
+   * The final copy of a guest that is told to stop with so much left, as a time at its rate.
+   *
+   * @param load the share of that rate that its writes take until it stops
    */
-  static double likelyCopyS(double aimS, double load) {
+  public static double finalCopyS(double leftS, double load) {
+    return Math.max(0, leftS - EARLY_COPY_S * (1 - Math.min(1, load)));
+  }
+
+  /**
+   * What is usually left when a guest is told to stop, as a time. Polls are timed for {@link
+   * #NEAR_AIM} of the mark, and the guest's own writes make them fall short of that.
+   */
+  static double likelyLeftS(double aimS, double load) {
     return aimS * (NEAR_AIM + (1 - NEAR_AIM) * Math.min(1, load));
   }
 

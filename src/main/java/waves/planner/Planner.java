@@ -136,8 +136,7 @@ public final class Planner {
 
   private void predict(List<Job> some, double doubt) {
     var predictor =
-        new Predictor(
-            backlog, new Rates(measured, doubt, precedent.emptyShare()), trunk.workingBytesPerS());
+        new Predictor(backlog, new Rates(measured, doubt, precedent), trunk.workingBytesPerS());
     some.forEach(predictor::predict);
   }
 
@@ -154,7 +153,7 @@ public final class Planner {
       }
     }
     double floorS = memory == 0 ? 0 : memory / trunk.roomBytesPerS(0);
-    return Rehearsal.play(byStart, traffic, trunk, limits, floorS);
+    return Rehearsal.play(byStart, traffic, trunk, limits, floorS, precedent.startS());
   }
 
   private Plan toPlan() {

@@ -62,6 +62,25 @@ public final class PreCopy {
     return new Prediction(left <= finalBytes, rounds, bytes, bytes / bytesPerS, left / bytesPerS);
   }
 
+  /**
+   * The bytes of a move whose hypervisor stops going by rounds once it could send the rest in
+   * {@code sweepS}. From then on it keeps looking for dirty pages, so one that is written again
+   * while it waits goes only once.
+   */
+  static double sweptBytes(
+      double unsentBytes, Writes writes, double bytesPerS, double finalBytes, double sweepS) {
+    Prediction rounds =
+        predict(unsentBytes, writes, bytesPerS, Math.max(finalBytes, sweepS * bytesPerS));
+    double leftBytes = rounds.pauseS() * bytesPerS;
+    if (!rounds.converges() || leftBytes <= finalBytes) {
+      return rounds.bytes();
+    }
+    double timeS = writes.sweepS(leftBytes, finalBytes, bytesPerS);
+    return Double.isFinite(timeS)
+        ? rounds.bytes() - leftBytes + timeS * bytesPerS + finalBytes
+        : predict(unsentBytes, writes, bytesPerS, finalBytes).bytes();
+  }
+
   /** The rate at which rounds settle at that length: what it takes to hold a guest ready. */
   public static double holdRate(Writes writes, double windowS) {
     return windowS > 0 ? writes.dirtyAfter(windowS) / windowS : writes.bytesPerS();

@@ -9,30 +9,34 @@ import org.jspecify.annotations.Nullable;
  * What a cluster's earlier moves have shown, which no sample can.
  *
  * @param emptyShare of guests' memory, what round one sends for almost nothing
+ * @param startS how long hosts take to get ready for a move
+ * @param sweepS see {@link PreCopy#sweptBytes}
  * @param pauseOverheadS what a pause usually takes beside its final copy: the stop, the devices'
  *     state, the commit and the resume; null before the first move
  */
-public record Precedent(double emptyShare, @Nullable Double pauseOverheadS) {
-  public static final Precedent NONE = new Precedent(0, null);
+public record Precedent(
+    double emptyShare, double startS, double sweepS, @Nullable Double pauseOverheadS) {
+  public static final Precedent NONE = new Precedent(0, 0, 0, null);
 
   /** The fewest whose median ignores one that a fault made long. */
   private static final int LEAST_SWITCHOVERS = 3;
-
-  /** About this much is sent while the order to stop travels, so less being left saves nothing. */
-  private static final double EARLY_COPY_S = 0.01;
 
   /** One VM's earlier pause, and the part of it that was due to its final copy. */
   public record Switchover(long epochMs, double pauseS, double finalCopyS) {}
 
   /** Goes by the later half of the switchovers, since a cluster's first ones run on cold code. */
-  public static Precedent of(double emptyShare, List<Switchover> past) {
+  public static Precedent of(
+      double emptyShare, double startS, double sweepS, List<Switchover> past) {
     double[] overheadsS =
         past.stream()
             .sorted(Comparator.comparingLong(Switchover::epochMs).reversed())
             .limit(Math.max(LEAST_SWITCHOVERS, past.size() / 2))
-            .mapToDouble(one -> one.pauseS() - Math.max(EARLY_COPY_S, one.finalCopyS()))
+            .mapToDouble(one -> one.pauseS() - one.finalCopyS())
             .toArray();
     return new Precedent(
-        emptyShare, past.isEmpty() ? null : Math.max(0, Quantiles.median().compute(overheadsS)));
+        emptyShare,
+        startS,
+        sweepS,
+        past.isEmpty() ? null : Math.max(0, Quantiles.median().compute(overheadsS)));
   }
 }

@@ -171,7 +171,13 @@ final class Predictor {
     double filled = rates.filledBytes(leg.vm);
     double behind = own.dirtyAfter(filled / rate + waitS);
     double streams = Math.min(roomBytesPerS, limits.rackBudgetBytesPerS()) / rate;
-    double resent = PreCopy.predict(behind, slowed, rate, rate * finalS).bytes();
+    boolean throttled = slowed.bytesPerS() < rates.expected(leg.vm, rate).bytesPerS();
+    double sweepS = throttled ? 0 : rates.precedent().sweepS();
+    if (sweepS > 0 && together == 1) {
+      double leftS = slowed.sweptAfter(rate * finalS, rate, PauseBudget.MOST_SWEEP_WAIT_S) / rate;
+      finalS = Math.clamp(leftS, Math.min(finalS, PauseBudget.EARLY_COPY_S), finalS);
+    }
+    double resent = PreCopy.sweptBytes(behind, slowed, rate, rate * finalS, sweepS);
     double remainder = backlog.goals().size() > 1 ? REMAINDER_COST / Math.max(1, streams) : 0;
     leg.bytes = filled + resent * (1 + remainder * (1 - Math.min(1, load)));
     // A group's members wait for the last on little more than what holds them.
@@ -180,8 +186,9 @@ final class Predictor {
             ? rate
             : Math.min(
                 rate, Math.max(hold, PauseBudget.leastMemberBytesPerS(leg.vm, rate, together)));
+    double markS = together == 1 ? finalS : aimS(leg, slowed, stopRate, together);
     leg.finalCopyS =
-        PauseBudget.likelyCopyS(aimS(leg, slowed, stopRate, together), hold / stopRate);
+        PauseBudget.finalCopyS(PauseBudget.likelyLeftS(markS, hold / stopRate), hold / stopRate);
     return behind;
   }
 

@@ -8,9 +8,8 @@ import waves.site.Vm;
  * Each guest's writes: measured, else the operator's guess, else assumed.
  *
  * @param doubt what guesses and assumptions are multiplied by, to find the ends of a range
- * @param emptyShare of each guest's memory
  */
-record Rates(Map<String, Writes> measured, double doubt, double emptyShare) {
+record Rates(Map<String, Writes> measured, double doubt, Precedent precedent) {
   static final double ASSUMED_BYTES_PER_S = 40 * Units.MB;
   private static final double ASSUMED_HOT_SHARE = 1.0 / 3;
 
@@ -25,7 +24,7 @@ record Rates(Map<String, Writes> measured, double doubt, double emptyShare) {
 
   /** What round one sends. */
   double filledBytes(Vm vm) {
-    return (1 - emptyShare) * (double) vm.memoryBytes();
+    return (1 - precedent.emptyShare()) * (double) vm.memoryBytes();
   }
 
   boolean isGuess(Vm vm) {

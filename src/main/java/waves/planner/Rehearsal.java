@@ -79,8 +79,14 @@ final class Rehearsal {
     this.limits = limits;
   }
 
+  /** Nothing is sent until {@code startS}. Later moves get ready while earlier ones copy. */
   static Forecast play(
-      List<Job> byStart, Traffic traffic, Trunk trunk, Limits limits, double floorS) {
+      List<Job> byStart,
+      Traffic traffic,
+      Trunk trunk,
+      Limits limits,
+      double floorS,
+      double startS) {
     Rehearsal night = new Rehearsal(traffic, trunk, limits, BUSY_SHARE);
     List<Job> movable = byStart.stream().filter(job -> job.tooFast == null).toList();
     movable.forEach(night::enqueue);
@@ -91,13 +97,14 @@ final class Rehearsal {
     double streamS =
         movable.stream().flatMap(job -> job.legs.stream()).mapToDouble(Leg::timeS).sum();
     Finale finale = Finale.of(night.spells, bounds, streamS / night.nowS, night.nowS);
+    double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
-      job.startS = finale.at(job.startS);
-      job.endS = finale.at(job.endS);
+      job.startS = leadS + finale.at(job.startS);
+      job.endS = leadS + finale.at(job.endS);
     }
-    night.spells.replaceAll(finale::of);
+    night.spells.replaceAll(spell -> finale.of(spell).delayed(leadS));
     return new Forecast(
-        stopped ? Double.POSITIVE_INFINITY : finale.at(night.nowS),
+        stopped ? Double.POSITIVE_INFINITY : leadS + finale.at(night.nowS),
         floorS,
         bytes,
         night.chatterBytes,

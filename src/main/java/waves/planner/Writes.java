@@ -31,6 +31,33 @@ public record Writes(double bytesPerS, double hotBytes) {
     return dirtyBytes - (hotBytes - dirtyBytes) * Math.expm1(-bytesPerS * seconds / hotBytes);
   }
 
+  /**
+   * What is dirty after a sweep of that length, which sends only dirty pages and each as it is
+   * then. It tends to the size at which the guest dirties clean pages as fast as they are sent.
+   */
+  double sweptAfter(double dirtyBytes, double sentBytesPerS, double seconds) {
+    if (bytesPerS <= 0 || hotBytes <= 0) {
+      return Math.max(0, dirtyBytes - sentBytesPerS * seconds);
+    }
+    double excessBytes = dirtyBytes - settledBytes(sentBytesPerS);
+    return Math.max(0, dirtyBytes + excessBytes * Math.expm1(-bytesPerS * seconds / hotBytes));
+  }
+
+  /** How long such a sweep takes between two sizes: infinite if it settles above the second. */
+  double sweepS(double fromBytes, double toBytes, double sentBytesPerS) {
+    if (bytesPerS <= 0 || hotBytes <= 0) {
+      return (fromBytes - toBytes) / sentBytesPerS;
+    }
+    double excessBytes = toBytes - settledBytes(sentBytesPerS);
+    return excessBytes > 0
+        ? hotBytes / bytesPerS * Math.log1p((fromBytes - toBytes) / excessBytes)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private double settledBytes(double sentBytesPerS) {
+    return hotBytes * (1 - sentBytesPerS / bytesPerS);
+  }
+
   /** The same guest slowed by a share from 0 to 1. */
   public Writes throttled(double throttle) {
     return new Writes(bytesPerS * (1 - throttle), hotBytes);

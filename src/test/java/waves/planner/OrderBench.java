@@ -39,7 +39,8 @@ final class OrderBench {
     budgetBytesPerS = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
     Backlog backlog = Backlog.of(site, 0);
     units = Job.of(backlog);
-    units.forEach(new Predictor(backlog, new Rates(Map.of(), 1, 0), budgetBytesPerS)::predict);
+    units.forEach(
+        new Predictor(backlog, new Rates(Map.of(), 1, Precedent.NONE), budgetBytesPerS)::predict);
   }
 
   public static void main(String[] folders) throws IOException, InterruptedException {

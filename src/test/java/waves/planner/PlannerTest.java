@@ -10,6 +10,7 @@ import static waves.site.Units.GIB;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class PlannerTest {
     Assessment blind = hall.assess();
     Assessment taught =
         Assessment.of(
-            Backlog.of(hall.site(), 0), hall.measured, Map.of(), new Precedent(0.75, 0.05));
+            Backlog.of(hall.site(), 0), hall.measured, Map.of(), new Precedent(0.75, 0, 0, 0.057));
     assertThat(taught.sentBytes()).isEqualTo(blind.sentBytes() / 4);
     assertThat(blind.waves().stream().flatMap(wave -> wave.moves().stream()))
         .allMatch(move -> move.pauseS() == null);
@@ -66,6 +67,24 @@ class PlannerTest {
   }
 
   @Test
+  void aSweepShortensTheLonePausesAndTheFirstStartDelaysTheEnd() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("calm", "a0", "", 0, 0);
+    hall.addWriter("left", "a0", "pair", 0, 0);
+    hall.addWriter("right", "a0", "pair", 0, 0);
+    Assessment taught =
+        Assessment.of(
+            Backlog.of(hall.site(), 0), hall.measured, Map.of(), new Precedent(0, 2, 1, 0.057));
+    assertThat(taught.timeS())
+        .isCloseTo(Objects.requireNonNull(hall.assess().timeS()) + 2, within(0.11));
+    assertThat(taught.waves().stream().flatMap(wave -> wave.moves().stream()))
+        .hasSize(3)
+        .allSatisfy(move ->
+            assertThat(move.pauseS())
+                .isCloseTo(move.vm().equals("calm") ? 0.057 : 0.09, within(1e-9)));
+  }
+
+  @Test
   void aPausesOverheadIsThatOfTheLaterMovesWhateverTheirFinalCopies() {
     List<Precedent.Switchover> past =
         List.of(
@@ -74,11 +93,11 @@ class PlannerTest {
             new Precedent.Switchover(4, 3, 0.02),
             new Precedent.Switchover(2, 0.06, 0.02),
             new Precedent.Switchover(3, 0.032, 0.02));
-    assertThat(Precedent.of(0, past).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
-    var nothingLeft = new Precedent.Switchover(1, 0.022, 0);
-    assertThat(Precedent.of(0, List.of(nothingLeft)).pauseOverheadS())
+    assertThat(Precedent.of(0, 0, 0, past).pauseOverheadS()).isCloseTo(0.012, within(1e-9));
+    var nothingLeft = new Precedent.Switchover(1, 0.012, 0);
+    assertThat(Precedent.of(0, 0, 0, List.of(nothingLeft)).pauseOverheadS())
         .isCloseTo(0.012, within(1e-9));
-    assertThat(Precedent.of(0, List.of())).isEqualTo(Precedent.NONE);
+    assertThat(Precedent.of(0, 0, 0, List.of())).isEqualTo(Precedent.NONE);
   }
 
   @Test

@@ -34,6 +34,30 @@ class PreCopyTest {
     assertThat(prediction.bytes()).isCloseTo(sent, withinPercentage(5));
   }
 
+  /** Against a sweep played in small steps. All figures are in MB. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3, 128", "25, 128", "33, 16"})
+  void aSweepSendsWhatIsDirtyAndWhatIsDirtiedMeanwhile(double mbPerS, double hot) {
+    Writes writes = new Writes(mbPerS, hot);
+    double stepS = 1e-4;
+    double left = 15;
+    double timeS = 0;
+    for (; left > 4; timeS += stepS) {
+      left = writes.dirtyAfter(left, stepS) - 32 * stepS;
+    }
+    assertThat(writes.sweptAfter(15, 32, timeS)).isCloseTo(4, within(0.01));
+    assertThat(PreCopy.sweptBytes(15, writes, 32, 4, 1)).isCloseTo(32 * timeS + 4, within(0.02));
+  }
+
+  @Test
+  void withNoSweepOrOneThatCannotEndAMoveGoesByRounds() {
+    Writes writes = new Writes(40, 16);
+    for (double finalBytes : new double[] {0.5, 10}) {
+      assertThat(PreCopy.sweptBytes(256, writes, 32, finalBytes, finalBytes < 1 ? 1 : 0))
+          .isEqualTo(PreCopy.predict(256, writes, 32, finalBytes).bytes());
+    }
+  }
+
   @Test
   void aGuestThatOutrunsItsStreamDoesNotConverge() {
     assertThat(PreCopy.predict(508, new Writes(76.5, 256), 64, 0.3 * 64).converges()).isFalse();

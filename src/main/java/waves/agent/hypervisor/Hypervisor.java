@@ -47,6 +47,14 @@ public interface Hypervisor extends Closeable {
   Progress progress(String vm) throws IOException;
 
   /**
+   * Once it could send what it knows of in this time, the VM's sending keeps looking for dirty
+   * pages. It is 0 for one that looks only between rounds.
+   */
+  default double sweepS(String vm) throws IOException {
+    return 0;
+  }
+
+  /**
    * Slows a guest that is being sent, until this is called with 0 or the sending ends. A driver may
    * refuse a throttle that it was not told to {@linkplain #expectThrottle expect}.
    */

@@ -148,6 +148,11 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
     }
   }
 
+  /** A throttled copy is spared most of its looks. */
+  double sweepS() {
+    return canThrottle() ? 0 : NEAR_MS / 1000.0;
+  }
+
   boolean canThrottle() {
     return watchdog != null;
   }

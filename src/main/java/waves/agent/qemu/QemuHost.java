@@ -77,6 +77,11 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
+  public double sweepS(String vm) throws IOException {
+    return of(vm).outgoing().sweepS();
+  }
+
+  @Override
   public void throttle(String vm, double percent) throws IOException {
     of(vm).throttle(percent);
   }

@@ -12,6 +12,7 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.planner.Move;
 import waves.planner.Pace;
+import waves.planner.PauseBudget;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -73,12 +74,15 @@ final class Flight implements Move {
   /** It was fit to stop at the latest review, and had to wait for its turn or for the log. */
   boolean deferred;
 
+  /** When it was first fit to stop. */
+  private double fitAtS = NEVER;
+
   double slowLogSinceS = NEVER;
   double orderedAtS = NEVER;
   double firstOrderedAtS = NEVER;
   double giveUpS;
 
-  /** What was left when it was ordered to stop, as a time at its leased rate. */
+  /** How long its final copy was to take, by what was left when it was ordered to stop. */
   double finalCopyS = Double.NaN;
 
   double committingSinceS = NEVER;
@@ -185,6 +189,26 @@ final class Flight implements Move {
         && round > 0
         && pace.stopBelowBytes() > 0
         && remainingBytes <= pace.stopBelowBytes();
+  }
+
+  /**
+   * What its source should report at once. A sweep shrinks what is left at a steady pace, where
+   * rounds do so ever more slowly, so a lone guest's final copy can cheaply be brought to nothing.
+   */
+  double markBytes() {
+    return sweepS() > 0 && commitsAlone()
+        ? Math.min(pace.stopBelowBytes(), PauseBudget.EARLY_COPY_S * pace.bytesPerS())
+        : pace.stopBelowBytes();
+  }
+
+  /** For a move that is fit to stop: when it should, if no later report reaches its mark. */
+  double stopDueAtS(double nowS) {
+    fitAtS = Math.min(fitAtS, nowS);
+    return remainingBytes <= markBytes() ? nowS : fitAtS + PauseBudget.MOST_SWEEP_WAIT_S;
+  }
+
+  double sweepS() {
+    return sent.getProgress().getSweepS();
   }
 
   boolean commitsAlone() {

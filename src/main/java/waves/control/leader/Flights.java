@@ -30,6 +30,8 @@ final class Flights {
   /** Only its source can tell a new leader when a guest stopped. */
   private static final double SOURCE_AWAITED_S = 1;
 
+  final Habits habits = new Habits();
+
   private final long term;
   private final Ledger ledger;
   private final Outbox outbox;
@@ -121,11 +123,13 @@ final class Flights {
       if (flight == null || !Attempts.awaits(flight.attempt, session.host)) {
         continue;
       }
+      Stage before = flight.stage();
       urgency =
           urgency.or(
               flight.sender.host.equals(session.host)
                   ? hearSource(flight, report, part, settle, nowS)
                   : hearDestination(flight, part, settle, nowS));
+      habits.note(flight, before, nowS);
     }
     if (settle.getAttemptsCount() > 0) {
       settle.setHost(session.host).setIncarnation(session.incarnation);

@@ -97,7 +97,7 @@ final class Granter {
         || last.getCopy() != copy
         || last.getThrottle() != throttle
         || last.getExpectsThrottle() != flight.pace.expectsThrottle()
-        || last.getNearBytes() != flight.pace.stopBelowBytes()
+        || last.getNearBytes() != flight.markBytes()
         || last.getStopForS() != stopForS) {
       Order.Builder order =
           Order.newBuilder()
@@ -105,7 +105,7 @@ final class Granter {
               .setCopy(copy)
               .setThrottle(throttle)
               .setExpectsThrottle(flight.pace.expectsThrottle())
-              .setNearBytes(flight.pace.stopBelowBytes())
+              .setNearBytes(flight.markBytes())
               .setStopForS(stopForS);
       for (LaneLease lane : flight.lanes) {
         if (lane.stated != null) {

@@ -61,6 +61,10 @@ public final class LeaderView {
     return dispatcher;
   }
 
+  public Habits habits() {
+    return flights.habits;
+  }
+
   public double nowS() {
     return nowS;
   }

@@ -14,6 +14,7 @@ import waves.control.proto.Commit;
 import waves.control.proto.Entry;
 import waves.control.proto.Step;
 import waves.planner.Move.Stage;
+import waves.planner.PauseBudget;
 
 /**
  * Orders switchovers and decides them, for one VM or a whole declared group. An order is not
@@ -146,7 +147,8 @@ final class Switchovers {
       }
       callOff(unit, whole);
     } else if (whole && isFitToStop(unit, landings.copyS(limitS, nowS), nowS)) {
-      return order(unit, limitS, nowS);
+      double stopAtS = unit.getFirst().stopDueAtS(nowS);
+      return nowS < stopAtS ? stopAtS : order(unit, limitS, nowS);
     }
     return Flight.NEVER;
   }
@@ -157,7 +159,10 @@ final class Switchovers {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
         flight.firstOrderedAtS = Math.min(flight.firstOrderedAtS, nowS);
-        flight.finalCopyS = flight.remainingBytes() / flight.leasedBytesPerS();
+        double bytesPerS = flight.leasedBytesPerS();
+        flight.finalCopyS =
+            PauseBudget.finalCopyS(
+                flight.remainingBytes() / bytesPerS, flight.dirtyBytesPerS() / bytesPerS);
         flight.giveUpS = landings.giveUpS(limitS, nowS);
         toGrant.add(flight.sender);
       }

@@ -8,9 +8,17 @@ import java.util.List;
  * @param wanted how many VMs are in the hall that is being emptied
  * @param guests those that have been sampled
  * @param emptyShare of the memory that first rounds have passed
+ * @param startS the usual time from a move's admission until its hosts are ready to copy
+ * @param sweepS the hypervisors keep looking for dirty pages once they could send the rest in this
+ *     time; 0 if they look only between rounds
  */
 public record Measurements(
-    int wanted, List<Guest> guests, List<Status.LinkStatus> links, double emptyShare) {
+    int wanted,
+    List<Guest> guests,
+    List<Status.LinkStatus> links,
+    double emptyShare,
+    double startS,
+    double sweepS) {
   /** A guest's write rate and hot set. */
   public record Guest(String vm, double dirtyBytesPerS, double hotBytes) {}
 }

@@ -39,7 +39,12 @@ public final class Preview {
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
     this.status = status;
     vms.forEach(vm -> known.put(vm.vm(), vm));
-    precedent = Precedent.of(measurements.emptyShare(), switchovers(vms));
+    precedent =
+        Precedent.of(
+            measurements.emptyShare(),
+            measurements.startS(),
+            measurements.sweepS(),
+            switchovers(vms));
     measurements
         .guests()
         .forEach(g -> measured.put(g.vm(), new Writes(g.dirtyBytesPerS(), g.hotBytes())));

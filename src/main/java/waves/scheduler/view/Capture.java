@@ -93,11 +93,13 @@ public final class Capture {
   public Supplier<Measurements> measurements() {
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
-      return () -> new Measurements(0, List.of(), List.of(), 0);
+      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0);
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Dispatcher.Measured>> known = dispatcher.measured();
     double emptyShare = dispatcher.emptyShare();
+    double startS = view.habits().startS();
+    double sweepS = view.habits().sweepS();
     String hall = ledger.fleet().site().evacuation().from();
     List<Status.LinkStatus> links = links();
     return () -> {
@@ -114,7 +116,7 @@ public final class Capture {
           }
         }
       }
-      return new Measurements(wanted, guests, links, emptyShare);
+      return new Measurements(wanted, guests, links, emptyShare, startS, sweepS);
     };
   }
 

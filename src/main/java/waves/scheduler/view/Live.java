@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.Habits;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Step;
@@ -16,7 +17,8 @@ record Live(
     double nowS,
     Collection<Move> moves,
     List<LeaderView.Unsettled> unsettled,
-    List<LeaderView.LinkLeases> links) {
+    List<LeaderView.LinkLeases> links,
+    Habits habits) {
 
   static Live of(LeaderView view) {
     return new Live(
@@ -25,7 +27,8 @@ record Live(
         view.nowS(),
         view.moves(),
         view.unsettled(),
-        view.links());
+        view.links(),
+        view.habits());
   }
 
   /** What a replica can guess with no word from any agent. */
@@ -34,6 +37,6 @@ record Live(
         ledger.attempts().all().stream()
             .map(attempt -> new LeaderView.Unsettled(attempt, Step.COPYING, Step.PREPARED, 0))
             .toList();
-    return new Live(ledger, null, 0, List.of(), unsettled, List.of());
+    return new Live(ledger, null, 0, List.of(), unsettled, List.of(), new Habits());
   }
 }

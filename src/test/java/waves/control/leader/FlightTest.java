@@ -3,11 +3,16 @@ package waves.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Progress;
 import waves.control.proto.Step;
+import waves.planner.Move.Stage;
+import waves.planner.Pace;
+import waves.planner.PauseBudget;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -21,6 +26,53 @@ class FlightTest {
         new Session("a0", 1),
         new Session("b0", 1),
         0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 15, 10.1", "1, 15, 10.25", "1, 7, 10.1"})
+  void aStopWaitsForASweepToReachItsMarkButNotForLong(double sweepS, double left, double dueAtS) {
+    Flight flight = flight();
+    flight.pace = new Pace(1000, 0, 20, false);
+    flight.hearSource(copying(sweepS, 20), 10);
+    assertThat(flight.stopDueAtS(10)).isEqualTo(10 + sweepS * PauseBudget.MOST_SWEEP_WAIT_S);
+    flight.hearSource(copying(sweepS, left), 10.1);
+    assertThat(flight.stopDueAtS(10.1)).isEqualTo(dueAtS);
+  }
+
+  @Test
+  void aMemberOfAGroupKeepsTheDispatchersMark() {
+    Flight flight = flight();
+    flight.vm = new Vm("vm", "a0", 1, 1, "", "pair", "", 1, 0, null, null, List.of());
+    flight.pace = new Pace(1000, 0, 20, false);
+    flight.hearSource(copying(1, 20), 10);
+    assertThat(flight.markBytes()).isEqualTo(20);
+    assertThat(flight.stopDueAtS(10)).isEqualTo(10);
+  }
+
+  @Test
+  void habitsAreTheMedianStartAndTheLatestUnthrottledSweep() {
+    var habits = new Habits();
+    for (double readyAtS : new double[] {0.1, 5, 0.2}) {
+      Flight flight = flight();
+      flight.hearSource(AttemptReport.newBuilder().setAttempt(1).setStep(Step.ASSIGNED).build(), 0);
+      flight.hearDestination(AttemptReport.newBuilder().setStep(Step.PREPARED).build());
+      habits.note(flight, Stage.PREPARING, readyAtS);
+      boolean throttled = readyAtS == 0.2;
+      flight.pace = new Pace(1000, 0, 20, throttled);
+      flight.hearSource(copying(throttled ? 0 : 1, 20), 9);
+      habits.note(flight, Stage.STANDBY, 9);
+    }
+    assertThat(habits.startS()).isEqualTo(0.2);
+    assertThat(habits.sweepS()).isEqualTo(1);
+  }
+
+  private static AttemptReport copying(double sweepS, double leftBytes) {
+    var progress = Progress.newBuilder().setRound(2).setSweepS(sweepS).setRemainingBytes(leftBytes);
+    return AttemptReport.newBuilder()
+        .setAttempt(1)
+        .setStep(Step.COPYING)
+        .setProgress(progress)
+        .build();
   }
 
   @ParameterizedTest

@@ -68,6 +68,7 @@ final class QemuDriverIT extends HypervisorContract {
   void theGuestFindsItsMemoryIntactAndEmptyPagesAreCounted() throws IOException {
     copyAndHold(source, destination);
     assertThat(source.progress(VM).emptyBytes()).isBetween(16L << 20, 17L << 20);
+    assertThat(source.sweepS(VM)).isEqualTo(1);
     source.stopAndFinish(VM);
     destination.awaitFullState(VM);
     destination.resume(VM);
