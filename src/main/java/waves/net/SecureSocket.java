@@ -6,6 +6,7 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +14,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -48,8 +51,29 @@ public final class SecureSocket implements Closeable {
       parameters.setApplicationProtocols(new String[] {PRESSED});
     }
     tls.setSSLParameters(parameters);
-    tls.startHandshake();
+    shakeHands();
     peer = Identity.of(tls.getSession());
+  }
+
+  /**
+   * Runs on a thread that the kernel can set aside. A virtual one would keep its carrier through
+   * all the curve arithmetic, and the messages of a switchover would wait behind it.
+   */
+  private void shakeHands() throws IOException {
+    var handshake =
+        new FutureTask<>(() -> {
+          tls.startHandshake();
+          return true;
+        });
+    Thread.ofPlatform().daemon().name("handshake").start(handshake);
+    try {
+      handshake.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   /**

@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +73,27 @@ class ConnectionTest {
       assertThat(client.events.take()).isEqualTo("again");
     }
     assertThat(client.events.take()).startsWith("closed");
+  }
+
+  @Test
+  void neitherEndShakesHandsOnAThreadThatCarriesMessages() throws Exception {
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    Predicate<Identity> noted =
+        _ -> {
+          threads.add(Thread.currentThread());
+          return true;
+        };
+    acceptor.close();
+    acceptor = new Acceptor(new Address("127.0.0.1", 0), 4);
+    acceptor.start(
+        Credentials.load(folder, SERVER).context(noted),
+        Thread.ofVirtual().factory(),
+        Connection.handler(StringValue.parser(), server));
+    clientContext = Credentials.load(folder, CLIENT).context(noted);
+    try (Redialer _ = redial(new End(), false)) {
+      server.connections.take();
+    }
+    assertThat(threads).hasSize(2).noneMatch(Thread::isVirtual);
   }
 
   @Test
