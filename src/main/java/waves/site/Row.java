@@ -3,11 +3,14 @@ package waves.site;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
 /** One row of a {@link Table}. A bad cell is reported, and reads as a harmless value. */
 public final class Row {
+  private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
   private final Place place;
   private final List<String> cells;
   private final Map<String, Integer> columns;
@@ -41,7 +44,7 @@ public final class Row {
   /** A figure that is always whole, so that 4,096 and 4.096 can only be thousands. */
   public double whole(String column) {
     String text = text(column);
-    boolean grouped = text.matches("[1-9]\\d{0,2}[.,]\\d{3}");
+    boolean grouped = THOUSANDS.matcher(text).matches();
     return numbers.parse(place, column, grouped ? text.replaceAll("[.,]", "") : text);
   }
 

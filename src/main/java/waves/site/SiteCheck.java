@@ -188,7 +188,7 @@ public final class SiteCheck {
     if (!first.equals(name)) {
       problems.add(
           place,
-          "%s %s differs from %s only in letter case, spacing or form"
+          "%s %s differs from %s only in letter case, spacing, form or a full stop"
               .formatted(column, quote(name), quote(first)));
     }
   }

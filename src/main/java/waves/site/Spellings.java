@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
-/** The labels of one column, where some differ only in letter case, spacing or Unicode form. */
+/** The labels of one column, where some differ only in letter case, spacing, Unicode form or a final full stop. */
 final class Spellings {
   private final Map<String, String> firstByKey = new HashMap<>();
   private final Map<String, String> firstByLabel = new HashMap<>();
@@ -19,6 +19,6 @@ final class Spellings {
 
   private static String key(String label) {
     String plain = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-    return CharMatcher.whitespace().trimAndCollapseFrom(plain, ' ');
+    return CharMatcher.whitespace().trimAndCollapseFrom(plain, ' ').replaceFirst("[.]+$", "");
   }
 }

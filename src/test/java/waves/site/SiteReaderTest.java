@@ -91,6 +91,9 @@ class SiteReaderTest {
     assertThatThrownBy(
             () -> vms("vm,host,memory_gib,vcpus,affinity_group\na,a-1,1,1,db\nb,a-1,1,1,DB\n"))
         .hasMessageContaining("only in letter case");
+    assertThatThrownBy(
+            () -> vms("vm,host,memory_gib,vcpus,affinity_group\na,a-1,1,1,db\nb,a-1,1,1,db.\n"))
+        .hasMessageContaining("\"db.\" differs from \"db\"");
   }
 
   @Test

@@ -127,8 +127,8 @@ public final class FlowRecords {
     } else {
       used++;
       var pair = new Pair(from.iterator().next(), to.iterator().next());
-      count(row, pair, row.number(dialect.bytes()));
-      count(row, new Pair(pair.to(), pair.from()), row.number(dialect.bytesBack(), 0));
+      count(row, pair, row.whole(dialect.bytes()));
+      count(row, new Pair(pair.to(), pair.from()), row.text(dialect.bytesBack()).isEmpty() ? 0 : row.whole(dialect.bytesBack()));
     }
   }
 
