@@ -102,20 +102,14 @@ public record Assessment(
         backlog.site().vms().stream().filter(vm -> backlog.goals().containsKey(vm.name())).toList();
     List<Vm> unmeasured = moving.stream().filter(vm -> !measured.containsKey(vm.name())).toList();
     long guessed = unmeasured.stream().filter(vm -> vm.dirtyBytesPerS() != null).count();
-    long deadlineEpochMs = backlog.controls().deadlineEpochMs();
-    long startEpochMs = Math.max(backlog.epochMs(), backlog.controls().startEpochMs());
-    double deadlineS =
-        deadlineEpochMs == 0 ? Double.POSITIVE_INFINITY : (deadlineEpochMs - startEpochMs) / 1e3;
-    boolean ends = Double.isFinite(forecast.timeS()) && forecast.chokedS() == 0;
-    boolean inTime = ends && forecast.timeS() <= deadlineS;
-    boolean fits = moving.isEmpty() || (inTime && plan.blocked().isEmpty());
+    double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double withHeadersS = Headers.timeS(backlog.site(), forecast, memoryBytes);
     Trunk trunk = new Trunk(backlog, links);
-    Advice advice = new Advice(plan, trunk, deadlineS);
+    Fit fit = Fit.of(plan, trunk);
     return new Assessment(
-        fits,
-        fits && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) > deadlineS,
+        fit.fits(),
+        fit.fits() && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) > deadlineS,
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
         rounded(ranged.earliestS()),
@@ -130,8 +124,8 @@ public record Assessment(
         (double) guessed / Math.max(1, moving.size()),
         backlog.site().crossings().stream().allMatch(link -> links.containsKey(link.name())),
         precedent.emptyShare(),
-        advice.binds(),
-        fits ? List.of() : advice.remedies(),
+        fit.binds(),
+        fit.remedies(),
         plan.blocked(),
         plan.units().stream().filter(Unit::split).map(Unit::name).toList(),
         plan.units().stream()

@@ -74,7 +74,15 @@ public final class Planner {
    */
   public static Plan plan(
       Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
-    return new Planner(backlog, measured, links, Precedent.NONE).toPlan();
+    return plan(backlog, measured, links, Precedent.NONE);
+  }
+
+  static Plan plan(
+      Backlog backlog,
+      Map<String, Writes> measured,
+      Map<String, LinkState> links,
+      Precedent precedent) {
+    return new Planner(backlog, measured, links, precedent).toPlan();
   }
 
   /** As {@link #plan}, and rehearses the same plan for both ends of the range. */

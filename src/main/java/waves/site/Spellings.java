@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
-/** The labels of one column, where some differ only in letter case, spacing, Unicode form or a final full stop. */
+/**
+ * The labels of one column, where some differ only in letter case, spacing, Unicode form or a final
+ * full stop.
+ */
 final class Spellings {
   private final Map<String, String> firstByKey = new HashMap<>();
   private final Map<String, String> firstByLabel = new HashMap<>();

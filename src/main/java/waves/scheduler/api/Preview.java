@@ -15,6 +15,7 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Controls;
+import waves.planner.Fit;
 import waves.planner.Goal;
 import waves.planner.LinkState;
 import waves.planner.Precedent;
@@ -59,13 +60,24 @@ public final class Preview {
   /** The plan for emptying the whole hall from here. */
   public Assessment ofHall() {
     Evacuate everything = Evacuate.getDefaultInstance();
-    return assess(goals(everything), everything);
+    return Assessment.of(backlog(goals(everything), everything), measured, links, precedent);
   }
 
   /** The plan for all that would be due after this request, or null if it adds no VM. */
   public @Nullable Assessment ofNewWork(Evacuate request) {
+    Backlog backlog = newWork(request);
+    return backlog == null ? null : Assessment.of(backlog, measured, links, precedent);
+  }
+
+  /** The verdict alone of {@link #ofNewWork}, which is quicker. */
+  public @Nullable Fit fitOfNewWork(Evacuate request) {
+    Backlog backlog = newWork(request);
+    return backlog == null ? null : Fit.of(backlog, measured, links, precedent);
+  }
+
+  private @Nullable Backlog newWork(Evacuate request) {
     Map<String, Goal> goals = goals(request);
-    return goals.keySet().stream().allMatch(this::isDue) ? null : assess(goals, request);
+    return goals.keySet().stream().allMatch(this::isDue) ? null : backlog(goals, request);
   }
 
   private static List<Precedent.Switchover> switchovers(List<VmStatus> vms) {
@@ -173,7 +185,7 @@ public final class Preview {
     return now != null && site.evacuation().to().equals(now.dueIn());
   }
 
-  private Assessment assess(Map<String, Goal> goals, Evacuate request) {
+  private Backlog backlog(Map<String, Goal> goals, Evacuate request) {
     long now = status.epochMs();
     Long setStart = status.startEpochMs();
     long start =
@@ -193,7 +205,6 @@ public final class Preview {
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()));
-    return Assessment.of(
-        new Backlog(site, goals, Map.of(), controls, start), measured, links, precedent);
+    return new Backlog(site, goals, Map.of(), controls, start);
   }
 }

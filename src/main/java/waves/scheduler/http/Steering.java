@@ -7,7 +7,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
-import waves.planner.Assessment;
+import waves.planner.Fit;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Paths;
@@ -73,16 +73,16 @@ final class Steering {
           || picture.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
         return Veto.NONE;
       }
-      Assessment plan =
+      Fit plan =
           new Preview(site, picture.status(), picture.vms(), leader.measurements())
-              .ofNewWork(asked);
+              .fitOfNewWork(asked);
       return plan == null || plan.fits() ? Veto.NONE : new Veto(words(plan), true);
     } catch (BadInput unknownPlace) {
       return new Veto(String.valueOf(unknownPlace.getMessage()), false);
     }
   }
 
-  private static String words(Assessment plan) {
+  private static String words(Fit plan) {
     return "the hall does not fit. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\". Either way, use a new id"
         .formatted(String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
   }

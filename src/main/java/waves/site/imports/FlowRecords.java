@@ -128,7 +128,10 @@ public final class FlowRecords {
       used++;
       var pair = new Pair(from.iterator().next(), to.iterator().next());
       count(row, pair, row.whole(dialect.bytes()));
-      count(row, new Pair(pair.to(), pair.from()), row.text(dialect.bytesBack()).isEmpty() ? 0 : row.whole(dialect.bytesBack()));
+      count(
+          row,
+          new Pair(pair.to(), pair.from()),
+          row.text(dialect.bytesBack()).isEmpty() ? 0 : row.whole(dialect.bytesBack()));
     }
   }
 

@@ -1,0 +1,39 @@
+package waves.planner;
+
+import java.util.List;
+import java.util.Map;
+import waves.site.Vm;
+
+/**
+ * The verdict of an {@link Assessment}, for a caller that needs neither its range nor its moves.
+ */
+public record Fit(boolean fits, List<String> binds, List<String> remedies) {
+  /** The arguments are those of {@link Planner#plan}. */
+  public static Fit of(
+      Backlog backlog,
+      Map<String, Writes> measured,
+      Map<String, LinkState> links,
+      Precedent precedent) {
+    return of(Planner.plan(backlog, measured, links, precedent), new Trunk(backlog, links));
+  }
+
+  static Fit of(Plan plan, Trunk trunk) {
+    Backlog backlog = plan.backlog();
+    Forecast forecast = plan.forecast();
+    double deadlineS = deadlineS(backlog);
+    boolean ends = Double.isFinite(forecast.timeS()) && forecast.chokedS() == 0;
+    boolean inTime = ends && forecast.timeS() <= deadlineS;
+    boolean idle =
+        backlog.site().vms().stream().map(Vm::name).noneMatch(backlog.goals()::containsKey);
+    boolean fits = idle || (inTime && plan.blocked().isEmpty());
+    Advice advice = new Advice(plan, trunk, deadlineS);
+    return new Fit(fits, advice.binds(), fits ? List.of() : advice.remedies());
+  }
+
+  /** From the start; infinite where there is none. */
+  static double deadlineS(Backlog backlog) {
+    long deadlineEpochMs = backlog.controls().deadlineEpochMs();
+    long startEpochMs = Math.max(backlog.epochMs(), backlog.controls().startEpochMs());
+    return deadlineEpochMs == 0 ? Double.POSITIVE_INFINITY : (deadlineEpochMs - startEpochMs) / 1e3;
+  }
+}
