@@ -89,13 +89,9 @@ public final class PauseBudget {
         topBytesPerS / (2 * members), leastFinalBytes(vm) / (MOST_GROUP_STRETCH * SHORT_COPY_S));
   }
 
-  /**
-   * The final copy of a guest that is told to stop with so much left, as a time at its rate.
-   *
-   * @param load the share of that rate that its writes take until it stops
-   */
-  public static double finalCopyS(double leftS, double load) {
-    return Math.max(0, leftS - EARLY_COPY_S * (1 - Math.min(1, load)));
+  /** The final copy of a guest that is told to stop with so much left, as a time at its rate. */
+  public static double finalCopyS(double leftS) {
+    return Math.max(0, leftS - EARLY_COPY_S);
   }
 
   /**

@@ -187,8 +187,7 @@ final class Predictor {
             : Math.min(
                 rate, Math.max(hold, PauseBudget.leastMemberBytesPerS(leg.vm, rate, together)));
     double markS = together == 1 ? finalS : aimS(leg, slowed, stopRate, together);
-    leg.finalCopyS =
-        PauseBudget.finalCopyS(PauseBudget.likelyLeftS(markS, hold / stopRate), hold / stopRate);
+    leg.finalCopyS = PauseBudget.finalCopyS(PauseBudget.likelyLeftS(markS, hold / stopRate));
     return behind;
   }
 

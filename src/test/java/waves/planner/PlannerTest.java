@@ -48,10 +48,7 @@ class PlannerTest {
 
   @Test
   void earlierMovesCorrectTheBytesAndGiveThePauses() {
-    Hall hall = Hall.of(1, 1);
-    hall.addWriter("calm", "a0", "", 0, 0);
-    hall.addWriter("left", "a0", "pair", 0, 0);
-    hall.addWriter("right", "a0", "pair", 0, 0);
+    Hall hall = oneAloneAndAPair();
     Assessment blind = hall.assess();
     Assessment taught =
         Assessment.of(
@@ -68,10 +65,7 @@ class PlannerTest {
 
   @Test
   void aSweepShortensTheLonePausesAndTheFirstStartDelaysTheEnd() {
-    Hall hall = Hall.of(1, 1);
-    hall.addWriter("calm", "a0", "", 0, 0);
-    hall.addWriter("left", "a0", "pair", 0, 0);
-    hall.addWriter("right", "a0", "pair", 0, 0);
+    Hall hall = oneAloneAndAPair();
     Assessment taught =
         Assessment.of(
             Backlog.of(hall.site(), 0), hall.measured, Map.of(), new Precedent(0, 2, 1, 0.057));
@@ -82,6 +76,14 @@ class PlannerTest {
         .allSatisfy(move ->
             assertThat(move.pauseS())
                 .isCloseTo(move.vm().equals("calm") ? 0.057 : 0.09, within(1e-9)));
+  }
+
+  private static Hall oneAloneAndAPair() {
+    Hall hall = Hall.of(1, 1);
+    hall.addWriter("calm", "a0", "", 0, 0);
+    hall.addWriter("left", "a0", "pair", 0, 0);
+    hall.addWriter("right", "a0", "pair", 0, 0);
+    return hall;
   }
 
   @Test

@@ -159,10 +159,8 @@ final class Switchovers {
       for (Flight flight : unit) {
         flight.orderedAtS = nowS;
         flight.firstOrderedAtS = Math.min(flight.firstOrderedAtS, nowS);
-        double bytesPerS = flight.leasedBytesPerS();
         flight.finalCopyS =
-            PauseBudget.finalCopyS(
-                flight.remainingBytes() / bytesPerS, flight.dirtyBytesPerS() / bytesPerS);
+            PauseBudget.finalCopyS(flight.remainingBytes() / flight.leasedBytesPerS());
         flight.giveUpS = landings.giveUpS(limitS, nowS);
         toGrant.add(flight.sender);
       }
