@@ -39,7 +39,7 @@ final class Packer {
   private static final double LASTING_SHARE = 0.25;
 
   /** A group whose hot sets are full loses nothing by a delay, but must not wait all night. */
-  private static final double LEAST_BILLED_SHARE = 0.3;
+  private static final double LEAST_BILLED_SHARE = 0.1;
 
   /** Rate is kept this long for a member of a group whose lanes are not open yet. */
   private static final double PROMISE_S = 0.3;
