@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import waves.planner.Directives.Sampling;
 import waves.planner.Estate;
+import waves.planner.Unit;
 import waves.planner.Writes;
 import waves.site.Vm;
 
@@ -68,6 +69,14 @@ final class Sampler {
           everyone.add(new Writer(name, (double) vm.memoryBytes(), emptiness));
           return everyone.getLast();
         });
+  }
+
+  /** Notes how long the members of a planned group will wait for each other. */
+  void expect(Unit unit) {
+    double waitS = unit.endS() - unit.startS();
+    if (unit.vms().size() > 1 && Writer.isLongWait(waitS)) {
+      unit.vms().forEach(vm -> of(vm).waitS = waitS);
+    }
   }
 
   /** Looks again for VMs to go round. Those that need it no longer drop out in their turn. */
@@ -131,11 +140,14 @@ final class Sampler {
     }
     if (windowS == Writer.SHORT_S) {
       writer.sampledShort(dirtyBytes, nowS);
-      if (writer.needsLong) {
-        ask(writer, Writer.LONG_S, nowS);
+      if (writer.needsLong || writer.needsLonger()) {
+        ask(writer, writer.longWindowS(), nowS);
       }
-    } else if (windowS == Writer.LONG_S && nowS - writer.sampledAtS < windowS + 2 * LOST_S) {
-      writer.sampledLong(dirtyBytes);
+    } else if (windowS >= Writer.LONG_S && nowS - writer.sampledAtS < windowS + 2 * LOST_S) {
+      writer.sampledLong(windowS, dirtyBytes);
+      if (windowS > Writer.LONG_S || writer.needsLonger()) {
+        ask(writer, Writer.SHORT_S, nowS);
+      }
     }
   }
 

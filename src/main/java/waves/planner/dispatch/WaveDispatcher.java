@@ -126,6 +126,7 @@ public final class WaveDispatcher implements Dispatcher {
     launcher.wave = 0;
     supply.use(fresh.draft().ports);
     lineup.adopt(fresh.draft(), fresh.revised(), nowS);
+    lineup.ready().forEach(ticket -> sampler.expect(ticket.unit));
     patience.adopt();
     double nightS = fresh.plan().forecast().timeS();
     horizon.recountSoon(nightS);

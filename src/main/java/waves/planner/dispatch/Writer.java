@@ -11,6 +11,12 @@ final class Writer {
   static final double SHORT_S = 0.5;
   static final double LONG_S = 10;
 
+  /** QEMU samples for a minute at most. */
+  private static final double LONGEST_S = 50;
+
+  /** A long sample takes this share of the time that the guest may wait for its group. */
+  private static final double WAIT_SHARE = 0.15;
+
   /** Hypervisors count in pages or by sampling, so a count is good to its root in these. */
   private static final double GRAIN_BYTES = 128 << 10;
 
@@ -33,6 +39,15 @@ final class Writer {
 
   /** The long sample of the spell that the short ones are of, or NaN. */
   private double longBytes = Double.NaN;
+
+  /** The window of the latest long sample. */
+  private double longS = LONG_S;
+
+  /** That window was long enough to hide the end of a spell, and no short sample has followed. */
+  private boolean unconfirmed;
+
+  /** How long it may have to wait for the rest of its group. */
+  double waitS;
 
   /** Unthrottled. Idle until the first sample. */
   Writes writes;
@@ -80,6 +95,27 @@ final class Writer {
     return new Writes(Math.min(quietBytesPerS, writes.bytesPerS()), writes.hotBytes());
   }
 
+  /** Whether such a wait calls for more than the usual long sample. */
+  static boolean isLongWait(double waitS) {
+    return WAIT_SHARE * waitS >= 2 * LONG_S;
+  }
+
+  /**
+   * The window for its next long sample. A hot set that takes minutes to fill hardly shows in
+   * seconds, and matters only to a guest that will wait for minutes. No short sample can be taken
+   * meanwhile, so a guest in a busy spell, whose end must be seen, gets the usual window.
+   */
+  double longWindowS() {
+    double fillS = memoryBytes / (1 + writes.bytesPerS());
+    double windowS = Math.min(LONGEST_S, Math.min(WAIT_SHARE * waitS, fillS));
+    return hotKnown && !isNoisy() && windowS >= 2 * LONG_S ? windowS : LONG_S;
+  }
+
+  /** Whether a long sample would now be much longer than the latest. */
+  boolean needsLonger() {
+    return longWindowS() >= 2 * longS;
+  }
+
   void sampledShort(double dirtyBytes, double nowS) {
     double before = writes.bytesPerS();
     double hot = writes.hotBytes();
@@ -96,14 +132,17 @@ final class Writer {
     double rate = writes.bytesPerS();
     if (!isSampled() || differ(rate, before)) {
       hasChanged |= isSampled();
-      needsLong |= rate > before;
+      needsLong |= rate > before || unconfirmed;
     }
     quietBytesPerS = Math.min(quietBytesPerS, rate);
     busyBytesPerS = Math.max(busyBytesPerS, rate);
     sampledAtS = nowS;
+    unconfirmed = false;
   }
 
-  void sampledLong(double dirtyBytes) {
+  void sampledLong(double windowS, double dirtyBytes) {
+    longS = windowS;
+    unconfirmed = windowS > LONG_S;
     needsLong = false;
     hotKnown = true;
     longBytes = dirtyBytes;
@@ -117,14 +156,14 @@ final class Writer {
 
   /** The writes that explain both windows. The hot set magnifies any error of the short one. */
   private Writes fit() {
-    if (longBytes / LONG_S >= surelyShortBytes() / SHORT_S) {
-      return new Writes(rate(longBytes, LONG_S, memoryBytes), memoryBytes);
+    if (longBytes / longS >= surelyShortBytes() / SHORT_S) {
+      return new Writes(rate(longBytes, longS, memoryBytes), memoryBytes);
     }
     double low = longBytes;
     double high = memoryBytes;
     for (int i = 0; i < BISECTIONS; i++) {
       double hot = Math.sqrt(low * high);
-      if (onHotSet(hot).dirtyAfter(LONG_S) < longBytes) {
+      if (onHotSet(hot).dirtyAfter(longS) < longBytes) {
         low = hot;
       } else {
         high = hot;

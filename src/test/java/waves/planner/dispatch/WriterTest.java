@@ -5,20 +5,74 @@ import static org.assertj.core.data.Percentage.withPercentage;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.planner.Directives.Sampling;
 import waves.planner.Writes;
 
 class WriterTest {
   private final Sampler sampler = new Sampler(new StillEstate());
   private final Writer writer = sampler.of(StillEstate.VM);
+  private double nowS;
 
   private void sample(Writes truth, double atS) {
     writer.sampledShort(truth.dirtyAfter(Writer.SHORT_S), atS);
     if (writer.needsLong) {
-      writer.sampledLong(truth.dirtyAfter(Writer.LONG_S));
+      writer.sampledLong(Writer.LONG_S, truth.dirtyAfter(Writer.LONG_S));
     }
+  }
+
+  /**
+   * Answers a short sample and all that follow from it, and returns their windows. Short ones are
+   * 2% low, and the guest writes as {@code later} from halfway through any of over 10 s.
+   */
+  private List<Double> answer(Writes truth, Writes later) {
+    List<Double> windows = new ArrayList<>();
+    List<Sampling> orders = new ArrayList<>();
+    sampler.refresh(writer, -1, nowS);
+    Writes writes = truth;
+    for (sampler.tick(orders, nowS); !orders.isEmpty(); sampler.tick(orders, nowS)) {
+      double windowS = orders.removeFirst().windowS();
+      double half = writes.dirtyAfter(windowS / 2);
+      writes = windowS > Writer.LONG_S ? later : writes;
+      double error = windowS == Writer.SHORT_S ? 0.98 : 1;
+      nowS += windowS;
+      sampler.sampled(writer.vm, windowS, error * writes.dirtyAfter(half, windowS / 2), nowS);
+      windows.add(windowS);
+    }
+    return windows;
+  }
+
+  @Test
+  void aGuestThatWillWaitForMinutesIsSampledLongEnoughToShowASlowHotSet() {
+    var truth = new Writes(40 * MB, 6 * GIB);
+    assertThat(answer(truth, truth)).containsExactly(0.5, 10.0);
+    assertThat(writer.writes.hotBytes()).isGreaterThan(2 * truth.hotBytes());
+    writer.waitS = 600;
+    assertThat(answer(truth, truth)).containsExactly(0.5, 50.0, 0.5);
+    assertThat(writer.writes.hotBytes()).isCloseTo(truth.hotBytes(), withPercentage(25));
+    assertThat(answer(truth, truth)).containsExactly(0.5);
+  }
+
+  @Test
+  void aSpellThatEndsDuringSuchASampleHasItTakenAgain() {
+    var quiet = new Writes(20 * MB, 2 * GIB);
+    writer.waitS = 600;
+    assertThat(answer(new Writes(100 * MB, 2 * GIB), quiet))
+        .containsExactly(0.5, 10.0, 0.5, 50.0, 0.5, 50.0, 0.5);
+    assertThat(writer.writes.hotBytes()).isCloseTo(quiet.hotBytes(), withPercentage(15));
+  }
+
+  @Test
+  void aGuestInABusySpellIsNotLeftUnwatchedForLong() {
+    var quiet = new Writes(20 * MB, 2 * GIB);
+    var busy = new Writes(200 * MB, 2 * GIB);
+    writer.waitS = 600;
+    answer(quiet, quiet);
+    assertThat(answer(busy, busy)).containsExactly(0.5, 10.0);
   }
 
   @ParameterizedTest
@@ -32,7 +86,7 @@ class WriterTest {
   @Test
   void aPageOrTwoOfNoiseDoesNotMakeAQuietGuestsHotSetTiny() {
     writer.sampledShort(1.3 * MB, 0);
-    writer.sampledLong(20 * MB);
+    writer.sampledLong(Writer.LONG_S, 20 * MB);
     assertThat(writer.writes.bytesPerS()).isCloseTo(2 * MB, withPercentage(1));
     assertThat(writer.writes.hotBytes()).isEqualTo(16 * GIB);
   }
@@ -51,7 +105,7 @@ class WriterTest {
     var truth = new Writes(17 * MB, 134 * MB);
     double shortBytes = truth.dirtyAfter(Writer.SHORT_S);
     writer.sampledShort(0.8 * shortBytes, 0);
-    writer.sampledLong(truth.dirtyAfter(Writer.LONG_S));
+    writer.sampledLong(Writer.LONG_S, truth.dirtyAfter(Writer.LONG_S));
     assertThat(writer.writes.hotBytes()).isGreaterThan(1.25 * truth.hotBytes());
     writer.sampledShort(1.1 * shortBytes, 20);
     writer.sampledShort(1.1 * shortBytes, 40);
