@@ -142,7 +142,7 @@ final class Timetable {
     stint.bytes = behind;
     stint.topBytesPerS = behind > 0 ? behind / catchUpS : top;
     stint.holdBytesPerS = mover.holdBytesPerS();
-    stint.bid = catchUpBid(mover);
+    stint.bid = catchUpBid(mover, behind);
     heldBytesPerS += stint.holdBytesPerS;
     bids.add(stint);
   }
@@ -212,11 +212,13 @@ final class Timetable {
   }
 
   /** What a byte of catching up costs for each second sooner, in pages and in throttling. */
-  private double catchUpBid(Mover mover) {
+  private double catchUpBid(Mover mover, double behindBytes) {
     Writes writes = mover.writer.writes;
     double refills = writes.bytesPerS() / (1 + writes.hotBytes());
     double throttling = mover.neededThrottle * (THROTTLE_PRICE_BYTES_PER_S - writes.bytesPerS());
-    return CATCH_UP_WEIGHT * (refills + throttling / (1 + writes.dirtyAfter(spanS / 2)));
+    boolean parked = mover.isPastRoundOne() && !mover.isCatchingUp();
+    double bytes = parked ? behindBytes : writes.dirtyAfter(spanS / 2);
+    return CATCH_UP_WEIGHT * (refills + throttling / (1 + bytes));
   }
 
   /** The same for round one. */
