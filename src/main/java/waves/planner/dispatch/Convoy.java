@@ -48,6 +48,11 @@ final class Convoy {
 
   double plannedBytes;
 
+  /** When the timetable was laid, and the sum of the members' {@link Mover#step}s then. */
+  double laidAtS = Double.NEGATIVE_INFINITY;
+
+  int laidSteps;
+
   /** What the links carry, or less where most of it passes one rack or host. */
   double flowBytesPerS;
 

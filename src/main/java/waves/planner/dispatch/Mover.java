@@ -216,6 +216,11 @@ final class Mover {
     return closing && bytesPerS > 0;
   }
 
+  /** How far it has come, from 1 before it begins to 4 once it catches up. */
+  int step() {
+    return isCatchingUp() ? 4 : isPastRoundOne() ? 3 : begun ? 2 : 1;
+  }
+
   /** What it will have to catch up on, if it begins to after this long. */
   double behindBytes(double waitS) {
     Writes writes = convoy.throttlesEarly ? slowed() : writer.writes;

@@ -41,6 +41,12 @@ final class Timetable {
   /** A group's first timetable is laid this often, to settle. */
   private static final int FIRST_DRAFTS = 4;
 
+  /** Until a member takes its next step, it is kept for this share of the time to the commit. */
+  private static final double KEPT_SHARE = 0.02;
+
+  /** But no longer than this, since reports come four times a second. */
+  private static final double MOST_KEPT_S = 0.2;
+
   private static final Comparator<Stint> DEAREST_FIRST =
       Comparator.comparingDouble(stint -> -stint.bid);
 
@@ -90,6 +96,16 @@ final class Timetable {
 
   /** Sets each member's lead and time to spare, and the convoy's flow, time and bytes. */
   static void lay(Convoy convoy, Supply supply, double nowS) {
+    int steps = 0;
+    for (Mover mover : convoy.movers) {
+      steps += mover.step();
+    }
+    double keptS = Math.min(MOST_KEPT_S, KEPT_SHARE * convoy.plannedS);
+    if (steps == convoy.laidSteps && nowS - convoy.laidAtS < keptS) {
+      return;
+    }
+    convoy.laidSteps = steps;
+    convoy.laidAtS = nowS;
     convoy.beganS = convoy.isBegun() ? Math.min(convoy.beganS, nowS) : nowS;
     convoy.flowBytesPerS = flow(convoy, supply);
     for (int drafts = convoy.plannedS > 0 ? 1 : FIRST_DRAFTS; drafts > 0; drafts--) {
