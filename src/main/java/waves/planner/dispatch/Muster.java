@@ -100,6 +100,7 @@ final class Muster {
   private void time(double hallBytesPerS) {
     convoy.billBytesPerS = 0;
     convoy.movers.forEach(this::count);
+    Reprieve.grant(convoy, supply);
     Timetable.lay(convoy, supply, nowS);
     convoy.toGoS = Math.max(convoy.closing ? slowestS : convoy.plannedS, catchUpS());
     double flowBytesPerS = Math.min(hallBytesPerS, convoy.flowBytesPerS);
@@ -189,7 +190,7 @@ final class Muster {
     double longestS = 0;
     for (Mover mover : convoy.movers) {
       if (mover.isPastRoundOne() && mover.path != null) {
-        double portS = tally.add(mover.path, mover.leftBytes(), mover.holdBytesPerS());
+        double portS = tally.add(mover.path, mover.leftBytes(), mover.lastHoldBytesPerS());
         longestS = Math.max(longestS, portS);
       }
     }
