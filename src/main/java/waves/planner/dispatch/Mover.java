@@ -91,9 +91,6 @@ final class Mover {
   /** The throttle that it needs to converge. */
   double neededThrottle;
 
-  /** Its group does not need that throttle yet. */
-  boolean reprieved;
-
   // This round's pace.
   double wantedBytesPerS;
   double bytesPerS;
@@ -273,18 +270,8 @@ final class Mover {
     return neededThrottle > 0 ? writer.writes.throttled(neededThrottle) : writer.writes;
   }
 
-  /** Its throttle if it catches up now. */
-  double throttle() {
-    return reprieved ? 0 : neededThrottle;
-  }
-
   /** What it needs just to stay ready. */
   double holdBytesPerS() {
-    return PreCopy.holdRate(reprieved ? writer.writes : slowed(), heldS());
-  }
-
-  /** The same just before the commit. */
-  double lastHoldBytesPerS() {
     return PreCopy.holdRate(slowed(), heldS());
   }
 

@@ -100,7 +100,6 @@ final class Muster {
   private void time(double hallBytesPerS) {
     convoy.billBytesPerS = 0;
     convoy.movers.forEach(this::count);
-    Reprieve.grant(convoy, supply);
     Timetable.lay(convoy, supply, nowS);
     convoy.toGoS = Math.max(convoy.closing ? slowestS : convoy.plannedS, catchUpS());
     double flowBytesPerS = Math.min(hallBytesPerS, convoy.flowBytesPerS);
@@ -190,7 +189,7 @@ final class Muster {
     double longestS = 0;
     for (Mover mover : convoy.movers) {
       if (mover.isPastRoundOne() && mover.path != null) {
-        double portS = tally.add(mover.path, mover.leftBytes(), mover.lastHoldBytesPerS());
+        double portS = tally.add(mover.path, mover.leftBytes(), mover.holdBytesPerS());
         longestS = Math.max(longestS, portS);
       }
     }

@@ -307,7 +307,7 @@ final class Packer {
       boolean throttled =
           (mover.closing && mover.bytesPerS > 0)
               || (convoy.throttlesEarly && sending && mover.begun);
-      double throttle = throttled ? mover.throttle() : 0;
+      double throttle = throttled ? mover.neededThrottle : 0;
       // A member that is paced for a far commit would report its readiness for nothing.
       boolean watched = convoy.closing || !mover.closing || convoy.toGoS <= ALERT_S;
       double stopBelow = watched && mover.bytesPerS > 0 ? finalBytes(mover) : 0;

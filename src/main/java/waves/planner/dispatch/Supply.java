@@ -77,15 +77,6 @@ final class Supply {
       return flow;
     }
 
-    /** What the growth leaves of the links and of this path's ports. */
-    double freeBytesPerS(Path path) {
-      double free = usableBytesPerS - bytesPerS;
-      for (Port port : path.ports) {
-        free = Math.min(free, port.bytesPerS - (equals(port.tally) ? port.tallyBytesPerS : 0));
-      }
-      return free;
-    }
-
     double linksS() {
       return timeS(bytes, bytesPerS, usableBytesPerS);
     }

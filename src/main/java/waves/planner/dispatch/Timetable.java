@@ -157,7 +157,7 @@ final class Timetable {
     mover.ownS = firstS + catchUpS;
     stint.bytes = behind;
     stint.topBytesPerS = behind > 0 ? behind / catchUpS : top;
-    stint.holdBytesPerS = mover.lastHoldBytesPerS();
+    stint.holdBytesPerS = mover.holdBytesPerS();
     stint.bid = catchUpBid(mover, behind);
     heldBytesPerS += stint.holdBytesPerS;
     bids.add(stint);
