@@ -183,6 +183,11 @@ class OperatorIT {
     run("survey", folder.resolve("fewer").toString(), "--for", "0s");
     assertThat(ok("status")).contains("NOT IN THE INVENTORY, so in no rack: b-3");
 
+    Run alive = run("resolve", "--host-off", "a-2");
+    assertThat(alive.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(alive.text()).contains("the agent of a-2 still answers");
+    assertThat(json("status").at("/hosts/off")).isEmpty();
+
     second.close();
     await().atMost(Duration.ofSeconds(30)).until(() -> json("status").at("/racks/safe").isEmpty());
     assertThat(ok("racks")).contains("rack-1  unknown: a-2 does not answer");

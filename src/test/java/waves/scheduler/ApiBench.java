@@ -214,8 +214,8 @@ public final class ApiBench {
           Arrays.stream(line.split(" "))
               .map(word -> names.getOrDefault(word, word))
               .toArray(String[]::new);
-      // No guest is in doubt here, so that resolve is logged as refused.
-      boolean mayFail = line.contains("SITE") || line.equals("resolve VM");
+      // No guest is in doubt here and every agent answers, so a resolve is logged as refused.
+      boolean mayFail = line.contains("SITE") || line.startsWith("resolve");
       time("waves " + line, 1, 3, () -> command(mayFail, args));
     }
   }

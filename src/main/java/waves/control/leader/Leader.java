@@ -245,6 +245,10 @@ public final class Leader {
       entry.setVeto(
           "the destination of %s has not reported it gone; if that host is off, resolve the host"
               .formatted(command.getResolveVm()));
+    } else if (command.hasResolveHostOff() && roll.reachable(command.getResolveHostOff())) {
+      entry.setVeto(
+          "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
+              .formatted(command.getResolveHostOff()));
     }
     Outbox.Then answer =
         (applied, _) -> {
