@@ -245,7 +245,7 @@ final class StatusText {
     VmStatus.Copy copy = vm.copy();
     return vm.vm()
         + ": "
-        + (copy == null || copy.bytesPerS() == 0 ? vm.reason() : VmText.copy(copy));
+        + (copy == null || copy.bytesPerS() == 0 ? vm.reason() + fix(vm.fix()) : VmText.copy(copy));
   }
 
   private static String fix(@Nullable String command) {

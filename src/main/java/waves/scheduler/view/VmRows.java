@@ -119,20 +119,26 @@ record VmRows(
 
   /** What a VM in the state {@code WAITING} waits for. */
   Reason waiting(Tracked vm) {
-    Reason unheard = unheard(vm);
-    if (unheard != null) {
-      return unheard;
+    Reason held = held(vm);
+    if (held != null) {
+      return held;
     }
-    Reason reason = splits.containsKey(vm.group()) ? QUEUED : queued();
     Flight earlier = flights.get(vm.name());
-    if (reason.equals(QUEUED)
-        && earlier != null
-        && silent.contains(earlier.attempt().getDestination())) {
+    if (earlier != null && silent.contains(earlier.attempt().getDestination())) {
       String other = earlier.attempt().getDestination();
       return new Reason(
           "Its last attempt has ended, but %s has yet to confirm that.".formatted(other));
     }
-    return reason;
+    return QUEUED;
+  }
+
+  /** The silent agent or the setting that holds a VM back, however much room the links have. */
+  private @Nullable Reason held(Tracked vm) {
+    Reason unheard = unheard(vm);
+    if (unheard != null) {
+      return unheard;
+    }
+    return controls.holds(epochMs) && !splits.containsKey(vm.group()) ? queued() : null;
   }
 
   /**
@@ -194,7 +200,7 @@ record VmRows(
               : new Reason("It has moved.");
       case GONE ->
           new Reason("It no longer runs: it was shut down or deleted, or its host is off.");
-      case MOVING -> moving(requireNonNull(flight));
+      case MOVING -> moving(vm, requireNonNull(flight));
       case STOPPED -> stopped(requireNonNull(flight));
       case IN_DOUBT ->
           new Reason(
@@ -204,7 +210,7 @@ record VmRows(
     };
   }
 
-  private Reason moving(Flight flight) {
+  private Reason moving(Tracked vm, Flight flight) {
     VmStatus.Copy copy = flight.copy();
     for (String host : new String[] {copy.source(), copy.destination()}) {
       if (silent.contains(host)) {
@@ -223,7 +229,8 @@ record VmRows(
     } else if (copy.bytesPerS() > 0) {
       return new Reason("Copying to %s.".formatted(copy.destination()));
     }
-    return PARKED;
+    Reason held = held(vm);
+    return held != null ? held : PARKED;
   }
 
   private Reason stopped(Flight flight) {

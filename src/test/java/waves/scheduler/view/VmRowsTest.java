@@ -84,6 +84,26 @@ class VmRowsTest {
   }
 
   @Test
+  void aCopyThatStandsStillNamesThePauseOrTheSilentMateThatHoldsIt() {
+    fly("vm", Outcome.UNDECIDED, Step.COPYING, Step.COPYING, 0);
+    Tracked vm = vm("vm", SOURCE, "g");
+    assertThat(rows.row(vm).reason()).contains("its share of the links");
+
+    var paused = new Controls(true, 0, 0, Map.of(), Set.of(), Set.of());
+    VmStatus row =
+        new VmRows(0, "a", paused, flights, blocked, Map.of(), List.of(), rows.silent()).row(vm);
+    assertThat(row.state()).isEqualTo(State.MOVING);
+    assertThat(row.fix()).isEqualTo("waves resume");
+
+    Tracked mate = vm("mate", new Host("a-2", "a", "r", 0, 0, 0), "g");
+    var silence = new Silence(Set.of("a-2"), Map.of(), List.of(vm, mate));
+    row =
+        new VmRows(0, "a", Controls.NONE, flights, blocked, Map.of(), List.of(), silence)
+            .row(vm, "it waits so as to finish with the rest of group g");
+    assertThat(row.reason()).startsWith("The agent of a-2, which holds part of the same group");
+  }
+
+  @Test
   void aSourceThatNeverCleansUpLeavesTheVmMovedAtItsDestination() {
     fly("vm", Outcome.LANDED, Step.READY, Step.DONE, 0);
     silent.add("a-1");
