@@ -2,6 +2,7 @@ package waves.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import waves.planner.Blocked.Cause;
@@ -45,7 +46,10 @@ final class Advice {
       binds.add("guests: %s held back by writes too fast to copy".formatted(vms(tooFast)));
     }
     if (Double.isInfinite(forecast.timeS())) {
-      binds.add("the links: they are down, or tenants leave no room on them");
+      binds.add(
+          shut().isEmpty()
+              ? "the links: they are down, or tenants leave no room on them"
+              : "the links: those with room have a budget of 0");
     } else if (!forecast.bounds().isEmpty()) {
       Bound bound = forecast.bounds().getFirst();
       binds.add(
@@ -73,7 +77,11 @@ final class Advice {
         .limit(MOST_GUESTS_NAMED)
         .forEach(remedies::add);
     if (Double.isInfinite(forecast.timeS())) {
-      remedies.add("bring a link up, or move tenants' traffic off the links");
+      remedies.add(
+          shut()
+              .map(link ->
+                  "give a link a budget: waves budget %s --reset".formatted(Shell.word(link)))
+              .orElse("bring a link up, or move tenants' traffic off the links"));
     } else if (forecast.chokedS() > 0) {
       remedies.add(
           "chatter would fill the links and stop the evacuation: add %.0f Gbps of links, or quieten the VMs that talk most"
@@ -82,6 +90,14 @@ final class Advice {
       time(remedies);
     }
     return remedies;
+  }
+
+  /** A link that would have room, but for its budget. */
+  private Optional<String> shut() {
+    return trunk.members().stream()
+        .filter(member -> member.budget() <= 0 && member.spare() > 0)
+        .map(member -> member.link().name())
+        .findFirst();
   }
 
   private void room(List<String> remedies) {
@@ -148,13 +164,21 @@ final class Advice {
     double capacity = trunk.members().stream().mapToDouble(Trunk.Member::capacity).sum();
     double spare = trunk.members().stream().mapToDouble(Trunk.Member::spare).sum();
     double moreRoom = moreBytesPerS * trunk.roomBytesPerS(0) / trunk.usableBytesPerS(0);
-    double wanted = Math.ceil(100 * (share + moreRoom / capacity)) / 100;
+    double budget = trunk.members().stream().mapToDouble(Trunk.Member::budget).sum();
+    // A budget that the operator has set does not follow migration_share.
+    boolean steered = !plan.backlog().controls().budgets().isEmpty();
+    double wanted =
+        steered
+            ? (budget + moreRoom) / capacity
+            : Math.ceil(100 * (share + moreRoom / capacity)) / 100;
+    String raise =
+        steered
+            ? "raise the links' budgets by %.1f Gbps in all with waves budget, "
+                .formatted(Math.ceil(10 * moreRoom / Units.GBPS) / 10)
+            : "raise migration_share to %.2f, ".formatted(wanted);
     boolean free = wanted * capacity <= spare - forecast.chatterBytes() / forecast.timeS();
     return "%sadd %.0f Gbps of links, or move or shut down %,.0f GiB beforehand"
-        .formatted(
-            free ? "raise migration_share to %.2f, ".formatted(wanted) : "",
-            Math.ceil(moreRoom / share / Units.GBPS),
-            excessGib);
+        .formatted(free ? raise : "", Math.ceil(moreRoom / share / Units.GBPS), excessGib);
   }
 
   private double chatterLoss() {

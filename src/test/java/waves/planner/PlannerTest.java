@@ -296,11 +296,29 @@ class PlannerTest {
     hall.withinS = 900;
     Assessment late = hall.assess();
     assertThat(late.remedies().getLast()).contains("raise migration_share to 0.80");
-    Controls raised =
-        new Controls(false, 0, 900_000, Map.of("link", 0.8 * 40 * GBPS), Set.of(), Set.of());
-    Backlog backlog =
-        new Backlog(hall.site(), Backlog.of(hall.site(), 0).goals(), Map.of(), raised, 0);
-    assertThat(Assessment.of(backlog, Map.of(), Map.of()).fits()).isTrue();
+    assertThat(withBudget(hall, 0.8 * 40).fits()).isTrue();
+  }
+
+  @Test
+  void whereTheOperatorsBudgetBindsTheRemedyIsToRaiseIt() {
+    Hall hall = Hall.of(40, 10);
+    IntStream.range(0, 400).forEach(i -> hall.add("vm" + i, "a" + i % 40, 8, ""));
+    String remedy = withBudget(hall, 20).remedies().getLast();
+    assertThat(remedy).contains("waves budget").doesNotContain("migration_share");
+    double moreGbps = Double.parseDouble(remedy.replaceAll(".*budgets by (\\S+) Gbps.*", "$1"));
+    assertThat(withBudget(hall, 20 + moreGbps).fits()).isTrue();
+
+    Assessment shut = withBudget(hall, 0);
+    assertThat(shut.binds()).containsExactly("the links: those with room have a budget of 0");
+    assertThat(shut.remedies()).containsExactly("give a link a budget: waves budget link --reset");
+  }
+
+  /** With 900 s allowed. */
+  private static Assessment withBudget(Hall hall, double gbps) {
+    var controls = new Controls(false, 0, 900_000, Map.of("link", gbps * GBPS), Set.of(), Set.of());
+    var backlog =
+        new Backlog(hall.site(), Backlog.of(hall.site(), 0).goals(), Map.of(), controls, 0);
+    return Assessment.of(backlog, Map.of(), Map.of());
   }
 
   @Test
