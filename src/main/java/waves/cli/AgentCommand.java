@@ -19,7 +19,7 @@ import waves.site.BadInput;
 
 @Command(
     name = "agent",
-    description = "Runs one host's agent, which carries its migrations under the leader's leases.",
+    description = "Run one host's agent, which carries its migrations under the leader's leases.",
     sortOptions = false)
 final class AgentCommand implements Callable<Integer> {
   @Option(

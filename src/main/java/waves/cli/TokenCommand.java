@@ -11,7 +11,7 @@ import waves.site.Times;
 
 @Command(
     name = "token",
-    description = "Make a read-only token for a browser. It cannot be revoked.")
+    description = "Make a read-only token for a browser. Revoking its maker ends it.")
 final class TokenCommand extends ClientCommand {
   @Option(
       names = "--for",
@@ -35,7 +35,9 @@ final class TokenCommand extends ClientCommand {
         file.schedulers().stream().map(one -> "https://" + one.api() + "/#token=" + token).toList();
     print(new Token(token, expires, pages), out -> out.println(token));
     if (!output.json) {
-      System.err.printf("%nOpen https://%s/ and paste it.%n", file.schedulers().getFirst().api());
+      System.err.printf(
+          "%nOpen any scheduler, such as https://%s/, and paste it.%n",
+          file.schedulers().getFirst().api());
     }
     return Exit.OK;
   }
