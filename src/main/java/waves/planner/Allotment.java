@@ -93,11 +93,17 @@ final class Allotment {
    * A move that has yet to choose.
    *
    * @param heat its bytes over its memory
+   * @param load the share of an uplink that its writes take
    * @param strain the share of an uplink that its group would write, if all wrote as it does
    * @param mates by rack, the share of its uplink that the group's writes take so far
    */
   private record Claim(
-      Leg leg, double heat, List<Stretch> stretches, double strain, Map<Rack, Double> mates) {}
+      Leg leg,
+      double heat,
+      List<Stretch> stretches,
+      double load,
+      double strain,
+      Map<Rack, Double> mates) {}
 
   private final List<Rack> racks;
   private final double rackBytesPerS;
@@ -224,10 +230,13 @@ final class Allotment {
       }
       stretches.forEach(stretch -> stretch.add(bytes, legs.size()));
       Map<Rack, Double> mates = new HashMap<>();
+      // What the racks cannot carry of a group's writes is throttled away, wherever it goes.
+      double writes = legs.stream().mapToDouble(leg -> leg.leastBytesPerS).sum();
+      double uplinkBytesPerS = Math.max(rackBytesPerS, writes / busyRacks);
       for (Leg leg : legs) {
         double heat = leg.bytes / (double) leg.vm.memoryBytes();
-        double strain = leg.leastBytesPerS / rackBytesPerS * bytes / leg.bytes;
-        claims.add(new Claim(leg, heat, stretches, strain, mates));
+        double load = leg.leastBytesPerS / uplinkBytesPerS;
+        claims.add(new Claim(leg, heat, stretches, load, load * bytes / leg.bytes, mates));
       }
     }
     claims.sort(Comparator.comparingDouble(claim -> -claim.heat));
@@ -272,7 +281,7 @@ final class Allotment {
       best.spreadGroups.merge(leg.vm.spreadGroup(), 1, Integer::sum);
       night.carried.merge(best, leg.bytes, Double::sum);
       claim.stretches.forEach(stretch -> stretch.carried.merge(best, leg.bytes, Double::sum));
-      claim.mates.merge(best, leg.leastBytesPerS / rackBytesPerS, Double::sum);
+      claim.mates.merge(best, claim.load, Double::sum);
     }
   }
 

@@ -19,10 +19,10 @@ final class Arrivals {
    */
   private static final double CALM_SHARE = 0.15;
 
-  /** The share in use of a host's or a rack's rate: by period, and over the whole night. */
+  /** The share in use of a host's or a rack's rate by period, and its time for all its moves. */
   private static final class Load {
     final float[] byPeriod = new float[PERIODS];
-    double overNight;
+    double busyS;
   }
 
   private final Map<Berth, Load> hosts = new HashMap<>();
@@ -35,8 +35,12 @@ final class Arrivals {
     this.nightS = nightS;
   }
 
-  /** 0 for an idle host that takes the move at full speed, and about 1 for a saturated one. */
-  double cost(Berth berth, Leg leg, double endS) {
+  /**
+   * 0 for an idle host that takes the move at full speed, and about 1 for a saturated one.
+   *
+   * @param lengthS of the night, which thin racks may draw out
+   */
+  double cost(Berth berth, Leg leg, double endS, double lengthS) {
     Load host = host(berth);
     Load rack = rack(berth);
     double rate = rate(berth, leg);
@@ -46,15 +50,17 @@ final class Arrivals {
     for (int period = first; period <= last; period++) {
       busy += host.byPeriod[period] + rack.byPeriod[period] * rack.byPeriod[period];
     }
-    double hostShare = host.overNight + leg.bytes / berth.host.migrationBytesPerS() / nightS;
-    double tail = Math.max(0, Math.max(hostShare, rack.overNight) - SAFE_SHARE);
+    double hostS = host.busyS + leg.bytes / berth.host.migrationBytesPerS();
+    // A rack that every move must pass would otherwise hide a slow host within it.
+    double tail =
+        Math.max(0, hostS / lengthS - SAFE_SHARE) + Math.max(0, rack.busyS / lengthS - SAFE_SHARE);
     return busy / (last - first + 1) + Math.log(leg.topBytesPerS / rate) + TAIL_COST * tail;
   }
 
   /** Whether the host is worth taking for its rack's sake, in a night of that length. */
   boolean keepsUp(Berth berth, Leg leg, double lengthS) {
     double port = berth.host.migrationBytesPerS();
-    double busyS = host(berth).overNight * nightS + leg.bytes / port;
+    double busyS = host(berth).busyS + leg.bytes / port;
     return (port >= rackBytesPerS || busyS <= SAFE_SHARE * lengthS)
         && (port >= leg.topBytesPerS || leg.leastBytesPerS < CALM_SHARE * port);
   }
@@ -70,8 +76,8 @@ final class Arrivals {
       host.byPeriod[period] += (float) (rate / berth.host.migrationBytesPerS());
       rack.byPeriod[period] += (float) (meanRate / rackBytesPerS);
     }
-    host.overNight += leg.bytes / berth.host.migrationBytesPerS() / nightS;
-    rack.overNight += leg.bytes / rackBytesPerS / nightS;
+    host.busyS += leg.bytes / berth.host.migrationBytesPerS();
+    rack.busyS += leg.bytes / rackBytesPerS;
   }
 
   private Load host(Berth berth) {

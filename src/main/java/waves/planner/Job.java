@@ -22,6 +22,9 @@ final class Job {
     /** The least rate at which it converges unthrottled, as far as its writes are known. */
     double leastBytesPerS;
 
+    /** What it is expected to write, unthrottled. */
+    double writesBytesPerS;
+
     double topBytesPerS;
     double bytes;
 

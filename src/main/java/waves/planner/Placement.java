@@ -20,7 +20,7 @@ import waves.site.Vm;
  * The place step, for one hall. The hardest VMs choose first, each among a few hosts that fit it,
  * by how fast the host is, how busy it and its rack are at that time of night, and how full it is.
  * Where racks are thin, it first looks in the one that the {@link Allotment} gave it. Hosts so fill
- * evenly, and {@link Reshuffle} finds room for the last few.
+ * evenly, {@link Reshuffle} finds room for the last few, and {@link SlowHosts} has the last word.
  */
 final class Placement {
   private static final int CANDIDATES = 12;
@@ -45,6 +45,7 @@ final class Placement {
   private final Arrivals arrivals;
   private final Reshuffle reshuffle;
   private final double rackBytesPerS;
+  private final double streamBytesPerS;
   private long spareBytes;
   private double spareVcpus;
   private int cursor;
@@ -61,6 +62,7 @@ final class Placement {
     }
     arrivals = new Arrivals(backlog.site().limits(), jobs.getLast().endS);
     rackBytesPerS = backlog.site().limits().rackBudgetBytesPerS();
+    streamBytesPerS = Math.min(rackBytesPerS, backlog.site().limits().streamBytesPerS());
     long vms = jobs.stream().mapToLong(job -> job.legs.size()).sum();
     reshuffle = new Reshuffle(book, this::suits, Math.max(LEAST_TRIALS, TRIALS_PER_VM * vms));
   }
@@ -140,6 +142,7 @@ final class Placement {
         }
       }
     }
+    new SlowHosts(book, hall, this::suits, racks).relieve(jobs, streamBytesPerS);
     return homeless;
   }
 
@@ -196,10 +199,10 @@ final class Placement {
     Berth berth = book.berth(leg.goal.home());
     if (berth == null || !berth.host.hall().equals(leg.goal.hall()) || !berth.fits(leg.vm)) {
       Predicate<Berth> keepsUp = each -> arrivals.keepsUp(each, leg, racks.nightS);
-      berth = racks.berth(leg, rack -> choose(job, leg, rack, keepsUp));
+      berth = racks.berth(leg, rack -> choose(job, leg, rack, keepsUp, racks.nightS));
     }
     if (berth == null) {
-      berth = choose(job, leg, hall, _ -> true);
+      berth = choose(job, leg, hall, _ -> true, racks.nightS);
     }
     if (berth == null && mayReshuffle) {
       berth = reshuffle.makeRoom(leg.vm);
@@ -216,7 +219,8 @@ final class Placement {
     return true;
   }
 
-  private @Nullable Berth choose(Job job, Leg leg, List<Berth> hosts, Predicate<Berth> usable) {
+  private @Nullable Berth choose(
+      Job job, Leg leg, List<Berth> hosts, Predicate<Berth> usable, double nightS) {
     double wanted = wantedBytesPerS.getOrDefault(leg.vm.name(), 0.0);
     Berth best = null;
     double bestCost = Double.POSITIVE_INFINITY;
@@ -229,7 +233,7 @@ final class Placement {
       Berth berth = hosts.get(cursor);
       if (berth.fits(leg.vm) && berth.host.migrationBytesPerS() >= wanted && usable.test(berth)) {
         found++;
-        double cost = arrivals.cost(berth, leg, job.endS) + berth.fillWith(leg.vm);
+        double cost = arrivals.cost(berth, leg, job.endS, nightS) + berth.fillWith(leg.vm);
         if (cost < bestCost) {
           best = berth;
           bestCost = cost;

@@ -77,6 +77,7 @@ final class Predictor {
       Leg leg = job.legs.get(i);
       Writes writes = rates.expected(leg.vm, leg.topBytesPerS);
       members.add(new Member(leg.vm, writes, leg.from, leg.to));
+      leg.writesBytesPerS = writes.bytesPerS();
       calm[i] = -writes.bytesPerS() / leg.vm.memoryBytes();
       tops += leg.topBytesPerS;
     }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.site.Flow;
@@ -29,11 +31,12 @@ class ThinRackNightTest {
    * Each VM talks to the next. The small rack holds 16 of them, and the large one carries 1,750
    * MB/s.
    */
-  private static World hall(UnaryOperator<Vm> change) {
+  private static World hall(UnaryOperator<Vm> change, double smallGbps) {
     Site plain = Drill.hall(VMS, change).site();
     List<Host> hosts = new ArrayList<>(plain.hosts().subList(0, VMS));
     for (int i = 0; i < 9; i++) {
-      hosts.add(new Host("b" + i, "b", i == 0 ? "small" : "large", 64L << 30, 16, 25 * GBPS));
+      double port = (i == 0 ? smallGbps : 25) * GBPS;
+      hosts.add(new Host("b" + i, "b", i == 0 ? "small" : "large", 64L << 30, 16, port));
     }
     List<Flow> chain =
         IntStream.range(1, VMS)
@@ -44,10 +47,13 @@ class ThinRackNightTest {
             plain.links(), Limits.usual(20 * GBPS), plain.evacuation(), hosts, plain.vms(), chain));
   }
 
-  @Test
-  void aThrottledGroupKeepsItsPlacesInTheSmallRack() {
+  /** A host slower than its rack once lost all but one member, though throttled they all fit. */
+  @ParameterizedTest
+  @ValueSource(doubles = {25, 10})
+  void aThrottledGroupKeepsItsPlacesInTheSmallRack(double smallGbps) {
     String[] members = IntStream.range(50, 62).mapToObj(i -> "vm" + i).toArray(String[]::new);
-    World world = hall(vm -> List.of(members).contains(vm.name()) ? Drill.inGroup(vm) : vm);
+    World world =
+        hall(vm -> List.of(members).contains(vm.name()) ? Drill.inGroup(vm) : vm, smallGbps);
     Drill drill = new Drill(Drill.writing(world, 700, members)).evacuate();
     assertThat(drill.finish().throttleS()).isPositive();
     assertThat(drill.events(Event.Running.class))
@@ -57,7 +63,7 @@ class ThinRackNightTest {
 
   @Test
   void theLargeRackIsAlwaysFedAndTheSmallOneDoesNotRunAhead() {
-    Drill drill = new Drill(hall(UnaryOperator.identity())).evacuate();
+    Drill drill = new Drill(hall(UnaryOperator.identity(), 25)).evacuate();
     Summary summary = drill.finish();
     double largeRackS = summary.bytesRatio() * (VMS - 16) * 4 * GIB / (1750 * Units.MB);
     assertThat(summary.timeS()).isLessThan(1.02 * largeRackS);

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.Destinations;
 import waves.planner.Directives.Admission;
 import waves.planner.Estate;
+import waves.planner.GroupCopy;
 import waves.planner.GroupCopy.Member;
+import waves.planner.Passage;
 import waves.site.Host;
+import waves.site.Limits;
 
 /** Keeps to the planned destinations where they serve, and finds others where they do not. */
 final class Berthing {
@@ -34,27 +37,32 @@ final class Berthing {
     return book.placeAgain(vm, host -> suits.test(host) && estate.fits(vm, host.name()));
   }
 
-  /** The members, with those whose destination is too slow for their writes sent elsewhere. */
-  static List<Member> faster(List<Member> members, Destinations book, Estate estate) {
+  /**
+   * The members, with those whose destination is too slow for their writes sent elsewhere. They
+   * stay in their rack if they can, since the plan has shared the night out among the racks.
+   *
+   * @param together whether they can commit at once where they are planned, though throttled
+   */
+  static List<Member> faster(
+      List<Member> members, boolean together, Destinations book, Estate estate, double room) {
+    Limits limits = estate.inventory().limits();
+    Map<String, Double> throttles = together ? throttlesOnAnyHost(members, limits, room) : Map.of();
     Map<String, Double> taken = new HashMap<>();
     List<Member> placed = new ArrayList<>();
-    double rackBytesPerS = estate.inventory().limits().rackBudgetBytesPerS();
     Comparator<Member> busiestFirst = Comparator.comparingDouble(m -> -m.writes().bytesPerS());
     for (Member member : members.stream().sorted(busiestFirst).toList()) {
-      var free = new Member(member.vm(), member.writes(), member.from(), null);
-      double need =
-          Math.min(
-              RATE_MARGIN * member.writes().bytesPerS(),
-              free.topBytesPerS(estate.inventory().limits()));
+      String vm = member.vm().name();
+      double writes = member.writes().throttled(throttles.getOrDefault(vm, 0.0)).bytesPerS();
+      double need = Math.min(RATE_MARGIN * writes, unplaced(member).topBytesPerS(limits));
       // A host that is as fast as its rack holds up no one, however many it takes.
       Predicate<Host> suits =
           host ->
-              host.migrationBytesPerS() >= rackBytesPerS
+              host.migrationBytesPerS() >= limits.rackBudgetBytesPerS()
                   || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
-      String vm = member.vm().name();
       Host to = book.hostOf(vm);
       if (to == null || !suits.test(to)) {
-        Host other = other(vm, suits, book, estate);
+        Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, estate);
+        other = other != null ? other : other(vm, suits, book, estate);
         to = other != null ? other : to;
       }
       if (to != null) {
@@ -66,6 +74,29 @@ final class Berthing {
     return placed.stream()
         .map(m -> new Member(m.vm(), m.writes(), m.from(), book.hostOf(m.vm().name())))
         .toList();
+  }
+
+  /** By VM, the throttles that no faster destination would spare them. */
+  private static Map<String, Double> throttlesOnAnyHost(
+      List<Member> members, Limits limits, double room) {
+    GroupCopy.Verdict verdict =
+        GroupCopy.judge(members.stream().map(Berthing::unplaced).toList(), limits, room);
+    Map<String, Double> throttles = new HashMap<>();
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      throttles.put(member.vm().name(), Passage.deepened(verdict.throttles().get(i), member));
+    }
+    return throttles;
+  }
+
+  private static Member unplaced(Member member) {
+    return new Member(member.vm(), member.writes(), member.from(), null);
+  }
+
+  private static Predicate<Host> fasterInRack(Host slow) {
+    return host ->
+        host.rackKey().equals(slow.rackKey())
+            && host.migrationBytesPerS() > slow.migrationBytesPerS();
   }
 
   /** Asks for the admission of the members that are due. */

@@ -83,7 +83,9 @@ final class Clearance {
     List<Member> members = planned;
     Passage passage = Passage.of(members, split, estate.inventory(), estate.controls(), room);
     if (passage.obstacle() != null || passage.throttled() || (passage.staged() && !split)) {
-      members = Berthing.faster(members, book, estate);
+      members =
+          Berthing.faster(
+              members, !passage.staged() && passage.obstacle() == null, book, estate, room);
       passage = Passage.of(members, split, estate.inventory(), estate.controls(), room);
     }
 

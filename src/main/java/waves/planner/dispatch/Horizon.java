@@ -43,6 +43,12 @@ final class Horizon {
   /** Of two hosts or racks that have no time to lose, one with this share comes first. */
   private static final double LAST_PORT_SHARE = 0.98;
 
+  /** A byte withheld from a rack that needs as long as the links costs this share of a byte. */
+  private static final double RACK_PRICE = 0.05;
+
+  /** The price changes e-fold for each share this large by which the rack's time differs. */
+  private static final double RACK_PRICE_STEP = 0.05;
+
   /** A unit that a busy spell would block keeps this share of the night in hand to wait one out. */
   private static final double SPELLS_SHARE = 0.12;
 
@@ -71,6 +77,17 @@ final class Horizon {
   private double bytes;
   private double atS;
 
+  /**
+   * The links' rate before their latest dip, which is forgotten over the rest of the night. Hosts
+   * and racks are judged by it, since they cannot make up afterwards what they lose in a dip.
+   */
+  private double usualBytesPerS;
+
+  /** What the links needed at that rate, and what was left in all, at the last count. */
+  private double usualLinksS;
+
+  private double usualLeftS = Double.POSITIVE_INFINITY;
+
   /** What a new plan says is left, until it has been counted. */
   private double uncountedS;
 
@@ -87,6 +104,7 @@ final class Horizon {
   /** A new plan may hold far more work than was last counted, and none of it is near the end. */
   void recountSoon(double plannedS) {
     countedLeftS = Math.max(countedLeftS, Double.isFinite(plannedS) ? plannedS / 2 : 0);
+    usualLeftS = countedLeftS;
     countedAtS = Double.NEGATIVE_INFINITY;
     lengthy = List.of();
     counting = null;
@@ -95,6 +113,8 @@ final class Horizon {
 
   void review(Collection<Convoy> convoys, double usableBytesPerS, double nowS) {
     bytes -= (supply.usableBytesPerS() - supply.linksBytesPerS()) * (nowS - atS);
+    double kept = Math.exp((atS - nowS) / Math.max(LEAST_RECOUNT_S, countedLeftS));
+    usualBytesPerS = usableBytesPerS + kept * Math.max(0, usualBytesPerS - usableBytesPerS);
     atS = nowS;
     if (usableBytesPerS <= 0) {
       leftS = Double.POSITIVE_INFINITY;
@@ -112,7 +132,9 @@ final class Horizon {
         countedPortS = count.portS;
         countedHostS = count.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
-        supply.closeBacklogs(CRITICAL_PORT_SHARE * countedLeftS);
+        usualLinksS = bytes / usualBytesPerS;
+        usualLeftS = Math.max(countedPortS, usualLinksS);
+        supply.closeBacklogs(CRITICAL_PORT_SHARE * usualLeftS);
         countedRackS = supply.busiestRackS();
       }
     }
@@ -226,7 +248,7 @@ final class Horizon {
 
   /** Whether some host or rack has no time to lose. */
   boolean isPortBound() {
-    return Math.max(countedHostS, countedPortS) >= CRITICAL_PORT_SHARE * countedLeftS;
+    return Math.max(countedHostS, countedPortS) >= CRITICAL_PORT_SHARE * usualLeftS;
   }
 
   /** Whether some rack needs so much longer than the links that they can idle. */
@@ -236,7 +258,7 @@ final class Horizon {
   }
 
   boolean isCritical(Supply.Path path) {
-    return path.portsBusyFor(CRITICAL_PORT_SHARE * countedLeftS) > 0;
+    return path.portsBusyFor(CRITICAL_PORT_SHARE * usualLeftS) > 0;
   }
 
   /**
@@ -247,13 +269,35 @@ final class Horizon {
     int ports = 0;
     for (Mover mover : convoy.movers) {
       if (mover.path != null) {
-        int critical = mover.path.portsBusyFor(CRITICAL_PORT_SHARE * countedLeftS);
-        int last = critical > 0 ? mover.path.portsBusyFor(LAST_PORT_SHARE * countedLeftS) : 0;
+        int critical = busyFor(mover.path, CRITICAL_PORT_SHARE * usualLeftS);
+        int last = critical > 0 ? busyFor(mover.path, LAST_PORT_SHARE * usualLeftS) : 0;
         ports = Math.max(ports, critical + last);
       }
     }
     double toGoS = convoy.movers.size() > 1 ? convoy.toGoS : convoy.movers.getFirst().toGoS;
     return ports + (toGoS >= CRITICAL_SHARE * leftS ? 1 : 0);
+  }
+
+  /** A rack goes before all else only once the links can idle. Until then it has a price. */
+  private int busyFor(Supply.Path path, double seconds) {
+    return Lookahead.linksCanIdle(usualLinksS, path.rackS())
+        ? path.portsBusyFor(seconds)
+        : path.hostsBusyFor(seconds);
+  }
+
+  /**
+   * What a byte withheld from it costs for the sake of racks that need about as long as the links.
+   * What a parked guest writes costs the links as much, so a busy one may keep its rate.
+   */
+  double rackPrice(Convoy convoy) {
+    double sum = 0;
+    for (Mover mover : convoy.movers) {
+      double rackS = mover.path == null ? 0 : mover.path.rackS();
+      if (rackS > CRITICAL_PORT_SHARE * usualLeftS && !Lookahead.linksCanIdle(usualLinksS, rackS)) {
+        sum += RACK_PRICE * Math.exp((rackS / usualLinksS - 1) / RACK_PRICE_STEP);
+      }
+    }
+    return sum / convoy.movers.size();
   }
 
   /** The rate at which the hall empties: that of the links, unless a host or a rack holds it up. */

@@ -156,12 +156,13 @@ final class Packer {
     }
     boolean begun = convoy.isBegun();
     convoy.criticality = horizon.criticality(convoy);
+    double price = horizon.rackPrice(convoy);
+    boolean parks = begun || ((convoy.criticality > 0 || price > 0) && mayPark-- > 0);
     convoy.standing =
-        convoy.criticality > 0 && (begun || mayPark-- > 0)
-            ? Standing.CRITICAL
-            : begun ? Standing.UNDER_WAY : Standing.NEW;
+        !parks ? Standing.NEW : convoy.criticality > 0 ? Standing.CRITICAL : Standing.UNDER_WAY;
+    double cost = price + (begun ? Math.exp(logHeat(convoy)) : 0);
     convoy.rank =
-        begun ? -Math.floor(STEPS_A_DOUBLING * logHeat(convoy) / Math.log(2)) : Double.MAX_VALUE;
+        parks ? -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2)) : Double.MAX_VALUE;
   }
 
   /**

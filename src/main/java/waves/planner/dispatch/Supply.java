@@ -144,9 +144,18 @@ final class Supply {
      * count as one, or it would park the moves that feed the same rack from elsewhere.
      */
     int portsBusyFor(double seconds) {
+      return hostsBusyFor(seconds) + (rackS() >= seconds ? 1 : 0);
+    }
+
+    int hostsBusyFor(double seconds) {
       return (ports[0].isBusyFor(seconds / slip(ports[0])) ? 1 : 0)
-          + (ports[1].isBusyFor(seconds / slip(ports[1])) ? 1 : 0)
-          + (ports[2].isBusyFor(seconds) || ports[3].isBusyFor(seconds) ? 1 : 0);
+          + (ports[1].isBusyFor(seconds / slip(ports[1])) ? 1 : 0);
+    }
+
+    /** How long its busier rack needs for all that it has yet to carry. */
+    double rackS() {
+      return Math.max(
+          ports[2].backlogBytes / ports[2].bytesPerS, ports[3].backlogBytes / ports[3].bytesPerS);
     }
   }
 
