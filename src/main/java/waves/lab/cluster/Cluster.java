@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,10 @@ public final class Cluster implements AutoCloseable {
   private static final Identity OPERATOR = Identity.operator("lab");
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration ROOM_POLL = Duration.ofMillis(20);
 
-  /** The processor time that one agent takes to start. More at once would only time out. */
-  private static final Duration AGENT_START = Duration.ofMillis(2100);
+  /** Agents. One alone would leave its core idle while it waits for the schedulers. */
+  private static final int STARTING_A_CORE = 2;
 
   /** A process that a signal ended has this much more than the signal's number for its status. */
   static final int SIGNALLED = 128;
@@ -58,6 +60,7 @@ public final class Cluster implements AutoCloseable {
   private final List<LinkFeed> feeds = new ArrayList<>();
   private final Set<String> mayExit = ConcurrentHashMap.newKeySet();
   private final Path sockets;
+  private final @Nullable Cores cores;
   private @Nullable Relay relay;
   private volatile @Nullable String failure;
 
@@ -65,6 +68,7 @@ public final class Cluster implements AutoCloseable {
     this.plan = plan;
     this.layout = plan.layout();
     this.watcher = watcher;
+    cores = Cores.of(layout, watcher);
     processes = new Processes(plan.folder(), this::exited);
     // The path of a UNIX socket has room for about a hundred characters.
     sockets = Files.createTempDirectory("waves");
@@ -91,18 +95,27 @@ public final class Cluster implements AutoCloseable {
           feeds.get(layout.links().indexOf(link)).tell(new LinkNews(null, Map.of(), null)));
     }
     for (Scheduler scheduler : layout.schedulersHere()) {
-      processes.start(nodes.scheduler(scheduler));
+      processes.start(nodes.scheduler(scheduler, cores != null));
     }
     await("the hypervisors and links", () -> listening.stream().allMatch(each -> each.isDone()));
+    startAgents(nodes);
+  }
+
+  private void startAgents(Nodes nodes) throws IOException, InterruptedException {
     List<Layout.Agent> agents = layout.agentsHere();
-    Duration gap = AGENT_START.dividedBy(Runtime.getRuntime().availableProcessors());
+    int most = STARTING_A_CORE * Runtime.getRuntime().availableProcessors();
+    var newcomers = new Newcomers(most, layout.schedulers().size(), InstantSource.system());
     for (int i = 0; i < agents.size(); i++) {
-      Instant next = Instant.now().plus(gap);
+      while (!newcomers.haveRoom()) {
+        check();
+        Thread.sleep(ROOM_POLL);
+      }
+      check();
       watcher.update(
           (double) i / agents.size(), "started %d of %d agents".formatted(i, agents.size()));
-      processes.start(nodes.agent(agents.get(i)));
-      check();
-      Thread.sleep(Duration.between(Instant.now(), next));
+      Node agent = nodes.agent(agents.get(i));
+      newcomers.add(plan.folder().log(agent.id()));
+      processes.start(agent);
     }
   }
 
@@ -114,8 +127,8 @@ public final class Cluster implements AutoCloseable {
       }
     }
     // Not before, since starting takes every core.
-    if (Cores.sufficeFor(layout)) {
-      processes.setLinksApart();
+    if (cores != null) {
+      processes.setLinksApart(cores);
     }
   }
 

@@ -2,11 +2,13 @@ package waves.lab.cluster;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each link a core of its own, on a machine that can spare them. A real link waits for no
@@ -17,38 +19,58 @@ final class Cores {
   private static final int LEAST_CORES_A_LINK = 6;
   private static final String ALLOWED = "Cpus_allowed_list:";
 
-  /** A process that has just ended, or a thread of one, is no failure. */
-  private static final String PIN =
-      "for pid; do taskset -acp \"$0\" \"$pid\" >/dev/null 2>&1; done; true";
+  /** taskset gives up on a process, with some threads done, if one of them ends meanwhile. */
+  private static final int TRIES = 10;
 
-  private Cores() {}
+  private final String taskset;
+  private final List<String> allowed;
 
-  /** Whether all the links are here, and can each be given a core. */
-  static boolean sufficeFor(Layout layout) {
+  private Cores(String taskset, List<String> allowed) {
+    this.taskset = taskset;
+    this.allowed = allowed;
+  }
+
+  /** Null unless all the links are here, and can each be given a core. */
+  static @Nullable Cores of(Layout layout, Watcher watcher) {
     int links = layout.links().size();
-    return layout.linksHere().size() == links
-        && Runtime.getRuntime().availableProcessors()
-            >= Math.max(LEAST_CORES, LEAST_CORES_A_LINK * links);
+    boolean suffice =
+        layout.linksHere().size() == links
+            && Runtime.getRuntime().availableProcessors()
+                >= Math.max(LEAST_CORES, LEAST_CORES_A_LINK * links);
+    return suffice ? tryOut("taskset", watcher) : null;
   }
 
-  /** The commands that do so. The launcher is among the others, and its later children follow. */
-  static List<List<String>> setApart(List<String> links, List<String> others) throws IOException {
-    List<String> cores = allowed();
-    List<List<String>> commands = new ArrayList<>();
-    links.forEach(link -> commands.add(pin(cores.removeLast(), List.of(link))));
-    commands.add(pin(String.join(",", cores), others));
-    return commands;
+  /** Null, with a note, if the program cannot even hold this process to the cores that it has. */
+  static @Nullable Cores tryOut(String taskset, Watcher watcher) {
+    try {
+      var cores = new Cores(taskset, allowed(ProcessHandle.current()));
+      cores.pin(ProcessHandle.current(), cores.allowed);
+      return cores;
+    } catch (IOException e) {
+      watcher.note(
+          "the links get no cores of their own, so a share of each budget is spared: "
+              + e.getMessage());
+      return null;
+    }
   }
 
-  private static List<String> pin(String cores, List<String> pids) {
-    List<String> command = new ArrayList<>(List.of("sh", "-c", PIN, cores));
-    command.addAll(pids);
-    return command;
+  /** The launcher should be among the others, so that its later children follow. */
+  void setApart(List<ProcessHandle> links, List<ProcessHandle> others) throws IOException {
+    List<String> rest = new ArrayList<>(allowed);
+    for (ProcessHandle link : links) {
+      pin(link, List.of(rest.removeLast()));
+    }
+    try {
+      others.parallelStream().forEach(process -> pinUnchecked(process, rest));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
-  private static List<String> allowed() throws IOException {
+  /** The cores on which the process may run. */
+  static List<String> allowed(ProcessHandle process) throws IOException {
     List<String> cores = new ArrayList<>();
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+    for (String line : Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))) {
       if (line.startsWith(ALLOWED)) {
         for (String range : Splitter.on(',').split(line.substring(ALLOWED.length()).strip())) {
           List<String> ends = Splitter.on('-').splitToList(range);
@@ -58,5 +80,33 @@ final class Cores {
       }
     }
     return cores;
+  }
+
+  private void pinUnchecked(ProcessHandle process, List<String> cores) {
+    try {
+      pin(process, cores);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A process that has ended is no failure. */
+  private void pin(ProcessHandle process, List<String> cores) throws IOException {
+    String list = String.join(",", cores);
+    var command =
+        new ProcessBuilder(taskset, "-acp", list, Long.toString(process.pid()))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    for (int tries = 1; ; tries++) {
+      Process helper = command.start();
+      String said = String.join(" ", helper.errorReader().readAllLines());
+      if (helper.onExit().join().exitValue() == 0 || !process.isAlive()) {
+        return;
+      }
+      if (tries == TRIES) {
+        throw new IOException(
+            "taskset could not hold process %d to cores %s: %s"
+                .formatted(process.pid(), list, said));
+      }
+    }
   }
 }

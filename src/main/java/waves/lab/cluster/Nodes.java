@@ -77,7 +77,7 @@ public final class Nodes {
     return command;
   }
 
-  Node scheduler(Scheduler scheduler) throws IOException {
+  Node scheduler(Scheduler scheduler, boolean linksHaveCores) throws IOException {
     String id = scheduler.id();
     List<String> options = new ArrayList<>(paths.resolver(scheduler, folder.setup()));
     options.addAll(Jvms.forScheduler(plan.world().site().vms().size()));
@@ -97,7 +97,7 @@ public final class Nodes {
       option(command, "--counters", "http://" + counters + LinkProcess.COUNTERS_PATH);
     }
     option(command, "--window-ms", plan.windowMs());
-    if (!Cores.sufficeFor(plan.layout())) {
+    if (!linksHaveCores) {
       // A link that waits for a core cannot say when a window's worth of bytes came.
       option(command, "--spare-pct", Math.min(plan.windowMs() / 10, 100 * Tuning.MOST_BURST_S));
     }

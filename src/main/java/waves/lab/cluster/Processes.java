@@ -125,14 +125,10 @@ public final class Processes {
     }
   }
 
-  /** See {@link Cores}. */
-  void setLinksApart() throws IOException {
-    List<String> others = new ArrayList<>(List.of(Long.toString(ProcessHandle.current().pid())));
-    others.addAll(pids(ids(node -> node.role() != Node.Role.LINK)));
-    for (List<String> command :
-        Cores.setApart(pids(ids(node -> node.role() == Node.Role.LINK)), others)) {
-      run(command);
-    }
+  void setLinksApart(Cores cores) throws IOException {
+    List<ProcessHandle> others = new ArrayList<>(List.of(ProcessHandle.current()));
+    others.addAll(handles(node -> node.role() != Node.Role.LINK));
+    cores.setApart(handles(node -> node.role() == Node.Role.LINK), others);
   }
 
   private synchronized List<String> ids(Predicate<Node> which) {
