@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +17,7 @@ import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.Fleet;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
@@ -134,7 +133,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Reply> command(Command command, Veto veto) {
     var reply = new CompletableFuture<Reply>();
-    intakes.prepare(command, () -> loop.call(this::knownVms), reply);
+    intakes.prepare(command, () -> loop.call(this::knownFleet), reply);
     loop.post(() -> core.command(command, veto, reply::complete, clock.nowS()));
     return reply;
   }
@@ -208,8 +207,10 @@ final class CoreDriver implements Backend, AutoCloseable {
     return loop.call(() -> dryRun.picture(core.ledger(), clock.epochMs()));
   }
 
-  private List<Tracked> knownVms() {
-    return core.ledger().hasInventory() ? core.ledger().fleet().copyOfAll() : List.of();
+  private Optional<Fleet.Copy> knownFleet() {
+    return core.ledger().hasInventory()
+        ? Optional.of(core.ledger().fleet().copy())
+        : Optional.empty();
   }
 
   private Capture capture(LeaderView view) {

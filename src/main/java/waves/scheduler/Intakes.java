@@ -4,12 +4,13 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Fleet;
 import waves.control.ledger.Intake;
-import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 
@@ -39,10 +40,11 @@ final class Intakes {
   private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
 
   /** On the caller's thread. What is prepared is kept until the command has been answered. */
-  void prepare(Command command, Supplier<List<Tracked>> known, CompletableFuture<?> answered) {
+  void prepare(
+      Command command, Supplier<Optional<Fleet.Copy>> known, CompletableFuture<?> answered) {
     Intake intake = Intake.of(command);
     if (intake != null) {
-      intake.reuse(known.get());
+      known.get().ifPresent(intake::reuse);
       var one = new Awaited(command, intake);
       awaited.add(one);
       answered.whenComplete((_, _) -> awaited.remove(one));

@@ -84,6 +84,10 @@ public record Site(
     return new Site(links, limits, other, hosts, vms, traffic);
   }
 
+  public Site withHosts(List<Host> others) {
+    return new Site(links, limits, evacuation, others, vms, traffic);
+  }
+
   public Site withVms(List<Vm> others) {
     return new Site(links, limits, evacuation, hosts, others, traffic);
   }

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +25,18 @@ import waves.site.Vm;
 
 /** One inventory, with each VM's owner and request, and the declared groups that are split. */
 public final class Fleet {
+  /** A fleet at one moment, for any thread. */
+  public record Copy(Inventory inventory, List<Host> hosts, List<Tracked> vms) {}
+
+  /** A declared group, and how many of its members each of the evacuation's halls holds. */
+  private static final class Group {
+    final List<String> members = new ArrayList<>();
+    int inFromHall;
+    int inToHall;
+  }
+
   private final Inventory inventory;
-  private final Site site;
+  private Site site;
   private final Map<String, Host> hosts = new HashMap<>();
   private final List<Tracked> vms = new ArrayList<>();
   private final Map<String, Integer> places = new HashMap<>();
@@ -34,7 +44,8 @@ public final class Fleet {
   /** By host and name, as the inventory lists them. */
   private final Map<String, Map<String, Vm>> residents = new HashMap<>();
 
-  private final Map<String, List<String>> groups = new LinkedHashMap<>();
+  private final Map<String, Group> groups = new HashMap<>();
+  private final Set<String> spanningHalls = new HashSet<>();
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
   private int vmsLeft;
   private long bytesLeft;
@@ -100,6 +111,10 @@ public final class Fleet {
     return new ArrayList<>(vms);
   }
 
+  public Copy copy() {
+    return new Copy(inventory, site.hosts(), copyOfAll());
+  }
+
   /** The VMs that a host owns, by name, without those that are gone. */
   public Set<String> residents(String host) {
     return Collections.unmodifiableSet(residents.getOrDefault(host, Map.of()).keySet());
@@ -111,7 +126,8 @@ public final class Fleet {
   }
 
   public List<String> members(String group) {
-    return Collections.unmodifiableList(groups.getOrDefault(group, List.of()));
+    Group known = groups.get(group);
+    return known == null ? List.of() : Collections.unmodifiableList(known.members);
   }
 
   public Collection<SplitState> splits() {
@@ -163,7 +179,7 @@ public final class Fleet {
 
   void add(Vm listed, VmState state) {
     if (!listed.affinityGroup().isEmpty()) {
-      groups.computeIfAbsent(listed.affinityGroup(), _ -> new ArrayList<>()).add(listed.name());
+      groups.computeIfAbsent(listed.affinityGroup(), _ -> new Group()).members.add(listed.name());
     }
     Tracked tracked = Tracked.of(listed, host(state.getHost()), state);
     places.put(tracked.name(), vms.size());
@@ -187,8 +203,15 @@ public final class Fleet {
     replace(place, Tracked.of(old.listed(), stays ? old.host() : host(state.getHost()), state));
   }
 
-  /** Takes another fleet's record, if its VM and its owner are listed here just as there. */
-  void reuse(Tracked known) {
+  /** Takes the other's hosts and records where they are the same, before this fleet is in use. */
+  void reuse(Copy other) {
+    other.hosts.forEach(host -> hosts.replace(host.name(), host, host));
+    site = site.withHosts(site.hosts().stream().map(host -> host(host.name())).toList());
+    other.vms.forEach(this::reuse);
+  }
+
+  /** Takes the record if its VM and its owner are listed here just as there. */
+  private void reuse(Tracked known) {
     Integer place = places.get(known.name());
     if (place != null
         && !known.state().hasFound()
@@ -229,6 +252,20 @@ public final class Fleet {
       vmsLeft += sign;
       bytesLeft += sign * tracked.vm().memoryBytes();
     }
+    Group group = groups.get(tracked.group());
+    if (group == null || !inPlay(tracked)) {
+      return;
+    }
+    if (tracked.host().hall().equals(inventory.getFromHall())) {
+      group.inFromHall += sign;
+    } else {
+      group.inToHall += sign;
+    }
+    if (group.inFromHall > 0 && group.inToHall > 0) {
+      spanningHalls.add(tracked.group());
+    } else {
+      spanningHalls.remove(tracked.group());
+    }
   }
 
   /**
@@ -237,7 +274,7 @@ public final class Fleet {
    * @param fromHall the hall that it is leaving, should this be the start of a split
    */
   boolean review(String group, String fromHall, long epochMs) {
-    if (!spansHalls(group)) {
+    if (!spanningHalls.contains(group)) {
       SplitState ended = splits.remove(group);
       return ended != null && ended.getRetreating();
     }
@@ -252,25 +289,9 @@ public final class Fleet {
     return false;
   }
 
-  private boolean spansHalls(String group) {
-    String hall = null;
-    for (String member : groups.getOrDefault(group, List.of())) {
-      Tracked tracked = get(member);
-      if (inPlay(tracked)) {
-        if (hall != null && !hall.equals(tracked.host().hall())) {
-          return true;
-        }
-        hall = tracked.host().hall();
-      }
-    }
-    return false;
-  }
-
   void reviewAll(long epochMs) {
-    splits.keySet().retainAll(groups.keySet());
-    for (String group : groups.keySet()) {
-      review(group, inventory.getFromHall(), epochMs);
-    }
+    splits.keySet().retainAll(spanningHalls);
+    spanningHalls.forEach(group -> review(group, inventory.getFromHall(), epochMs));
   }
 
   void putSplit(SplitState split) {

@@ -1,28 +1,62 @@
 package waves.control.ledger;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
+import waves.site.Host;
 
 /**
  * The part of taking an inventory that needs no ledger. It costs as much as the hall is large, so
  * any thread may do it beforehand. It serves one ledger, once.
  */
 public final class Intake {
+  /** How this inventory compares with another, which is known again by its identity. */
+  private record Comparison(Inventory other, boolean same, boolean keepsHosts) {}
+
   final Fleet fleet;
+  private @Nullable Comparison comparison;
 
   private Intake(Inventory inventory) {
     fleet = Fleet.asListed(inventory);
   }
 
   /**
-   * Takes over the records of the VMs that this inventory leaves as they are, so that the ledger
-   * need not. They may be from any earlier moment: the result is the same, only later.
+   * Compares the inventories, and takes over the records of the VMs that this one leaves as they
+   * are, so that the ledger need not. The copy may be from any earlier moment: the result is the
+   * same, only later.
    */
-  public void reuse(List<Tracked> known) {
-    known.forEach(fleet::reuse);
+  public void reuse(Fleet.Copy known) {
+    if (!repeats(known.inventory())) {
+      fleet.reuse(known);
+    }
+  }
+
+  boolean repeats(Inventory other) {
+    return compare(other).same;
+  }
+
+  /** Whether every host of the other is here, in the same hall. */
+  boolean keepsHostsOf(Inventory other) {
+    return compare(other).keepsHosts;
+  }
+
+  boolean keeps(String host, String hall) {
+    Host here = fleet.findHost(host);
+    return here != null && here.hall().equals(hall);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Comparison compare(Inventory other) {
+    if (comparison == null || comparison.other != other) {
+      comparison =
+          new Comparison(
+              other,
+              other.equals(fleet.inventory()),
+              other.getHostsList().stream()
+                  .allMatch(host -> keeps(host.getName(), host.getHall())));
+    }
+    return comparison;
   }
 
   /** Null for a command that brings no inventory. */

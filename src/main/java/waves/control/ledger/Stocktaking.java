@@ -13,16 +13,18 @@ import waves.site.Vm;
  */
 final class Stocktaking {
   private final Ledger ledger;
+  private final Intake intake;
   private final Fleet next;
   private final boolean sameHalls;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
   Stocktaking(Ledger ledger, Intake intake) throws Refusal {
     this.ledger = ledger;
+    this.intake = intake;
     Inventory inventory = intake.fleet.inventory();
     boolean known = ledger.hasInventory();
     Inventory old = known ? ledger.fleet().inventory() : inventory;
-    next = known && old.equals(inventory) ? ledger.fleet() : intake.fleet;
+    next = known && intake.repeats(old) ? ledger.fleet() : intake.fleet;
     sameHalls =
         old.getFromHall().equals(inventory.getFromHall())
             && old.getToHall().equals(inventory.getToHall());
@@ -51,7 +53,7 @@ final class Stocktaking {
       requireKept(old, attempt.getSource());
       requireKept(old, attempt.getDestination());
     }
-    if (old.site().hosts().stream().allMatch(host -> isKept(old, host.name()))) {
+    if (intake.keepsHostsOf(old.inventory())) {
       return;
     }
     for (Tracked tracked : old.all()) {
@@ -61,12 +63,8 @@ final class Stocktaking {
     }
   }
 
-  private boolean isKept(Fleet old, String host) {
-    return next.findHost(host) != null && next.host(host).hall().equals(old.host(host).hall());
-  }
-
   private void requireKept(Fleet old, String host) throws Refusal {
-    if (!isKept(old, host)) {
+    if (!intake.keeps(host, old.host(host).hall())) {
       throw new Refusal(
           "host %s holds VMs that have moved, or that a command named, so it must stay in the inventory, in %s"
               .formatted(host, old.host(host).hall()));

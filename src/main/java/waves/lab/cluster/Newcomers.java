@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * The agents that are still starting. Many for each core would take the schedulers'
- * share of the machine, until handshakes timed out and were made again. It follows their logs,
- * since the schedulers may be on machines that are not up yet.
+ * The agents that are still starting. Many for each core would take the schedulers' share of the
+ * machine, until handshakes timed out and were made again. It follows their logs, since the
+ * schedulers may be on machines that are not up yet.
  */
 final class Newcomers {
   /** An agent that says nothing for so long is waiting for something other than a core. */

@@ -13,9 +13,9 @@ import waves.control.leader.LeaderView;
 import waves.scheduler.api.Status;
 import waves.site.Host;
 
-/** The facts of one inventory's hosts in one term. Only those that change are read again. */
+/** The facts of one layout of hosts in one term. Only those that change are read again. */
 final class HostBook {
-  private final List<Host> hosts;
+  private List<Host> hosts;
   private final Map<String, Integer> places = new HashMap<>();
   private List<HostFacts> facts = new ArrayList<>();
   private Set<String> silent = new HashSet<>();
@@ -51,8 +51,23 @@ final class HostBook {
     return unlisted.stream().limit(Status.MOST_LISTED).toList();
   }
 
+  /** Whether it can {@link #follow} the leader to this inventory's hosts. */
+  boolean fits(List<Host> listed) {
+    return HostLayout.isSame(hosts, listed);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   void follow(LeaderView view) {
     Set<String> changed = view.takeChangedHosts();
+    List<Host> listed = view.ledger().fleet().site().hosts();
+    if (listed != hosts) {
+      for (int place = 0; place < listed.size(); place++) {
+        if (listed.get(place) != hosts.get(place)) {
+          changed.add(listed.get(place).name());
+        }
+      }
+      hosts = listed;
+    }
     changed.forEach(host -> noteIfUnlisted(view, host));
     changed.retainAll(places.keySet());
     if (changed.isEmpty()) {

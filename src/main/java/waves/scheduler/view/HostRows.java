@@ -17,7 +17,7 @@ import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 
-/** The rows of one inventory's hosts, and its racks' states, kept from one status to the next. */
+/** The rows of one layout of hosts, and its racks' states, kept from one status to the next. */
 final class HostRows {
   /** Every host's row, and the racks of the hall that is being emptied. */
   record Sheet(List<HostStatus> hosts, Status.Racks racks) {
@@ -29,7 +29,7 @@ final class HostRows {
     HostStatus.State state = HostStatus.State.UNKNOWN;
   }
 
-  final Site site;
+  private Site site;
   private final List<Link> links;
   private final Map<String, Integer> places = new HashMap<>();
   private final Map<String, Rack> racks = new LinkedHashMap<>();
@@ -49,6 +49,16 @@ final class HostRows {
       }
       places.put(host.name(), places.size());
     }
+  }
+
+  /** Goes on to another inventory, unless its rows must be made afresh. */
+  boolean carryOver(Site next) {
+    boolean fits =
+        next.evacuation().from().equals(site.evacuation().from())
+            && next.crossings().equals(links)
+            && HostLayout.isSame(site.hosts(), next.hosts());
+    site = fits ? next : site;
+    return fits;
   }
 
   /**

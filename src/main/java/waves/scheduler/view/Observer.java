@@ -19,7 +19,6 @@ public final class Observer {
   private final Map<String, Double> capacities = new HashMap<>();
   private Outlook outlook = Glance.NONE.outlook();
   private @Nullable HostBook hosts;
-  private @Nullable Fleet hostsOf;
   private @Nullable Dispatcher takenOf;
   private long takenAtRevision;
   private double takenAtS;
@@ -44,11 +43,10 @@ public final class Observer {
     }
     long revision = view.ledger().revision();
     Fleet fleet = view.ledger().fleet();
-    if (hosts == null || !dispatcher.equals(takenOf) || !fleet.equals(hostsOf)) {
+    if (hosts == null || !dispatcher.equals(takenOf) || !hosts.fits(fleet.site().hosts())) {
       hosts =
           new HostBook(
               view, hosts != null && dispatcher.equals(takenOf) ? hosts.facts() : List.of());
-      hostsOf = fleet;
     }
     hosts.follow(view);
     if (!dispatcher.equals(takenOf)

@@ -56,7 +56,7 @@ final class Roster {
       Set<String> inMove,
       Controls controls) {
     follow(latest);
-    if (hostRows == null || hostRows.site != site) {
+    if (hostRows == null || !hostRows.carryOver(site)) {
       hostRows = new HostRows(site);
     }
     HostRows.Sheet sheet = hostRows.update(facts, residents, recounted, inMove, controls);

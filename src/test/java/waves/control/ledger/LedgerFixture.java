@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Attempt;
@@ -45,7 +47,7 @@ final class LedgerFixture {
   private long epochMs = 1_000;
 
   /** From before the last entry, so that an inventory reuses some records that are stale. */
-  private List<Tracked> earlier = List.of();
+  private Optional<Fleet.Copy> earlier = Optional.empty();
 
   LedgerFixture() {
     SITE.hosts().forEach(host -> restart(host.name()));
@@ -65,14 +67,25 @@ final class LedgerFixture {
     Ledger restored = Snapshots.restore(Snapshots.take(ledger));
     Intake intake = Intake.of(entry.getCommand());
     if (intake != null) {
-      intake.reuse(earlier);
+      earlier.ifPresent(intake::reuse);
     }
-    earlier = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
+    earlier = ledger.hasInventory() ? Optional.of(ledger.fleet().copy()) : Optional.empty();
     Ledger.Applied applied = ledger.apply(entry, intake);
     assertThat(ledger.hasInventory() ? ledger.fleet().vmsLeft() : 0).isEqualTo(vmsDue());
+    if (ledger.hasInventory()) {
+      checkSplits(ledger.fleet());
+    }
     assertThat(restored.apply(entry)).isEqualTo(applied);
     assertThat(Snapshots.take(restored)).isEqualTo(Snapshots.take(ledger));
     return applied;
+  }
+
+  private static void checkSplits(Fleet fleet) {
+    for (Tracked vm : fleet.all()) {
+      Stream<Tracked> mates = fleet.members(vm.group()).stream().map(fleet::get);
+      long halls = mates.filter(fleet::inPlay).map(mate -> mate.host().hall()).distinct().count();
+      assertThat(fleet.isSplit(vm.group())).isEqualTo(halls > 1);
+    }
   }
 
   private long vmsDue() {

@@ -181,6 +181,13 @@ class VmRowsTest {
       assertThat(kept.waiting()).isEqualTo(fresh.waiting());
       assertThat(kept.blocked).isEqualTo(fresh.blocked);
       int changed = random.nextInt(2);
+      if (random.nextInt(4) == 0) {
+        var listed = new ArrayList<>(site.hosts());
+        Host was = listed.get(changed);
+        String hall = random.nextBoolean() ? "a" : "b";
+        listed.set(changed, new Host(was.name(), hall, "r" + random.nextInt(2), 0, step, 0));
+        site = site.withHosts(listed);
+      }
       hosts.set(changed, facts(site.hosts().get(changed), random));
       Set<String> inMove = random.nextBoolean() ? Set.of() : Set.of(SOURCE.name());
       Set<String> cordoned = random.nextBoolean() ? Set.of() : Set.of(DESTINATION.name());

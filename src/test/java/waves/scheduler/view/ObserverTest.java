@@ -1,0 +1,112 @@
+package waves.scheduler.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import waves.control.SchedulerCore;
+import waves.control.SchedulerEffects;
+import waves.control.Tuning;
+import waves.control.leader.LeaderView;
+import waves.control.ledger.Intake;
+import waves.control.ledger.Inventories;
+import waves.control.ledger.Ledger;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Listing;
+import waves.control.proto.ToAgent;
+import waves.control.proto.ToScheduler;
+import waves.planner.dispatch.WaveDispatcher;
+import waves.site.Host;
+import waves.site.Site;
+import waves.world.generate.Generator;
+import waves.world.generate.Recipe;
+
+class ObserverTest implements SchedulerEffects {
+  private final Queue<Entry> log = new ArrayDeque<>();
+  private final SchedulerCore core =
+      new SchedulerCore(Tuning.forScale(1, Tuning.DEFAULT_WINDOW_S), WaveDispatcher::new, this);
+
+  @Test
+  void whatItKeepsAcrossSurveysAgreesWithAFreshRead() {
+    var random = new Random(1);
+    Site site = Generator.generate(new Recipe(60, 1, Set.of())).site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    var observer = new Observer("s0");
+    core.becameLeader(1, 0);
+    for (int step = 0; step < 200; step++) {
+      int place = random.nextInt(hosts.size());
+      Host host = hosts.get(place);
+      switch (random.nextInt(6)) {
+        case 0 -> hosts.set(place, changed(host, host.name(), host.rack(), step + 1));
+        case 1 -> hosts.set(place, changed(host, host.name(), "rack-" + step, 8));
+        case 2 -> hosts.add(place, changed(host, "new-" + step, host.rack(), 8));
+        case 3 -> Collections.swap(hosts, 0, place);
+        case 4 -> core.disconnected(host.name(), 0);
+        default -> {
+          core.connected(host.name(), 0);
+          var listing = Listing.newBuilder().setAnswered(true);
+          core.received(host.name(), ToScheduler.newBuilder().setListing(listing).build(), 0);
+        }
+      }
+      survey(site.withHosts(hosts), random.nextBoolean());
+
+      LeaderView view = read();
+      Picture kept = observer.capture(view, 0).picture();
+      Picture fresh = new Observer("s0").capture(view, 0).picture();
+      assertThat(kept.hosts()).hasSameSizeAs(hosts).isEqualTo(fresh.hosts());
+      assertThat(kept.status()).isEqualTo(fresh.status());
+    }
+  }
+
+  private static Host changed(Host host, String name, String rack, int cores) {
+    return new Host(name, host.hall(), rack, host.memoryBytes(), cores, host.migrationBytesPerS());
+  }
+
+  private void survey(Site site, boolean prepared) {
+    Command command = Command.newBuilder().setSurvey(Inventories.encode(site)).build();
+    Intake intake = Objects.requireNonNull(Intake.of(command));
+    if (prepared && core.ledger().hasInventory()) {
+      intake.reuse(core.ledger().fleet().copy());
+    }
+    var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command);
+    core.applied(0, entry.build(), intake, 0);
+  }
+
+  private LeaderView read() {
+    List<LeaderView> views = new ArrayList<>();
+    core.read(view -> views.add(view.orElseThrow()), 0);
+    while (!log.isEmpty()) {
+      core.applied(1, log.remove(), 0);
+    }
+    return views.getFirst();
+  }
+
+  @Override
+  public void submit(long term, Entry entry) {
+    log.add(entry);
+  }
+
+  @Override
+  public void send(String host, ToAgent message) {}
+
+  @Override
+  public void wakeAt(double atS) {}
+
+  @Override
+  public long epochMs() {
+    return 0;
+  }
+
+  @Override
+  public <T> void background(Supplier<T> work, Consumer<T> then) {}
+}
