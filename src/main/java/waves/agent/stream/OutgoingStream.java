@@ -39,13 +39,16 @@ public final class OutgoingStream implements Closeable {
 
   private static final double READ_AHEAD_S = 0.002;
 
+  /** More would have left the processor's cache by the time that it is sent. */
+  private static final int MOST_READ_AHEAD_BYTES = 2_500_000;
+
   /** Far from its end a stream is read further ahead, in batches: by the least of these three. */
   private static final double BULK_S = 0.5;
 
   private static final int BULK_BYTES = 192 << 10;
   private static final double BULK_SHARE_OF_REST = 0.25;
 
-  final ReentrantLock lock = new ReentrantLock();
+  final ReentrantLock lock = new BriefLock();
   final StreamId id;
   final StreamSettings settings;
   final SSLContext context;
@@ -297,7 +300,8 @@ public final class OutgoingStream implements Closeable {
     double restBytes = hurried ? 0 : Math.max(0, expectedBytes - outbox.filledBytes());
     long batchBytes =
         (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
-    aheadBytes = frameBytes + (long) (bytesPerS * READ_AHEAD_S) + batchBytes;
+    long momentBytes = (long) Math.min(bytesPerS * READ_AHEAD_S, MOST_READ_AHEAD_BYTES);
+    aheadBytes = frameBytes + momentBytes + batchBytes;
     long sipBytes = Math.min(aheadBytes - frameBytes, settings.windowBytes() / 4) / 4;
     worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);
   }

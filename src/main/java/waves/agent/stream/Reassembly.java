@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,22 @@ final class Reassembly {
   /** The writer is not woken for less than this share of the window, unless the source asks. */
   private static final int BATCHES_A_WINDOW = 16;
 
+  /** The place for the stream's bytes from an offset on. */
+  record Gap(long at, ByteBuffer space) {
+    long end() {
+      return at + space.remaining();
+    }
+  }
+
   private final int windowBytes;
   private final int batchBytes;
   private final Spool spool;
 
   /** The ends of the spans that came early, by their starts. */
   private final TreeMap<Long, Long> early = new TreeMap<>();
+
+  /** The starts of the gaps that are being filled. */
+  private final PriorityQueue<Long> filling = new PriorityQueue<>();
 
   private long whole;
   private long pushed;
@@ -31,23 +42,44 @@ final class Reassembly {
     spool = new Spool(windowBytes + 2 * batchBytes);
   }
 
-  /** Takes all that remains in the buffer. */
-  synchronized void accept(long offset, ByteBuffer bytes) throws ProtocolException {
+  /** Takes all that remains in the buffer. Connections copy side by side, outside the lock. */
+  void accept(long offset, ByteBuffer bytes) throws ProtocolException {
     long end = offset + bytes.remaining();
+    long at = offset;
+    do {
+      Gap gap = claim(at, end);
+      if (gap == null) {
+        break;
+      }
+      ByteBuffer space = gap.space();
+      space.put(space.position(), bytes, bytes.limit() - (int) (end - gap.at()), space.remaining());
+      filled(gap);
+      at = gap.end();
+    } while (at < end);
+    bytes.position(bytes.limit());
+  }
+
+  /** Where the first of these bytes go that are not known to be here. Null if all are. */
+  synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
     if (end - taken() > windowBytes) {
       throw new ProtocolException("a frame is more than " + windowBytes + " bytes ahead");
     }
-    for (long at = Math.max(offset, whole); at < end; ) {
-      ByteBuffer space = spool.at(at, end - at);
-      space.put(space.position(), bytes, bytes.limit() - (int) (end - at), space.remaining());
-      at += space.remaining();
+    long at = Math.max(offset, whole);
+    if (at >= end) {
+      return null;
     }
-    bytes.position(bytes.limit());
-    if (offset > whole) {
-      early.merge(offset, end, Math::max);
+    filling.add(at);
+    return new Gap(at, spool.at(at, end - at));
+  }
+
+  /** The claimed space now holds its bytes. */
+  synchronized void filled(Gap gap) {
+    filling.remove(gap.at());
+    if (gap.at() > whole) {
+      early.merge(gap.at(), gap.end(), Math::max);
       return;
     }
-    whole = Math.max(whole, end);
+    whole = Math.max(whole, gap.end());
     while (!early.isEmpty() && early.firstKey() <= whole) {
       whole = Math.max(whole, early.pollFirstEntry().getValue());
     }
@@ -83,6 +115,10 @@ final class Reassembly {
     long before = taken();
     written += bytes;
     spool.release(written);
+    if (!filling.isEmpty() && filling.element() < written) {
+      // A repeat has overtaken a copy, which must not land on later bytes.
+      spool.dropSpares();
+    }
     return whole - before > windowBytes / 4 || (taken() > before && taken() == whole);
   }
 

@@ -42,4 +42,9 @@ final class Spool {
       blocks[slot] = null;
     }
   }
+
+  /** Uses none of the released blocks again. */
+  void dropSpares() {
+    spare.clear();
+  }
 }

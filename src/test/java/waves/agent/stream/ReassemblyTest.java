@@ -60,6 +60,25 @@ class ReassemblyTest {
   }
 
   @Test
+  void aCopyThatItsRepeatOvertakesSpoilsNoLaterBytes() throws Exception {
+    byte[] stream = new byte[3 * WINDOW];
+    new Random(1).nextBytes(stream);
+    int half = WINDOW / 2;
+    Reassembly.Gap slow = requireNonNull(reassembly.claim(0, half));
+    for (int at = 0; at < stream.length; at += half) {
+      reassembly.accept(at, ByteBuffer.wrap(stream, at, half));
+      slow.space().put(slow.space().position(), stream, 0, slow.space().remaining());
+      reassembly.push(stream.length);
+      while (reassembly.hasWork()) {
+        reassembly.written(sink.write(requireNonNull(reassembly.next())));
+      }
+    }
+    reassembly.filled(slow);
+    assertThat(reassembly.taken()).isEqualTo(stream.length);
+    assertThat(sink.kept()).isEqualTo(stream);
+  }
+
+  @Test
   void refusesAPiecePastItsWindow() {
     assertThatThrownBy(() -> reassembly.accept(WINDOW, ByteBuffer.allocate(1)))
         .hasMessageContaining("more than 100 bytes ahead");
