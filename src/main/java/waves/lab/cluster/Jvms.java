@@ -45,6 +45,22 @@ public final class Jvms {
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
+  /**
+   * With {@link #ONLY_CIPHERS}, a profile of the other code would never be read. Code that keeps
+   * none is a third smaller, and faster. The cipher is compiled in parts, which takes 3 MiB and not
+   * 14.
+   */
+  private static final List<String> NO_PROFILES =
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-C1ProfileBranches",
+          "-XX:-C1ProfileCalls",
+          "-XX:-C1ProfileCheckcasts",
+          "-XX:-C1ProfileInlinedCalls",
+          "-XX:-C1ProfileVirtualCalls",
+          "-XX:TypeProfileLevel=0",
+          "-XX:CompileCommand=dontinline,com.sun.crypto.provider.*::*");
+
   /** The JDK's part of a frame. The agent's own would be compiled again at each turn of a move. */
   private static final String ONLY_TLS =
       """
@@ -83,6 +99,9 @@ public final class Jvms {
     boolean busy = !fewCores() && 2 * streams / site.hosts().size() >= STREAMS_OF_A_BUSY_AGENT;
     Path directives = folder.resolve("agent-compilers.json");
     Files.writeString(directives, busy ? ONLY_TLS : ONLY_CIPHERS);
-    return List.of("-XX:CompilerDirectivesFile=" + directives);
+    return Stream.concat(
+            Stream.of("-XX:CompilerDirectivesFile=" + directives),
+            busy ? Stream.empty() : NO_PROFILES.stream())
+        .toList();
   }
 }
