@@ -33,3 +33,13 @@ adopts its host's unsettled attempts and carries out their outcomes with the cod
   sent, and the agent can give the word that allows a revert with no operator.
 - Cancelling a split group was first meant to move it back. For a group that started split, that
   would carry VMs into the hall being emptied. It finishes crossing instead, and the reply says so.
+
+## A host that is said to be off, and answers
+
+`resolve --host-off` was taken on the operator's word alone. In a lab, `a-2` was named while `a-3` was the dead host. The command
+was committed, the live agent exited, and its rack was soon called safe with two guests running in it. The audit held every
+promise, since they assume that this word is true.
+
+The leader now refuses the command while it hears that agent. It uses the test behind `SILENT` in status, so it never refuses
+what status suggests. The price is a wait of up to 5 s after a real power cut, until the connection times out. A host whose agent
+is down and whose guests run on still cannot be told from one that is off.
