@@ -66,3 +66,10 @@ after a leader was frozen and 0.7 to 3.0 s after one was killed, election includ
 `rate()` is stamped with the time of the query, however old its samples are. So the scheduler asks for raw
 samples and for `time()`, and compares only the server's own clock. Against Prometheus 2.42 scraping the lab's
 links every 30 s, ages ran from 5 to 28 s and the tenants' loads came out as set.
+
+## The check that a hall fits
+
+It takes 1.1 to 1.6 s at 9,000 VMs, nearly all of it one plan. The plan rehearsed both ends of its range, which the API never
+shows, and bb3e486 leaves them out. In a fresh JVM with no guest measured, that took the planning from 1.25 to 1.01 s (medians
+of five). `bench/api` did not show it: 1.14 s before and 1.12 s after, as medians of three on five busy cores, with the slowest run
+after, at 1.35 s.

@@ -1,0 +1,47 @@
+# A VM's pause and throttle in the report
+
+## The problem
+
+The outside check compares a cluster's report with what the hypervisors saw. A source whose clock leapt had a throttle of
+9.8 s reported as 1,503 s. A pause of 169 ms was reported as 485, probably because the leader dated the resume by the arrival
+of a report; that run's record was not traced. Reading the code showed a third fault: a throttle that outlasted its
+attempt's abort, as at a frozen source, was not charged.
+
+A process cannot tell a leap of its clock from a freeze, and a freeze must count, since the guest stays throttled or stopped.
+So every span needs a second clock.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| the leader bounds each increment by its own time between two reports | The next leader takes the source's total, leap and all. A late report followed by a prompt one cuts off time that did pass. |
+| the hypervisor's clock as the witness | It would pass the check, which skews one process. A real leap is the whole host's. |
+| the leaders' wall clocks across a failover | Their skew would become an error in every pause that spans one. |
+| every scheduler answers an agent's question about the time | New traffic, and no witness when all of them restart. |
+| **the source corrects itself from its grants, and the destination's clock bridges a failover** | Both agents live as long as the attempt does. It adds a few numbers to messages that are sent anyway. |
+
+A leap and a late message can only lengthen a span that is bounded by cause: from a grant's sending to the arrival of a later
+report, or from the destination's confirmation to its resume. So the shorter of two such readings is the better one.
+
+## Results
+
+`bench/faults 1 1500` now holds the log's figures against the hypervisors', for VMs none of whose agents was killed. A figure
+is off if it is out by 11% and by 50 ms of pause or 0.25 s of throttle.
+
+| commit | pauses that are off | throttles that are off |
+| --- | ---: | ---: |
+| daff9dc | 255 of 20,585 | 0 of 206 |
+| 7b19cf8 | 1 of 20,685 | 0 of 204 |
+
+The one is seed 1325, 31.7 s for 19.1 s. The destination's clock and a scheduler's both leapt inside that pause.
+These seeds throttle too seldom to show the fault in throttles; `CostRecordTest` aims at it.
+
+## What the next run found
+
+On 7b19cf8 the check's `report-costs` passed in both scenarios, and `room` failed: 102.5% for a second, just after the
+leader's clock had leapt by 19 s. The link ran at its budget for 0.3 s. The counters' rate had been taken over a span that held
+the leap, so the tenants seemed to be gone. That fault was older than this work, and shows only if a link whose tenants
+set its room is full at that moment. A read that comes over 0.15 s late now puts the spans across it in doubt. Dividing by the
+shortest possible span was the other choice, and would take room away at every stall of a busy leader.
