@@ -112,3 +112,69 @@ These were built and dropped:
 - A flat penalty on a rack with a group's writes drove all the calm members away from one furious one: 588 GiB against
   1,628 on seed 9012. Each member now pays by its own writes.
 - Sharing by racks left eleven VMs of a planted 98% hall without a host. Hence the second placement.
+
+# Slow hosts, and groups in small racks
+
+## The problem
+
+Seed 41006 ended 21.7% over its limit, and seed 9144 with 300 VMs 11.5% after its forecast. Replaying each night by port
+showed that neither was alone. Of 22 small halls that have a 2.5 Gbps destination host and thin racks or a full destination,
+nine were over 10%, and three over 25%.
+
+| fault | cure |
+| --- | --- |
+| The plan filled the small rack. At the group's turn the dispatcher judged each host by unthrottled writes, and sent most members to the large rack. | judge by the writes that a throttle would leave on any host, and look in the same rack first |
+| A host paid for the larger of its own and its rack's share of the night, so a rack that set the end hid a slow host within it. | add the two, over the night's real length |
+| Slow hosts filled last, with small VMs of many groups. Groups then started hours early to feed them, and stayed open. | trade after placing, for lone and calm guests |
+| A group that wrote thirteen uplinks' worth was spread by those writes, which outweighed all else. | count only what the racks could carry |
+| While a link was down, the links seemed to set the end, so the large rack lost its priority and never caught up. | judge ports by the links' rate before the dip |
+| From 85% of the night, any move to a rack parked any other, however busy. | a price that rises with the rack's backlog, until the links can idle |
+
+## The result
+
+Gaps to the limit at daff9dc and d813e59, one run each. All were tuned on. The later commit also has a change to the ranks and
+samples of groups. Another simulation seed moves one hall by up to 3 points.
+
+| halls | gap before | after | throttle s before | after |
+| --- | ---: | ---: | ---: | ---: |
+| 30 with slow hosts, mean | 9.2% | 5.0% | 121,629 | 70,386 |
+| the worst of them | 28.0% | 12.3% | | |
+| seeds 41001 to 41020, mean | 4.4% | 3.8% | 50,201 | 40,038 |
+| their median | 3.4% | 3.3% | | |
+| seed 43126 | 28.0% | 1.9% | 217 | 121 |
+| seed 43036 | 26.0% | 8.4% | 22,862 | 14,799 |
+| seed 41006 | 21.7% | 10.5% | 21,385 | 15,063 |
+| seed 9144, 300 VMs | 18.1% | 2.9% | 179 | 17 |
+| seed 41007 | 7.1% | 7.8% | 17,477 | 14,724 |
+| seed 41020 | 5.5% | 4.1% | 8 | 23 |
+| seed 41012 | 4.1% | 3.7% | 36 | 134 |
+| seed 31022 | 3.9% | 3.9% | 548 | 579 |
+
+The forecast's model did not change. It had been right about a night that was run badly: on twenty of these halls with steady
+links, its error went from between -13.7% and +1.5% to between -2.6% and +1.7%.
+
+The aim of 1% to 2% is still missed. What is left is mostly a huge group's resends at one or two racks' rate, up to 8% of
+the hall's memory. On seed 43146 (13.4%) the large rack also idles for 6% of the night, and that was not cured. Seed 31022
+has 1.4 points in small groups, 1.0 in large ones and 0.8 in lone moves, and no rack or host binds.
+
+## Options
+
+Means of the gap, on sets of 19 to 29 halls. They vary by about 0.15.
+
+| trial | result |
+| --- | --- |
+| the dispatcher's cure and the two shares added, with no trading | 7.7%, against 9.4% before |
+| give slow hosts the calmest guests before the others choose | 10.3%; the slow hosts ended with more than they had to take |
+| trade one VM for one | 6.3%; hosts that were full of small VMs stayed so, and ran out of calm ones to take |
+| trade one VM for as many as its room holds; kept | 5.0%, against 6.2% for one for one on the same halls |
+| charge a group's member no more of a host's time than a lone VM | level, but for one hall at 25.7% instead of 3.7% |
+| links judged before their dip, and racks priced; kept | 5.8% to 5.7% with the first, and 5.3% with both |
+| a price three times as steep, or four times as flat, once a rack needs longer than the links | 6.5% and 6.2%, against 6.2% |
+| start the next unit whose ports are freest, among twelve | 6.4% against 6.5%, with more chatter |
+| let members of groups choose racks before equally busy lone VMs, in two ways | 6.2% and 6.4%, against 6.2% |
+| make room by moving the smallest VM that will do | level over four seeds |
+
+## Wrong guesses
+
+- Seed 41006 was put down to placement. The plan was sound, and the dispatcher undid it.
+- The forecast's miss was put down to its model of groups on one host.

@@ -47,7 +47,7 @@ class ThinRackNightTest {
             plain.links(), Limits.usual(20 * GBPS), plain.evacuation(), hosts, plain.vms(), chain));
   }
 
-  /** A host slower than its rack once lost all but one member, though throttled they all fit. */
+  /** A host slower than its rack once lost six of its 16 guests, which fit it once throttled. */
   @ParameterizedTest
   @ValueSource(doubles = {25, 10})
   void aThrottledGroupKeepsItsPlacesInTheSmallRack(double smallGbps) {
