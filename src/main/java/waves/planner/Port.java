@@ -1,25 +1,28 @@
 package waves.planner;
 
-/** A host's port or a rack's uplink, in a {@link Rehearsal}. */
-final class Port {
-  final double bytesPerS;
+/** A host's port or a rack's uplink, in a {@link Rehearsal} or while rate is handed out. */
+public class Port {
+  public double bytesPerS;
+  public double usedBytesPerS;
+
+  /** All that it has yet to carry. */
+  public double leftBytes;
+
   final boolean rack;
-  double usedBytesPerS;
+
+  /** All that it carries in a rehearsal. */
   double bytes;
 
-  /** Of the moves that have not ended. */
-  double leftBytes;
-
-  Port(double bytesPerS, boolean rack) {
+  public Port(double bytesPerS, boolean rack) {
     this.bytesPerS = bytesPerS;
     this.rack = rack;
   }
 
-  double freeBytesPerS() {
+  public final double freeBytesPerS() {
     return bytesPerS - usedBytesPerS;
   }
 
-  double leftS() {
+  public final double leftS() {
     return leftBytes / bytesPerS;
   }
 }

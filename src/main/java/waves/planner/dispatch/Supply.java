@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Port;
 import waves.site.Host;
 import waves.site.Limits;
 
@@ -20,24 +21,24 @@ final class Supply {
    */
   private static final double NARROW_SLIP = 1.3;
 
-  /** A host's port, or a rack's uplink. */
-  private static final class Port {
-    double bytesPerS;
-    double usedBytesPerS;
+  /** A port whose backlog is as last counted. */
+  private static final class Counted extends Port {
+    /** The round in which its used rate was set. In any other it has none. */
     long round;
 
-    /** All that it has yet to carry, as last counted. */
-    double backlogBytes;
-
-    /** The same, in the count that is under way. */
+    /** Its backlog in the count that is under way. */
     double countedBytes;
 
     Supply.@Nullable Tally tally;
     double tallyBytes;
     double tallyBytesPerS;
 
+    Counted(double bytesPerS, boolean rack) {
+      super(bytesPerS, rack);
+    }
+
     boolean isBusyFor(double seconds) {
-      return backlogBytes >= seconds * bytesPerS;
+      return leftBytes >= seconds * bytesPerS;
     }
   }
 
@@ -56,7 +57,7 @@ final class Supply {
       bytes += moreBytes;
       bytesPerS += growthBytesPerS;
       double longestS = 0;
-      for (Port port : path.ports) {
+      for (Counted port : path.ports) {
         boolean ours = equals(port.tally);
         port.tally = this;
         port.tallyBytes = (ours ? port.tallyBytes : 0) + moreBytes;
@@ -69,7 +70,7 @@ final class Supply {
     /** How fast the bytes can pass the links, and this path's ports that carry most of them. */
     double flowBytesPerS(Path path) {
       double flow = usableBytesPerS;
-      for (Port port : path.ports) {
+      for (Counted port : path.ports) {
         if (port.tallyBytes > bytes / 2) {
           flow = Math.min(flow, port.bytesPerS * bytes / port.tallyBytes);
         }
@@ -88,18 +89,18 @@ final class Supply {
 
   /** The ports that one move passes through. */
   static final class Path {
-    private final Port[] ports;
+    private final Counted[] ports;
 
     /** The fastest that the move could go with the links to itself. */
     final double topBytesPerS;
 
     private final double streamBytesPerS;
 
-    private Path(Port[] ports, double streamBytesPerS) {
+    private Path(Counted[] ports, double streamBytesPerS) {
       this.ports = ports;
       this.streamBytesPerS = streamBytesPerS;
       double top = streamBytesPerS;
-      for (Port port : ports) {
+      for (Counted port : ports) {
         top = Math.min(top, port.bytesPerS);
       }
       topBytesPerS = top;
@@ -108,7 +109,7 @@ final class Supply {
     /** Adds to the count under way, and returns the time of its busiest port by that count. */
     double addBacklog(double bytes) {
       double longestS = 0;
-      for (Port port : ports) {
+      for (Counted port : ports) {
         port.countedBytes += bytes;
         longestS = Math.max(longestS, port.countedBytes / port.bytesPerS);
       }
@@ -118,9 +119,9 @@ final class Supply {
     /** How long the busiest of its ports that have less than this yet to carry needs for it. */
     double backlogS(double belowBytes) {
       double longestS = 0;
-      for (Port port : ports) {
-        if (port.backlogBytes < belowBytes) {
-          longestS = Math.max(longestS, port.backlogBytes / port.bytesPerS);
+      for (Counted port : ports) {
+        if (port.leftBytes < belowBytes) {
+          longestS = Math.max(longestS, port.leftS());
         }
       }
       return longestS;
@@ -131,11 +132,11 @@ final class Supply {
       return Math.max(countedS(ports[0]), countedS(ports[1]));
     }
 
-    private double countedS(Port host) {
+    private double countedS(Counted host) {
       return slip(host) * host.countedBytes / host.bytesPerS;
     }
 
-    private double slip(Port host) {
+    private double slip(Counted host) {
       return host.bytesPerS <= streamBytesPerS ? NARROW_SLIP : 1;
     }
 
@@ -154,24 +155,30 @@ final class Supply {
 
     /** How long its busier rack needs for all that it has yet to carry. */
     double rackS() {
-      return Math.max(
-          ports[2].backlogBytes / ports[2].bytesPerS, ports[3].backlogBytes / ports[3].bytesPerS);
+      return Math.max(ports[2].leftS(), ports[3].leftS());
     }
   }
 
   /** The ports of the hosts and racks that any path has passed through. */
   static final class Ports {
-    private final Map<String, Port> hosts = new HashMap<>();
-    private final Map<String, Port> racks = new HashMap<>();
+    private final Map<String, Counted> hosts = new HashMap<>();
+    private final Map<String, Counted> racks = new HashMap<>();
 
     Path path(Host from, Host to, Limits limits) {
-      Port[] ports = {
-        port(hosts, from.name(), from.migrationBytesPerS()),
-        port(hosts, to.name(), to.migrationBytesPerS()),
-        port(racks, from.rackKey(), limits.rackBudgetBytesPerS()),
-        port(racks, to.rackKey(), limits.rackBudgetBytesPerS())
+      Counted[] ports = {
+        port(false, from.name(), from.migrationBytesPerS()),
+        port(false, to.name(), to.migrationBytesPerS()),
+        port(true, from.rackKey(), limits.rackBudgetBytesPerS()),
+        port(true, to.rackKey(), limits.rackBudgetBytesPerS())
       };
       return new Path(ports, limits.streamBytesPerS());
+    }
+
+    private Counted port(boolean rack, String name, double bytesPerS) {
+      Counted port =
+          (rack ? racks : hosts).computeIfAbsent(name, _ -> new Counted(bytesPerS, rack));
+      port.bytesPerS = bytesPerS;
+      return port;
     }
   }
 
@@ -189,12 +196,6 @@ final class Supply {
 
   Path path(Host from, Host to, Limits limits) {
     return known.path(from, to, limits);
-  }
-
-  private static Port port(Map<String, Port> ports, String name, double bytesPerS) {
-    Port port = ports.computeIfAbsent(name, _ -> new Port());
-    port.bytesPerS = bytesPerS;
-    return port;
   }
 
   /** Takes everything back. */
@@ -218,9 +219,9 @@ final class Supply {
   /** What the hosts and racks of a path have left, up to its top rate. */
   double portsBytesPerS(Path path) {
     double free = path.topBytesPerS;
-    for (Port port : path.ports) {
+    for (Counted port : path.ports) {
       if (port.round == round) {
-        free = Math.min(free, port.bytesPerS - port.usedBytesPerS);
+        free = Math.min(free, port.freeBytesPerS());
       }
     }
     return Math.max(0, free);
@@ -241,7 +242,7 @@ final class Supply {
 
   /** Keeps hosts and racks for a move that is waiting for the links. */
   void book(Path path, double bytesPerS) {
-    for (Port port : path.ports) {
+    for (Counted port : path.ports) {
       port.usedBytesPerS = (port.round == round ? port.usedBytesPerS : 0) + bytesPerS;
       port.round = round;
     }
@@ -275,17 +276,14 @@ final class Supply {
    */
   void closeBacklogs(double criticalS) {
     this.criticalS = criticalS;
-    for (Port port : Iterables.concat(known.hosts.values(), known.racks.values())) {
-      port.backlogBytes = port.countedBytes;
+    for (Counted port : Iterables.concat(known.hosts.values(), known.racks.values())) {
+      port.leftBytes = port.countedBytes;
       port.countedBytes = 0;
     }
   }
 
   /** How long the busiest rack needs for all that it has yet to carry, as last counted. */
   double busiestRackS() {
-    return known.racks.values().stream()
-        .mapToDouble(rack -> rack.backlogBytes / rack.bytesPerS)
-        .max()
-        .orElse(0);
+    return known.racks.values().stream().mapToDouble(Port::leftS).max().orElse(0);
   }
 }
