@@ -201,6 +201,7 @@ class Client:
                                   door=door, **caller)
             for probe in ("/healthz", "/readyz"):
                 self.cluster.http(replica, probe, who="nobody", door="probe")
+            self.cluster.hang_up(replica)
         self.cluster.cli(["pause"], who="viewer:eve", expect=1)
         self.cluster.cli(["budget", "north", 11, "--id", "too-much"], {"id": "too-much", **budget("north", 11)[0]},
                          invalid=True, expect=2)

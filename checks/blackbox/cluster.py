@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from .history import lines
@@ -99,6 +99,15 @@ class Cluster:
             connection.close()
         return self.recorder.add("http", sent=sent, done=time.time(), replica=replica, path=path, request=request,
                                  who=who, status=status, body=body, leader=leader, **notes)
+
+    def hang_up(self, replica):
+        """Sends half of a command, and closes the connection."""
+        connection = http.client.HTTPSConnection(self.apis[replica], timeout=CALL_LIMIT_S,
+                                                 context=self.contexts["operator:lab"])
+        with suppress(OSError), closing(connection):
+            connection.request("POST", "/v1/commands", '{"id": ',
+                               {"Content-Type": "application/json", "Content-Length": "100"})
+            self.recorder.add("hang-up", replica=replica, at=time.time())
 
     def cli(self, words, request=None, who="operator:ana", **notes):
         """One command line. `request` is the API command that the manual says it stands for."""

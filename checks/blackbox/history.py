@@ -41,6 +41,11 @@ def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
 
 
+def ack(call):
+    """The fields of a command's answer, from the API or the command line."""
+    return call["body"].get("ack", call["body"]) if isinstance(call["body"], dict) else {}
+
+
 def spare(lab):
     """The share of each budget that the lab told its schedulers to leave unused."""
     return max((float(word.split("=")[1]) / 100 for process in lab["processes"] for word in process["command"]
@@ -55,6 +60,8 @@ def load(out):
     for witness in ("hypervisor", "link", "launcher"):
         for path in sorted((out / "lab/evidence").glob(f"{witness}-*")):
             raw[witness] += lines(path)
+    raw["logs"] = {path.name: path.read_text().splitlines() for kind in ("scheduler", "agent")
+                   for path in sorted((out / "lab/logs").glob(f"{kind}-*"))}
     return raw
 
 

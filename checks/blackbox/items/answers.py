@@ -3,7 +3,7 @@ import heapq
 import math
 
 from .. import hall, model
-from ..history import Unknown, taken
+from ..history import Unknown, ack, taken
 from ..item import item, unless
 
 DOORS = {"viewer:eve": ({200}, {403}), "token": ({200}, {403}), "probe": ({200}, set()),
@@ -68,7 +68,7 @@ def once(h):
         yield unless(len(set(map(taken, command["answers"]))) == 1,
                      lambda: f"{command['request']} was both refused and taken")
         for call in command["answers"] if logged else []:
-            told = call["body"].get("ack", call["body"]) if isinstance(call["body"], dict) else {}
+            told = ack(call)
             same = all(told.get(field, logged[0][field]) == logged[0][field]
                        for field in ("accepted", "message", "vms", "epoch_ms"))
             yield unless(same and taken(call) == logged[0]["accepted"],
@@ -139,13 +139,26 @@ def forecast_in_silence(h):
     status["vms"]["unheard"] = 1
 
 
+def paused_reads(h):
+    """The VMs that were read while the evacuation was surely paused. A split group goes on regardless."""
+    return ((call, vm) for call, vm in h.vm_reads() if not h.splits_between(vm["vm"], call["sent"], call["done"])
+            and all(now["paused"] for now in h.settings_between(call["sent"], call["done"])))
+
+
+def blame_links(h):
+    next(paused_reads(h))[1].update(reason="Waiting for the links.")
+
+
 @item("reasons", lambda h: h.staged("emptied", "/v1/vms")["body"][0].update(state="BLOCKED", reason=""),
-      forecast_in_silence)
+      forecast_in_silence, blame_links)
 def reasons(h):
     for call, vm in h.vm_reads():
         yield unless(vm["reason"] and (vm["state"] != "GONE" or h.ended_by(vm["vm"], call["done"]))
                      and (vm["state"] != "IN_DOUBT" or h.lost_between(vm["vm"], call["sent"], call["done"])),
                      lambda: f"{vm['vm']} was {vm['state']}: '{vm['reason']}' {h.when(call['sent'])}")
+    for call, vm in paused_reads(h):
+        yield unless(vm["state"] == "BLOCKED" or "the links" not in vm["reason"],
+                     lambda: f"{vm['vm']} was held by a pause: '{vm['reason']}' {h.when(call['sent'])}")
     for call in h.reads("/v1/status"):
         counts = call["body"]["vms"]
         yield unless(counts["due"] == sum(counts[state] for state in ("moved", "moving", "waiting", "blocked")),
@@ -218,3 +231,13 @@ def access(h):
                      lambda: f"{call['door']} got {call['status']} from {call['path']} at {call['replica']}")
     if silent:
         raise Unknown(silent)
+
+
+@item("no-traces", lambda h: h.raw["logs"]["scheduler-0.log"].append("\tat waves.Main.main"), only=["storm"])
+def no_traces(h):
+    """Neither the storm nor a client that hangs up in mid-request leaves a stack trace in a server's log."""
+    if not h.of("hang-up"):
+        raise Unknown("no client hung up")
+    for name, log in h.raw["logs"].items():
+        frames = [line.strip() for line in log if line.startswith("\tat ")]
+        yield unless(not frames, lambda: f"{name} has {len(frames)} lines of stack traces, the first {frames[0]}")

@@ -1,4 +1,5 @@
 """Items on commits that are taken back, since the destination lost the guest or went silent."""
+from ..history import ANSWERED, taken
 from ..item import item, unless
 from .guests import RECOVERY_S
 
@@ -68,3 +69,16 @@ def host_off(h):
                 for call, vm in h.vm_reads()):
             yield unless(any(pause.ended <= command["done"] + RECOVERY_S for command in h.resolves(pause)),
                          lambda: f"{pause.vm} was committed, and resumed unasked or late {h.when(pause.ended)}")
+
+
+def mistypings(h):
+    return [call for call in h.of("http", "cli") if "live" in call and call["status"] in ANSWERED]
+
+
+@item("live-host", lambda h: mistypings(h)[0].update(status=0), lambda h: mistypings(h)[-1].update(status=200),
+      only=["steering"])
+def live_host(h):
+    """A host whose agent runs and can reach every scheduler is not taken as off, by a new leader either."""
+    for call in mistypings(h):
+        yield unless(not taken(call),
+                     lambda: f"{call['request']['resolve_host_off']} was up, and taken as off {h.when(call['done'])}")

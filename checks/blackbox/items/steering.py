@@ -1,6 +1,6 @@
 """Items on the commands that say when, which and in what order, and on an inventory that changes."""
 from .. import hall
-from ..history import ANSWERED
+from ..history import ANSWERED, ack
 from ..item import item, unless
 from .guests import LISTED_S, OBEY_S, forge, throttles
 
@@ -76,6 +76,23 @@ def refusal_stands(h):
         logged = [action["accepted"] for action in h.log if action["id"] == key]
         yield unless(logged == [False] and call["status"] == h.commands[key]["answers"][0]["status"],
                      lambda: f"waves {' '.join(call['words'])} exited with {call['status']}, and is logged as {logged}")
+
+
+def flagged(h):
+    return [call for command in h.commands.values() for call in command["answers"]
+            if "accepted" in ack(call) or call.get("expect") == 3]
+
+
+def unflag(h):
+    ack(next(call for call in flagged(h) if call.get("expect") == 3)).update(does_not_fit=False)
+
+
+@item("does-not-fit", unflag, lambda h: ack(flagged(h)[0]).update(does_not_fit=True), only=STEERING)
+def does_not_fit(h):
+    """The flag is on the answers to an `evacuate` that did not fit, repeats included, and on no other."""
+    for call in flagged(h):
+        yield unless(ack(call).get("does_not_fit") == (call.get("expect") == 3),
+                     lambda: f"{call['request']['id']} was answered {ack(call)} {h.when(call['done'])}")
 
 
 def tightenings(h):

@@ -10,6 +10,8 @@ RACK = "rack-a2"
 TRIAL, LEFT_OUT = "plain-4", "plain-0"
 # For how long each trial keeps the leader from the decision. After 0.8 s another would be elected.
 HELD_S = 0.25, 0.45, 0.65
+# A scheduler that does not lead may take 7 s to let every agent in.
+DIALLED_S = 8
 
 
 def files(night, name, believed):
@@ -84,12 +86,31 @@ def empty_the_rest(night, random):
     operator.command(clients.exclude([LEFT_OUT], False))
 
 
+def await_agents(night):
+    if not wait_until(lambda: night.cluster.ready() and not night.status()["hosts"]["silent"], SETTLE_LIMIT_S):
+        raise TimeoutError("an agent stayed silent")
+
+
+def mistype_in_failover(night, host):
+    """Calls a live host off while the leader is replaced, so that this is among the first things the next one hears."""
+    await_agents(night)
+    time.sleep(DIALLED_S)
+    leader = night.await_leader()
+    with night.damage.recorded("kill", [leader]):
+        night.cluster.kill(leader)
+        night.caller.command(clients.host_off(host), invalid=True, live=True)
+        night.cluster.start(leader)
+    night.caller.read("/v1/actions")
+
+
 def play(night):
     operator, random = night.operator, night.random("steering")
     first = files(night, "first-site", night.cluster.hall.without("b-3", "plain-8"))
     repeat_cancel = operator.refused(clients.cancel_group("shop"), 2)
     operator.command(clients.survey(*first))
     with meanwhile(night.over, *night.viewers()):
+        await_agents(night)
+        operator.command(clients.host_off("a-1"), invalid=True, live=True, expect=2)
         operator.command(clients.cordon("b-1", True))
         any(lose_destination(night, held_s) for held_s in HELD_S)
         operator.command(clients.cordon("b-1", False))
@@ -102,6 +123,8 @@ def play(night):
         night.end()
         repeat_cancel()
         repeat_evacuate()
+    for host in ("a-1", "a-2"):
+        mistype_in_failover(night, host)
 
 
 SCENARIO = Scenario("steering", play)
