@@ -172,9 +172,19 @@ Means of the gap, on sets of 19 to 29 halls. They vary by about 0.15.
 | a price three times as steep, or four times as flat, once a rack needs longer than the links | 6.5% and 6.2%, against 6.2% |
 | start the next unit whose ports are freest, among twelve | 6.4% against 6.5%, with more chatter |
 | let members of groups choose racks before equally busy lone VMs, in two ways | 6.2% and 6.4%, against 6.2% |
+| a small rack may take 1.2 times its even share of a stretch, not twice | 6.7% against 6.8% |
 | make room by moving the smallest VM that will do | level over four seeds |
 
 ## Wrong guesses
 
 - Seed 41006 was put down to placement. The plan was sound, and the dispatcher undid it.
 - The forecast's miss was put down to its model of groups on one host.
+
+## On new halls
+
+Seeds 51001 to 51020 were run once, at a1ce834, and afterwards at daff9dc. The mean gap went from 5.3% to 5.2%, and the worst from
+12.5% to 12.9%: no gain beyond the spread between runs. The three halls of 9,000 VMs went from 3.6% to 3.5%. The worst two have
+one destination rack and one huge group, which none of this touches. The cures matter where a slow host or a small rack binds.
+
+Two things are left to try. A huge group behind a single rack costs 9% there. And with stale traffic data and misleading labels,
+chatter takes 2.7% of the links' room on a large hall with link trouble.
