@@ -186,3 +186,46 @@ Ratios at 481c44d and 83a28cb, on halls that it was tuned on. The later commit a
 The aim of 1% to 2% is missed on all of them. `six-hundred` went from 1.139 to 1.143, with more moves parked at once; the cause
 was not traced. [Twenty new halls](../docs/benchmarks.md#fresh-halls) have a median gap of 3.4%. Their worst, 21.7%, was not
 worked on: placement leaves its small rack 55% full.
+
+## How much is left in the timetable
+
+The replays of eighteen small halls were split once more. On those that the links hold up, allowances and TLS take 0.9 to 1.0
+points, chatter during a tenants' surge up to 0.8, and busy spells up to 0.9. The rest is mostly members waiting for their groups:
+1.6 to 2.7 points, or 4 to 6.5 where one group is a quarter of the hall or more.
+
+Two trials bounded what a better order could gain. Both used twelve halls with their rates frozen.
+
+- A random search over each member's two bids, 40 steps a member, lowered the timetable's own prediction of a group's resends by
+  8% at most, and usually by under 4%. The nights did not change: a mean ratio of 1.1228 against 1.1227.
+- Giving the dispatcher every true hot set saved 0.11 points of bytes and 13% of the throttle seconds. A hot set that takes minutes to
+  fill does not show in 10 s, and was taken to be all of the guest's memory.
+
+So the order is near the best that its model knows, and the gap stays. These small gains were kept:
+
+| fault | cure | result |
+| --- | --- | --- |
+| A group's first members fill their hot sets anyway, yet 30% of their writes counted in its rank, so it parked lone moves for minutes. | count 10% | about 0.05 points on nineteen halls; 5% and 15% were within the spread, 0% was worse |
+| Slow hot sets were unknown. | sample for up to 50 s | 5% to 15% fewer throttle seconds, depending on the halls |
+| Throttled members were ordered by their hot sets. | order parked ones by what they have left | 5% fewer throttle seconds |
+
+Mean ratios and total throttle seconds, one run each, on halls from seeds 41001 to 41020 and 42001 to 42040, which were tuned on.
+The first is main shortly before d7663b9, and the second 8d39a5f.
+
+| halls | before | after |
+| --- | --- | --- |
+| nineteen without tight racks | 1.0924, 41,348 | 1.0916, 37,521 |
+| sixteen with tight racks | 1.7463, 41,952 | 1.7382, 37,470 |
+
+Ten of the 35 got worse or stayed level, the worst by 1.3 points. At daff9dc the first row's ratio was 1.0920, so its gain is hardly
+more than the spread.
+
+Tried, and not in the code:
+
+| trial | result |
+| --- | --- |
+| Put off a calm member's throttle while holding it costs less than 100 MB a throttle second (7e6b215, removed in 8d39a5f). | 9% fewer throttle seconds for 0.06 points; at 200 MB, 19% for 0.19. That is much the same trade as a narrower throttle. |
+| Pull an uncertain hot set towards a quarter of the memory. | 0.10 points worse |
+| Order every waiting member by its predicted backlog. | level, with no fewer throttle seconds |
+
+The long sample was run only in the simulator, not on QEMU. A 90,000-VM night at 8d39a5f aborted one group: a strict member's busy
+spell began before its turn, and its destination was too slow for that. The group crossed at its second attempt.

@@ -58,6 +58,27 @@ Wrong guesses: that a quiet machine would be much faster than a busy one (19.8 s
 class loading was worth 4 s. A heap in which timers move was once measured alone, gave 1%, and was
 dropped; it came back as part of the first row.
 
+**Timetables.** The uneven 90,000-VM night had taken 324 s. In its profile, laying groups' timetables was 19%: every review
+laid all of them, and other moves cause tens of reviews a second. f351e77 keeps one for 0.2 s, unless a member takes its next
+step, and that is now 5.6%. It changes schedules, but not that night's ratio of 1.057. Keeping one for up to a second cost
+small halls 0.02 to 0.05 points. The rest is flat: no method has over 3%, and collections take 6 s.
+
+Seconds for that night. The runs of a row were side by side, each on two cores. Other work ran throughout.
+
+| load average at the end | daff9dc | after | its commit |
+| ---: | ---: | ---: | --- |
+| not recorded, early in the others' work | 160, while profiled | | |
+| 43 | 283 | 277 | 8d39a5f |
+| 29 | 293 | 270 | 8d39a5f |
+| 24 | 302 | 265 | 352d8a3 |
+| 37 | 304 | 274 | 4e894ed |
+| 36 | | 239 | 4e894ed |
+| 17 | | 209 | 4e894ed |
+
+So the gain is 2% to 12%, and the machine matters far more: the same code took 160 and 304 s. The new code was not timed on an
+idle machine. The default inlining gave 259 s beside the 270, and in a 90 s trial got 23% less far, so it was left. Prefetching
+new objects past the cache got 11% less far in that trial.
+
 ## Packet headers
 
 Real agents pay for 1,500-byte packets where the site names no `mtu`, and forecasts did not know. Looking
