@@ -15,6 +15,9 @@ final class Lane {
 
   private static final int MOST_CONNECTIONS = 4;
 
+  /** How far a connection's queue may be longer than the shortest of its lane. */
+  private static final int MOST_FRAMES_AHEAD = 4;
+
   /** The allowance holds one frame and the tokens for the next, with a little for a late timer. */
   private static final double PATIENCE_SHARE = 0.43;
 
@@ -99,6 +102,22 @@ final class Lane {
     }
   }
 
+  /**
+   * What a connection may have unanswered and still take a frame. The stream is written in order,
+   * so one long queue would hold up the rest. All queues can grow together, so no round trip is too
+   * long.
+   */
+  double mostQueuedBytes() {
+    double shortestBytes = Double.POSITIVE_INFINITY;
+    for (Strand strand : strands) {
+      LaneConnection connection = strand.connection();
+      if (connection != null && connection.canTakeMore()) {
+        shortestBytes = Math.min(shortestBytes, connection.queuedBytes());
+      }
+    }
+    return shortestBytes + MOST_FRAMES_AHEAD * cost.ofFrame(Frames.MAX_PAYLOAD_BYTES);
+  }
+
   /** As {@link Pacer#waitS}. Another connection's ack then ends a wait that has no end. */
   double waitS(double wireBytes, double nowS) {
     double waitS = pacer.waitS(wireBytes, nowS);
@@ -128,6 +147,10 @@ final class Lane {
   void wake() {
     changed.signalAll();
     each(LaneConnection::poke);
+  }
+
+  void wakeIfCaughtUpWith() {
+    each(LaneConnection::pokeIfCaughtUpWith);
   }
 
   void wakeIfFed() {

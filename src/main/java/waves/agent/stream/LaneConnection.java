@@ -46,6 +46,9 @@ final class LaneConnection implements Pump.Client {
   /** It has nothing to do until so many bytes are ready. */
   private int hungryForBytes;
 
+  /** It has nothing to do until it is answered, or the lane's other queues are about as long. */
+  private boolean ahead;
+
   private boolean open;
   private boolean closed;
 
@@ -80,6 +83,14 @@ final class LaneConnection implements Pump.Client {
     return open && !unanswered.isGivenBack() && !closed;
   }
 
+  boolean canTakeMore() {
+    return isOpen() && !channel.isBlocked();
+  }
+
+  double queuedBytes() {
+    return unanswered.heldBytes();
+  }
+
   /** Since when it has waited for the destination: infinite if it waits for nothing. */
   double waitingSinceS(double diallingSinceS) {
     if (!open) {
@@ -98,6 +109,13 @@ final class LaneConnection implements Pump.Client {
     Pump.Seat known = seat;
     if (known != null) {
       known.poke();
+    }
+  }
+
+  void pokeIfCaughtUpWith() {
+    if (ahead && queuedBytes() <= lane.mostQueuedBytes()) {
+      ahead = false;
+      poke();
     }
   }
 
@@ -187,6 +205,11 @@ final class LaneConnection implements Pump.Client {
       stream.rescueStalled(this, nowS);
       seat.expect(
           1 / (lane.frameGapS() * stream.laneCount()), stream.ended() ? 0 : lane.patienceS());
+      ahead = queuedBytes() > lane.mostQueuedBytes();
+      if (ahead) {
+        seat.comeBack(deadAtS, deadAtS);
+        return NO_FRAME;
+      }
       int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
       double earliestS =
           Cadence.waitS(lane, ready, Cadence.EARLY_SHARE, unanswered.lastSentAtS(), nowS);
@@ -211,6 +234,7 @@ final class LaneConnection implements Pump.Client {
     parts.getFirst().putLong(0, Frames.header(offset, length, length > 0 && stream.bulk()));
     unanswered.spend(lane.cost.ofFrame(length));
     unanswered.sent(piece, nowS);
+    lane.wakeIfCaughtUpWith();
     stream.wantMore();
     return parts.toArray(NO_FRAME);
   }

@@ -64,7 +64,7 @@ final class TlsChannel implements Closeable {
   private ByteBuffer unopened = NOTHING;
 
   private ByteBuffer unsent = NOTHING;
-  private boolean blocked;
+  private volatile boolean blocked;
 
   /** Owns the channel, which may be yet to connect. */
   TlsChannel(SocketChannel tcp, SSLContext context, boolean dials) throws IOException {
@@ -166,6 +166,11 @@ final class TlsChannel implements Closeable {
     } while (last.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP);
     unsent = wire.flip();
     return unsent.remaining();
+  }
+
+  /** Whether the kernel has refused bytes that are still unsent. Any thread may ask. */
+  boolean isBlocked() {
+    return blocked;
   }
 
   boolean hasUnsent() {

@@ -32,6 +32,11 @@ final class Unanswered {
     return spentBytes;
   }
 
+  /** What it has spent and no answer has settled. */
+  double heldBytes() {
+    return spentBytes - settledBytes;
+  }
+
   /** The answer to this frame will settle all that has been spent so far. */
   void sent(Piece piece, double nowS) {
     lastSentAtS = nowS;

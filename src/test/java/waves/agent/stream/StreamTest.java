@@ -143,6 +143,19 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void connectionsThatWaitForEachOtherCarryOnAfterAStall() {
+    Route route = one.route("one", 0);
+    outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
+    one.stall();
+    outgoing.start(source);
+    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
+
+    one.heal();
+    awaitWholeStream();
+  }
+
+  @Test
   void worksInBatchesOnlyUntilTheGuestIsStopped() {
     outgoing.expect((long) MEMORY.length * SCALE);
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
