@@ -32,3 +32,29 @@ once it has no move (a17294b).
 A first move would load its classes and link its lambdas inside the guest's pause, and on a hall with
 nine VMs a host that is one move in nine. So each agent moves a dummy guest to itself as it starts, and
 the same run trains the cache. It was not measured without.
+
+## After a night's work
+
+In the whole hall agents averaged 40.1 MiB, since they had by then compiled their moves. Variants ran side by side in one
+lab of 20 agents, through 178 moves and two schedulers' restarts. Of 43 MiB of private memory, 12 were the cache, 9 the heap, and
+about 12 compiled code with its profiles and debugging data.
+
+| change | MiB afterwards | agents' CPU in the moves |
+| --- | --- | --- |
+| none | 42 to 43 | |
+| no compact headers, which pad each cached class to a kilobyte; a tighter heap and string table | 38 to 40 | the same |
+| that, and compiling five times later | 34 to 36 | 3 to 6% more; dropped |
+| that, and no profiles (352d8a3) | 35 to 36 | about 20% less |
+
+The peaks of 55 to 61 MiB were the optimising compiler, which took 14 MiB for one method of the cipher, and did so again when
+its guesses failed. With nothing inlined there it takes 3.
+
+Profiles stay on outside the lab. There the optimising compiler reads them, and without them and the cipher's inlining the data path seemed
+5 to 10% slower, in noisy runs.
+
+A lab of one link, on four cores, ran in turn before and after: ratios of 1.152, 1.194 and 1.308 against 1.134, 1.133 and 1.129, and
+99th percentiles of 179, 249 and 320 ms against 179, 166 and 148. With four links the same cores were swamped, and both versions
+broke the pause limit. The new one was slower there, at 2.08 and 2.21 against one run of 1.83, and why is not known.
+
+What is left is the buffers of ended streams, which wait in the old generation until the agent has no move. Passing them on to the
+next stream was not built: a late write would then reach another guest's memory.

@@ -62,6 +62,38 @@ receiver's time. The rest was copies and wake-ups, with no one large part.
 | several lanes, each with a share of the lease | while the shares change, their unacknowledged bytes can add up to more than the allowance; not built |
 | several connections on one bucket (18e804d) | 98.9 to 100% of a 10 Gbps lease on the busy machine; chosen |
 
+## Four connections against four copies
+
+A lane with no limit reached 96% of four plain copies in one run, and 83% in a later one. The suspect was the pacer's
+list of stalls, which had come in between. It was under 1% of the profile, and skipping it changed the rate by -6 to +5%. The
+real sign was that the stream left a fifth of its cores idle, where the copies left none. A flight recording showed the
+source's pumps asleep on the stream's lock for about two fifths of their time.
+
+All runs are `bench/data-path` on four cores of a busy machine, in % of four plain copies. Rows of one series ran in turn.
+
+| series | version | runs |
+| --- | --- | --- |
+| 1 | 62a1ef8, before the stalls | 90, 82, 87 |
+| 1 | with the stalls | 75, 93, 77 |
+| 1 | 352d8a3: a lock that spins, copies outside the destination's lock, less read ahead | 87, 85, 82 |
+| 2 | with the stalls | 79, 84, 81 |
+| 2 | 8b4b00f: 352d8a3, and queues kept level | 100, 91, 96 |
+
+So the old version missed too, and the first fix was not enough, though short samples had promised 90% and more. The rest was one
+connection filling its socket with megabytes while the others ran out of window.
+
+| option, in short samples | verdict |
+| --- | --- |
+| a window of 64 MiB | No gain. |
+| at most 500 KB unanswered on a connection | 101 to 116%. Rejected: at a round trip of 6 ms that is 0.7 Gbps a connection. |
+| **at most four frames more than the shortest queue** | 98%. With acks delayed by 5 ms and a 12 ms window, a 10 Gbps lease is still 100% used. |
+
+A copy outside the lock can be overtaken by a repeat of its frame, and would then land in a block that holds later
+bytes. Blocks that are released meanwhile are not used again.
+
+Both sides of the benchmark run about 15% faster once a full collection has let the young generation grow past 4 MB.
+An agent that has been idle starts a move with 2 MB, and its rate with that was not measured.
+
 ## Six hundred streams
 
 A quarter of `six-hundred` (one link, 20 agents) took 8.1 cores, with 69,000 wake-ups a second in its streams' threads.
