@@ -82,6 +82,10 @@ All runs are `bench/data-path` on four cores of a busy machine, in % of four pla
 So the old version missed too, and the first fix was not enough, though short samples had promised 90% and more. The rest was one
 connection filling its socket with megabytes while the others ran out of window.
 
+In Gbps the second series gained less: 20.5, 23.5 and 21.6 became 23.1, 22.2 and 22.9, while the plain copies fell from about 27 to 24.
+The machine was busier in the new version's runs, and its JVM options differ, though in the first series those left the copies as they were.
+Within one JVM, level queues took ten alternate samples from 18.2 to 21.2 Gbps, beside copies at 21.6.
+
 | option, in short samples | verdict |
 | --- | --- |
 | a window of 64 MiB | No gain. |
