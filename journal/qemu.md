@@ -156,3 +156,55 @@ The changes were not measured one by one. What went against the guesses:
 - A group's slow commit was put down to the dispatcher's round on cold code. That took under 1 ms; the wait was for the slowest member.
 - Solving the hot set again for as long as samples agreed would take a slow drift in the rate for a change of hot set. `chatty` was
   1.0401 with that and 1.0399 with the limit of five, which is within its noise.
+
+## Letting the copy catch up
+
+Timestamps in the servers split 16 lone pauses, of 20.8 ms at the median, into 9.8 ms until QEMU had given its last byte, 3.0
+until it was loaded, 0.9 for the confirmation, 1.3 to the leader's decision, 3.6 of commit and 2.5 to the resume. The first
+part ranged from 4 to 14 ms, by where the last poll fell. No polling interval lay inside the pause.
+
+| option | outcome |
+| --- | --- |
+| a lower aim for every hypervisor | Not built. By rounds it costs bytes, and it changes every simulated night. |
+| the driver delays its `stop` | Not built. The delay would come out of the time to give up, and the stop would rest on an older reading. |
+| skip the question to the destination before `cont` | Not built. It is worth 1.4 ms, and it is what lets a guest whose QEMU has died go back to its source. |
+| **the leader waits for a lower mark** (c55bbe0) | Only where the source says that it sweeps. `bench/nights targets` printed the same before and after. |
+
+Both builds in turn, on the same four cores of a busy machine. The drawn guests ran twice and three times.
+
+| | daff9dc | 66b4f6f |
+| --- | ---: | ---: |
+| median pause of guests that are alike, and of drawn ones, ms | 23.1, 23.5 | 13.5, 16.0 |
+| the plan's median error, ms | 1.8, 3.2 | 1.2, 2.8 |
+| pauses within 10% | 16 of 24, 7 of 20 | 14 of 24, 11 of 30 |
+| pauses within 5 ms | 21 of 24, 17 of 20 | 24 of 24, 21 of 30 |
+| pauses within 10% of their other runs | 18 of 24, 8 of 20 | 15 of 24, 13 of 30 |
+| times within 10% | 21 of 24, 18 of 20 | 24 of 24, 27 of 30 |
+| the pause of a drawn guest that writes 0.8 of its stream: error | +79 to +107% | +4 to +18% |
+
+So the pause is shorter and the count within 10% is no better: what was removed was the part that a plan can know, and the
+commit's scatter is now a larger share. The shorter pause was kept, since the guest is what feels it.
+
+Bytes had been planned high for busy guests, which was put down to coarse samples. Given the true rates of 13 guests, the
+model of rounds was still 0 to 12% over. QEMU stops going by rounds in its last second.
+
+| model, with true rates | error |
+| --- | --- |
+| rounds | 0 to +12% |
+| **rounds, then a sweep from 1 s** | -2 to +6% |
+| also a look in the last second of every round | -5 to 0%, and more code |
+
+What went against the guesses:
+
+- The start was thought to be the 0.3 s that times lacked. It is 0.06 s, or 0.2 for a host's first. The rest was the lab's spare
+  1%, and the pilots' empty first MiB, which the plan takes for 1.6% of every guest.
+- The guest of 25.6 MiB/s had been planned 93% too long. Above a load of 0.7 the aim grows as 1 / (1 - load), so a sample that
+  was 4% high gave a pause of 46 ms. Its mark in the move itself was 20 ms, probably because QEMU's own dirty rate is low. Now
+  the lower mark decides.
+- A busy guest was thought to gain less from the 7 ms that go before the stop. With that term, and pilots of 15 to 17 ms, 1 of 10 pauses
+  of seed 11 was within 10%, and most were planned 3 to 8 ms long. The term went in 66b4f6f, and the final runs took a new seed.
+- The guest that writes at its stream's rate was planned within 5% at 130 ms. It now pauses for 93 to 100, and its plan is 11 to 28%
+  short, since how far 0.25 s of sweeping gets depends on the small difference between two rates.
+
+Fewer looks would shorten a throttled move under emulation. They were left, since each later look is that much less of a
+failover that the copy survives.
