@@ -24,7 +24,6 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.control.proto.Report;
 import waves.control.proto.Sampled;
-import waves.control.proto.Step;
 import waves.control.proto.ToScheduler;
 import waves.planner.Dispatcher;
 import waves.planner.Dispatcher.Ending;
@@ -69,6 +68,7 @@ public final class Leader {
   private final Turns turns;
   private final Switchovers switchovers;
   private final Steering steering;
+  private final Resolutions resolutions;
   private final UsageRecorder usage;
 
   private @Nullable Dispatcher dispatcher;
@@ -103,6 +103,7 @@ public final class Leader {
     turns = new Turns(speed, lull);
     switchovers = new Switchovers(ledger, outbox, leases, landings, turns, toGrant, nowS);
     steering = new Steering(ledger, outbox, flights, switchovers, toGrant, effects);
+    resolutions = new Resolutions(roll, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
     tickAtS = nowS;
     nextRoundAtS = nowS;
@@ -241,32 +242,22 @@ public final class Leader {
             .setVeto(veto.reason())
             .setDoesNotFit(veto.doesNotFit())
             .setCancelsExcluded(command.hasCancel());
-    if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
-      entry.setVeto(
-          "the destination of %s has not reported it gone; if that host is off, resolve the host"
-              .formatted(command.getResolveVm()));
-    } else if (command.hasResolveHostOff() && roll.reachable(command.getResolveHostOff())) {
-      entry.setVeto(
-          "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
-              .formatted(command.getResolveHostOff()));
-    }
     Outbox.Then answer =
         (applied, _) -> {
           unanswered.remove(giveUp);
           replyTo.accept(Objects.requireNonNull(applied.reply()));
         };
-    if (Lull.isNeededFor(command)) {
+    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), nowS);
+  }
+
+  private void submit(Entry.Builder entry, Outbox.Then answer, double nowS) {
+    resolutions.objection(entry.getCommand()).ifPresent(entry::setVeto);
+    if (Lull.isNeededFor(entry.getCommand())) {
       lull.submit(entry, answer, nowS);
       lull.review(flights.undecided(), nowS);
     } else {
       outbox.submit(entry, answer);
     }
-  }
-
-  private boolean isInDoubt(String vm) {
-    return flights.all().stream()
-        .anyMatch(
-            flight -> flight.vm.name().equals(vm) && flight.received.getStep() == Step.IN_DOUBT);
   }
 
   public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
@@ -333,6 +324,7 @@ public final class Leader {
       tickAtS = Math.min(tickAtS, leases.opensAtS());
     }
     roll.tick(nowS);
+    resolutions.tick(nowS);
     flights.remind(nowS);
     prover.tick(nowS);
     if (dispatcher != null) {
