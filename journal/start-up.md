@@ -63,3 +63,28 @@ three cores of a busy machine:
 Sharing the schedulers' cache looked free, since it held the client's classes already. But such a cache loads all its
 classes at the start, and that one has 12,000. The commands now have their own (da21ee9), trained against
 schedulers in another process. picocli is not cached, and still takes over 0.1 s.
+
+## A thousand agents
+
+The lab started an agent every 2.1 s of one core's time. That fitted one speed of machine. On a slower one the starting agents
+piled up and starved the schedulers, whose connections timed out and were made again, which was more work still.
+
+Now two agents for each core may be starting, and the next begins when one has tried every scheduler (79d1c03). The launcher
+reads that in their logs. The schedulers' counts were the other choice, but across machines they include other launchers' agents, and
+the schedulers may not be up yet.
+
+`lab up` on `kestrel` with warm caches, on a 32-core virtual machine that ran nothing else. The two ran in turn, and other
+changes lie between them:
+
+| three runs each | daff9dc | 5fe5ab6 |
+| --- | ---: | ---: |
+| seconds until ready | 108, 88, 77 | 83, 80, 76 |
+| connections lost and made again | 990, 609, 0 | 0, 0, 0 |
+
+So pacing removes the collapse, and gains nothing on a machine that kept up before. On a host that was short of processors the old
+launcher took 212 s and lost 2,581 connections. A trial with 32, 48 and 24 agents at once then took 142, 126 and 115 s and lost none.
+The host grew quieter from run to run, so those say nothing of the best number.
+
+What remains is the agents' own processor time, 1.5 to 1.9 s each with every core busy. Nothing in it stood out: under half is the
+two compilers'. Raising the first compiler's thresholds, less inlining and a larger first heap each saved 7 to 13% at the median of
+seven starts, well within their spread, and were left out.

@@ -44,8 +44,19 @@ The loop then carried 90,000 records over to the new fleet, and the next status 
 With both, p99 among surveys went from 295-732 ms to 89-126 ms in three runs each; they were not measured apart. One piece is in
 flight at a time, and a survey took 0.15 s longer. An `evacuate` took about 0.5 s longer, but has also gained a check of fit on the leader.
 
-The aim of 50 ms is still missed. A profile with no agents, on four busy cores, had the loop's share of a survey in the review of every declared
-group and in the hosts' facts, with young collections of 20 to 60 ms as the new fleet was built. The first two were then trimmed. What remains was not profiled.
+That still missed the aim of 50 ms. A profile with no agents, on four busy cores, had the loop's share of a survey in the review of every declared
+group and in the hosts' facts, with young collections of 20 to 60 ms as the new fleet was built. The first two were then trimmed.
+
+A second profile of that kind put four fifths of applying an inventory in the review of groups, and its many collections suggested
+that only less garbage would do. Both misled. Groups now count their members in each hall, and the inventories are compared before
+the entry is logged, yet p99 only came to 71-83 ms.
+
+Timing each stage of the slow reads, with the agents there, showed one slow read for each survey: the first after it. It spent 7 to
+35 ms on the loop while the hosts' facts were rebuilt, and about as long again on its own thread, which made 10,000 rows. Collections
+took 12 ms at the median, and eight collector threads did no better than the default. So facts and rows now outlast a survey that
+keeps the hosts' names, racks and order, and unchanged hosts are known by reference (5fe5ab6). p99 went from 89-130 ms to 42-45 ms.
+
+The benchmark's surveys are of that kind. One that adds a VM or a host still rebuilds the tables, since they are kept by place.
 
 ## Cold code
 
