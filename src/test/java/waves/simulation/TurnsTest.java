@@ -10,6 +10,7 @@ import waves.audit.evidence.Event;
 import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
+import waves.world.Fault;
 import waves.world.World;
 
 /** Guests are left running while a switchover would overstay its pause. */
@@ -35,6 +36,21 @@ class TurnsTest {
     drill.pass(7);
     drill.simulation.log.commitS = Delays.COMMIT_S;
     assertThat(drill.finish().timeS() - quickS).isLessThan(2);
+  }
+
+  @Test
+  void aNewLeaderThatACrowdOfAgentsReachesStopsNoGuestAtFirst() {
+    Drill crowd = nineSecondsAfterAgentsMissAnElection(60);
+    assertThat(crowd.events(Event.Stopped.class)).isEmpty();
+    assertThat(crowd.finish().moved()).isEqualTo(60);
+    assertThat(nineSecondsAfterAgentsMissAnElection(30).events(Event.Stopped.class)).isNotEmpty();
+  }
+
+  private static Drill nineSecondsAfterAgentsMissAnElection(int vms) {
+    World world = Drill.hall(vms);
+    var drill = new Drill(world).evacuate().pass(1).fault(Fault.Action.KILL, Fault.Kind.LEADER, 60);
+    world.site().hosts().forEach(host -> drill.fault(Fault.Action.KILL, host.name(), 1));
+    return drill.pass(9);
   }
 
   @Test

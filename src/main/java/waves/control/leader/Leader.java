@@ -60,6 +60,7 @@ public final class Leader {
   private final ClockCheck clock = new ClockCheck();
   private final Outbox outbox;
   private final Lull lull;
+  private final Influx influx;
   private final Leases leases;
   private final Roll roll;
   private final Flights flights;
@@ -100,7 +101,8 @@ public final class Leader {
     flights = new Flights(term, ledger, outbox, leases, roll, landings, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
-    turns = new Turns(speed, lull);
+    influx = new Influx(nowS);
+    turns = new Turns(speed, lull, influx);
     switchovers = new Switchovers(ledger, outbox, leases, landings, turns, toGrant, nowS);
     steering = new Steering(ledger, outbox, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(roll, flights, nowS);
@@ -189,6 +191,7 @@ public final class Leader {
   }
 
   public void connected(String host) {
+    influx.arrived();
     roll.connected(host);
     roundSoon(Urgency.FOLLOW_UP);
   }

@@ -19,6 +19,7 @@ final class Turns {
 
   private final LogSpeed log;
   private final Lull lull;
+  private final Influx influx;
   private final List<Turn> taken = new ArrayList<>();
 
   private record Turn(Flight flight, double atS, boolean inCrowd) {
@@ -27,7 +28,8 @@ final class Turns {
     }
   }
 
-  Turns(LogSpeed log, Lull lull) {
+  Turns(LogSpeed log, Lull lull, Influx influx) {
+    this.influx = influx;
     this.lull = lull;
     this.log = log;
   }
@@ -36,7 +38,7 @@ final class Turns {
   boolean take(List<Flight> unit, double limitS, double nowS) {
     taken.removeIf(turn -> turn.isOver(nowS));
     boolean quick = log.isQuickEnoughFor(limitS, nowS);
-    boolean may = quick && !lull.holds() && taken.size() < MOST_STOPPED;
+    boolean may = quick && !lull.holds() && !influx.holds(nowS) && taken.size() < MOST_STOPPED;
     for (Flight flight : unit) {
       flight.deferred = !may;
       flight.slowLogSinceS = quick ? Flight.NEVER : Math.min(flight.slowLogSinceS, nowS);
