@@ -99,6 +99,7 @@ final class MoveRecords {
       fleet.update(
           attempt.getVm(),
           state -> {
+            state.setEarlierSwitchedEpochMs(state.getSwitchedEpochMs());
             state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
             if (commit.hasFinalCopyS()) {
               state.setFinalCopyS(commit.getFinalCopyS());
@@ -210,7 +211,8 @@ final class MoveRecords {
             state
                 .setHost(attempt.getSource())
                 .setGone(sourceOff)
-                .clearSwitchedEpochMs()
+                .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
+                .clearFinalCopyS()
                 .setLastFailure(reason));
     review(fleet.get(attempt.getVm()).group(), attempt);
     ledger.revise();

@@ -22,6 +22,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Proof;
 import waves.control.proto.Reconcile;
@@ -260,6 +261,23 @@ class LedgerTest {
     f.command(Command.newBuilder().setResolveHostOff("b1"));
     assertThat(f.outcome(attempt)).isEqualTo(Outcome.REVERTED);
     assertThat(f.hostOf("lone")).isEqualTo("a1");
+  }
+
+  @Test
+  void aRevertLeavesTheSwitchoverBeforeItStanding() {
+    long there = f.admit("lone", "b1", false);
+    f.commit(there);
+    f.settle(there, "b1", "a1");
+    long switchedEpochMs = ledger.fleet().get("lone").state().getSwitchedEpochMs();
+    f.command(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("lone").setBack(true)));
+    long back = f.admit("lone", "a1", false);
+    f.commit(back);
+    f.apply(Entry.newBuilder().setRevert(Revert.newBuilder().setAttempt(back).setIncarnation(1)));
+    assertThat(f.outcome(back)).isEqualTo(Outcome.REVERTED);
+    assertThat(f.hostOf("lone")).isEqualTo("b1");
+    assertThat(ledger.fleet().get("lone").state().getSwitchedEpochMs())
+        .isPositive()
+        .isEqualTo(switchedEpochMs);
   }
 
   @Test
