@@ -21,6 +21,7 @@ one, since each needs about 20,000 threads.
 | a tenth, not shrunk, with stalls made up for (leases.md) | 8 to 10 cores | 1.056, all held. It was 1.070 before. |
 | whole, shrunk 10, a fault every 30 s | 20 cores and four for the links, with the other eight busy | 1.175. Six pauses broke `one-host`, and three failovers lost over 5 s. See below. |
 | whole, shrunk 10 | 32 cores alone | 1.062, all held. Ready in 114 s, against 85 s before. |
+| whole, shrunk 10, a fault every 30 s, with handshakes paced (handshakes.md) | 32 cores alone | 1.120, all held, and no failover lost over 3.6 s. |
 
 ## Choosing the scale
 
@@ -48,7 +49,7 @@ Releasing a lease at the last byte sent, and not at the confirmation, might give
   majority that could no longer come. c71d744 counts refusals, and gives up at once.
 - **Commits took 200 to 300 ms** in the two switchovers that overstayed. The run before had four more cores for its agents and
   schedulers, and held. Its repair elections also stalled every move during much of a restarted scheduler's handshakes, and its
-  schedulers used the optimising compiler sooner. Which of the three matters was not separated. Pacing a follower's handshakes is the next thing to try.
+  schedulers used the optimising compiler sooner. Which of the three matters was not separated. handshakes.md has what was done about it.
 
 ## Wrong guesses
 
