@@ -126,7 +126,9 @@ def refuse_split_wrongly(h):
 def refusals(h):
     for place, action in enumerate(h.log):
         command = h.commands.get(action["id"])
-        if command and "resolve_vm" not in command["request"]:
+        if command and "resolve_vm" in command["request"]:
+            yield unless(action["accepted"] or action["message"], lambda: f"refused with no reason: {action}")
+        elif command:
             named = command["request"].get("move", {}).get("vms", [])
             wrong = bool(command["invalid"] or set(named) & h.settings[place]["excluded"])
             yield unless((action["accepted"] != wrong or calls_off_split(h, place) and "split" in action["message"])
