@@ -71,3 +71,10 @@ when it judges a machine. [streams.md](streams.md#six-hundred-streams) tells how
 - At a load of 70 a scheduler took 10 to 14 s to start. With every scheduler killed during a switchover, the
   pause then ends more than 5 s after the fault, which breaks `one-host`. Ending the fault only once the
   process is up would hide that, so the lab does not.
+
+## Small labs always spare
+
+With a core for its link and nothing spared, one run of `LabIT` left `budget` unknown: a second may have held 500.2 MB of 500.0. Other work
+ran on the machine, and a pinned link keeps only the lab's own processes off its core. That this was the cause is a guess, since the record was not kept.
+Labs of under 100 agents now spare 0.5% on any machine, as they did on small ones. Their audit would miss an overrun smaller than that;
+the outside check would not, since it judges by the budget less the spare.
