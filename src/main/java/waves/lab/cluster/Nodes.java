@@ -32,9 +32,6 @@ import waves.startup.StartCache;
 
 /** The command line of each process of a lab, and the files that it is started with. */
 public final class Nodes {
-  /** A smaller lab may share its machine, and then a link's own core is no longer its alone. */
-  private static final int LEAST_AGENTS_UNSPARED = 100;
-
   /** The command's entry point, which lies above the lab. */
   public static final String MAIN = "waves.cli.Main";
 
@@ -100,7 +97,7 @@ public final class Nodes {
       option(command, "--counters", "http://" + counters + LinkProcess.COUNTERS_PATH);
     }
     option(command, "--window-ms", plan.windowMs());
-    if (!linksHaveCores || plan.layout().agents().size() < LEAST_AGENTS_UNSPARED) {
+    if (!linksHaveCores) {
       // A link that waits for a core cannot say when a window's worth of bytes came.
       option(command, "--spare-pct", Math.min(plan.windowMs() / 10, 100 * Tuning.MOST_BURST_S));
     }
