@@ -32,6 +32,18 @@ to another. A split that no move caused, such as a member's reappearing, clears 
 A move back may still use any host, so it reserves the whole hall. Holding it to its home would keep other racks safe, but a VM
 that was born in the other hall has none, and a cordon frees a rack in one command.
 
+## A cordon against the way back
+
+With its own hosts cordoned, a group that turned back had nowhere to go, and stayed split past its limit.
+
+| option | what it costs |
+| --- | --- |
+| the way back overrides the cordon | A cordon no longer means "nothing enters" or frees a rack, and the audit needs an excuse. |
+| **the two exclude each other** | A cordon is refused for the minutes of a split, and a group on a cordoned host is blocked, with the command that frees it. |
+
+Only the second was built, since every promise stays as it was. Three more ways to close the way back went with it: a move back
+could take the room, a survey could drop the emptied host, and a survey that listed a member on its new host hid that it had crossed.
+
 ## VMs that were never seen
 
 The log recorded only differences from the inventory, so it could not tell a VM that had ended from one that no agent had ever

@@ -56,9 +56,8 @@ final class EvacuateCommand extends SteeringCommand {
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
     var known = anyway ? null : new Ahead<>(() -> Knowledge.of(client));
-    Site read = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
-    Site site = allowStaging ? read.withStaging() : read;
-    request.addAllRacks(racks).addAllHosts(hosts);
+    Site site = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
+    request.addAllRacks(racks).addAllHosts(hosts).setAllowStaging(allowStaging);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }

@@ -14,6 +14,7 @@ import waves.site.Site;
  * @param cordoned hosts that take no new VMs
  * @param off hosts that were declared off, which take none either
  * @param stagingGroups declared groups that may be staged though the site does not allow it
+ * @param stagingAll so may all the others
  */
 public record Controls(
     boolean paused,
@@ -22,7 +23,8 @@ public record Controls(
     Map<String, Double> budgets,
     Set<String> cordoned,
     Set<String> stagingGroups,
-    Set<String> off) {
+    Set<String> off,
+    boolean stagingAll) {
 
   public static final Controls NONE = new Controls(false, 0, 0, Map.of(), Set.of(), Set.of());
 
@@ -34,12 +36,12 @@ public record Controls(
       Map<String, Double> budgets,
       Set<String> cordoned,
       Set<String> stagingGroups) {
-    this(paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, Set.of());
+    this(paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, Set.of(), false);
   }
 
   public Controls withOff(Set<String> hosts) {
     return new Controls(
-        paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, hosts);
+        paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, hosts, stagingAll);
   }
 
   public boolean takesVms(String host) {
@@ -51,13 +53,14 @@ public record Controls(
   }
 
   public boolean allowsStaging(Site site, String group) {
-    return site.limits().allowStaging() || stagingGroups.contains(group);
+    return site.limits().allowStaging() || stagingAll || stagingGroups.contains(group);
   }
 
   /** Whether both lead to the same plan. A pause and the times play no part in one. */
   public boolean plansLike(Controls other) {
     return budgets.equals(other.budgets)
         && cordoned.equals(other.cordoned)
+        && stagingAll == other.stagingAll
         && stagingGroups.equals(other.stagingGroups);
   }
 

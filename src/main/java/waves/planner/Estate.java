@@ -55,6 +55,9 @@ public interface Estate {
   /** Null once the VM has nowhere to go. */
   @Nullable Goal goal(String vm);
 
+  /** The host that the VM last left, or else the one that it began on. */
+  String cameFrom(String vm);
+
   /** The VMs of a declared group. */
   List<String> members(String group);
 

@@ -67,11 +67,20 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
     if (splitS > limits.maxSplitS() / 2) {
       why += "staging it would need a max_split_s of %.0f; ".formatted(Math.ceil(2 * splitS));
       return new Feasibility(false, false, loosened(why, members, costs, room));
-    } else if (controls.allowsStaging(site, group)) {
-      return new Feasibility(true, throttled, null);
+    } else if (!controls.allowsStaging(site, group)) {
+      why += "raise its VMs' limits, or let it cross VM by VM";
+      return new Feasibility(
+          false, false, new Obstacle(why, Shell.command("waves staging", group)));
     }
-    why += "raise its VMs' limits, or let it cross VM by VM";
-    return new Feasibility(false, false, new Obstacle(why, Shell.command("waves staging", group)));
+    for (Member member : members) {
+      String host = member.vm().host();
+      if (controls.cordoned().contains(host)) {
+        why += "a cordon on %s would leave it no way back if it were staged".formatted(host);
+        String fix = Shell.command("waves cordon --undo", host);
+        return new Feasibility(false, false, new Obstacle(why, fix));
+      }
+    }
+    return new Feasibility(true, throttled, null);
   }
 
   private static Obstacle tooBrief(Vm vm) {

@@ -54,7 +54,11 @@ public final class Asks {
               List.of(command.getCordon().getHost()));
       case ALLOW_STAGING ->
           command.getAllowStaging().getAllowed()
-              ? one(Action.ALLOW_STAGING, List.of(command.getAllowStaging().getGroup()))
+              ? one(
+                  Action.ALLOW_STAGING,
+                  command.getAllowStaging().getEverything()
+                      ? List.of()
+                      : List.of(command.getAllowStaging().getGroup()))
               : List.of();
       case RESOLVE_HOST_OFF -> one(Action.HOST_OFF, List.of(command.getResolveHostOff()));
       case SET_SCHEDULE -> schedule(command.getSetSchedule());

@@ -175,6 +175,24 @@ class ImportCommandTest {
     assertThat(site().moving()).extracting(Vm::host).containsExactly("c1.example.net");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ACTIVE, c3, c2 c3",
+    "ACTIVE, c3 --from c1.east, c1.east c2 c3",
+    "SHUTOFF, c3, c1.east c2 c3 c1.west"
+  })
+  void aServerWhoseHostIsAmbiguousIsLeftOutAndItsHostsGetNoVms(
+      String status, String from, String hosts) throws IOException {
+    writeCloud("'Flavor': 'plain', 'Status': '" + status + "'", "");
+    String twins = Files.readString(folder.resolve("hypervisors")).replace("null", "65536");
+    write("hypervisors", twins.replace("c1", "c1.east").replace("ironic", "c1.west"));
+    assertThat(waves(CLOUD + from)).isZero();
+    assertThat(site().hosts()).extracting(Host::name).containsExactly(hosts.split(" "));
+    assertThat(site().vms()).extracting(Vm::name).containsExactly("db");
+    assertThat(said.toString().contains("servers[0]: host \"c1\" could be any of"))
+        .isEqualTo(status.equals("ACTIVE"));
+  }
+
   @Test
   void namesARunningServerThatHasNoHost() throws IOException {
     writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");

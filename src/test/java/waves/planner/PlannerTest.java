@@ -297,7 +297,7 @@ class PlannerTest {
     Hall hall = Hall.of(1, 2);
     hall.add("vm", "a0", 4, "");
     Backlog all = Backlog.of(hall.site(), 0);
-    var closed = new Controls(false, 0, 0, Map.of(), Set.of("b1"), Set.of(), Set.of("b0"));
+    var closed = new Controls(false, 0, 0, Map.of(), Set.of("b1"), Set.of()).withOff(Set.of("b0"));
     Assessment plan =
         Assessment.of(
             new Backlog(all.site(), all.goals(), Map.of(), closed, 0), Map.of(), Map.of());

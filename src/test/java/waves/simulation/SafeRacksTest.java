@@ -94,14 +94,14 @@ class SafeRacksTest {
   }
 
   @Test
-  void aGroupThatTurnsBackKeepsOutOfASafeRackThoughItsOwnHostsAreCordoned() {
+  void aGroupThatTurnsBackKeepsOutOfASafeRackThoughItsOwnHostsAreSilent() {
     var drill = new Drill(Drill.groupToStage()).evacuate();
     drill.until(() -> drill.ledger().fleet().isSplit("group"));
     String last = drill.events(Event.Sending.class).getLast().host();
+    drill.pass(2);
     for (String host : List.of("a0", "a1", "a2", "a3", "a4")) {
       if (!host.equals(last)) {
-        Cordon.Builder cordon = Cordon.newBuilder().setHost(host).setCordoned(true);
-        drill.ask(Command.newBuilder().setCordon(cordon));
+        drill.fault(Fault.Action.KILL, host, 900);
       }
     }
     drill.fault(Fault.Action.KILL, last, 900).pass(60);

@@ -114,6 +114,11 @@ final class LiveEstate implements Estate {
   }
 
   @Override
+  public String cameFrom(String vm) {
+    return ledger.fleet().get(vm).cameFrom();
+  }
+
+  @Override
   public List<String> members(String group) {
     return ledger.fleet().members(group);
   }

@@ -1,7 +1,9 @@
 package waves.control.ledger;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.planner.Goal;
@@ -26,10 +28,18 @@ public final class Admissions {
       return false;
     }
     List<Vm> others = new ArrayList<>(fleet.listedOn(host.name()));
+    Set<String> coming = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host.name())) {
       if (!fleet.residents(host.name()).contains(attempt.getVm())) {
+        coming.add(attempt.getVm());
         others.add(fleet.get(attempt.getVm()).vm());
       }
+    }
+    if (ledger.format().atLeast(Format.V2)) {
+      fleet
+          .awayFrom(host.name())
+          .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
+          .forEach(away -> others.add(away.vm()));
     }
     Vm vm = tracked.vm();
     long memoryBytes = vm.memoryBytes();
@@ -59,8 +69,17 @@ public final class Admissions {
     return goal != null
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())
-        && (!staged
-            || fleet.isSplit(tracked.group())
-            || ledger.controls().allowsStaging(fleet.site(), tracked.group()));
+        && (!staged || fleet.isSplit(tracked.group()) || maySplit(ledger, tracked.group()));
+  }
+
+  /** A group is split only with leave, and while no cordon closes its way back. */
+  private static boolean maySplit(Ledger ledger, String group) {
+    Fleet fleet = ledger.fleet();
+    Set<String> cordoned = ledger.controls().cordoned();
+    return ledger.controls().allowsStaging(fleet.site(), group)
+        && (!ledger.format().atLeast(Format.V2)
+            || fleet.members(group).stream()
+                .map(fleet::get)
+                .noneMatch(vm -> fleet.inPlay(vm) && cordoned.contains(vm.host().name())));
   }
 }

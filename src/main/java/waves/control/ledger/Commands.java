@@ -202,13 +202,22 @@ final class Commands {
   }
 
   private void allowStaging(AllowStaging change) throws Refusal {
-    requests.members(change.getGroup());
+    if (!change.getEverything()) {
+      requests.members(change.getGroup());
+    } else if (!change.getGroup().isEmpty()) {
+      throw new Refusal("name one group, or all of them, but not both");
+    }
     if (!change.getAllowed()
         && ledger.fleet().site().limits().allowStaging()
         && ledger.format().atLeast(Format.V2)) {
       throw new Refusal(
           "the inventory allows staging for every group; `waves survey` a site without"
               + " allow_staging first");
+    } else if (change.getEverything()) {
+      ledger.changeSettings(s -> s.setStagingAll(change.getAllowed()));
+      return;
+    } else if (!change.getAllowed() && ledger.controls().stagingAll()) {
+      throw new Refusal("every group may be staged; run `waves staging --all --undo` first");
     }
     Set<String> groups =
         toggled(ledger.controls().stagingGroups(), change.getGroup(), change.getAllowed());
@@ -220,6 +229,16 @@ final class Commands {
     // A cordon outlasts an inventory that leaves its host out, and can still be lifted.
     String host =
         before.contains(change.getHost()) ? change.getHost() : knownHost(change.getHost());
+    String group = ledger.fleet().waysBack().get(host);
+    if (group != null
+        && change.getCordoned()
+        && !before.contains(host)
+        && !ledger.agent(host).getOff()
+        && ledger.format().atLeast(Format.V2)) {
+      throw new Refusal(
+          "group %s is split, and needs %s to turn back; cordon it once the group is whole"
+              .formatted(group, host));
+    }
     Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
   }

@@ -72,7 +72,9 @@ final class Details {
       case SET_BUDGET -> budget(command.getSetBudget());
       case ALLOW_STAGING ->
           toggle("staging", command.getAllowStaging().getAllowed())
-              + each(" ", List.of(command.getAllowStaging().getGroup()));
+              + (command.getAllowStaging().getEverything()
+                  ? " --all"
+                  : " " + command.getAllowStaging().getGroup());
       case CORDON ->
           toggle("cordon", command.getCordon().getCordoned()) + " " + command.getCordon().getHost();
       case EXCLUDE ->
@@ -90,6 +92,7 @@ final class Details {
   private static String evacuate(Evacuate asked) {
     return "evacuate"
         + only(asked.hasStartEpochMs(), " --start " + time(asked.getStartEpochMs()))
+        + only(asked.getAllowStaging(), " --allow-staging")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
   }

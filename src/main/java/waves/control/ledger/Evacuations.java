@@ -45,6 +45,9 @@ final class Evacuations {
             ? ledger.clock().afterEvacuate(site, start, adds, idle, epochMs)
             : ledger.clock().afterEvacuateV1(site, start, epochMs));
     ledger.changeSettings(settings -> {
+      // New work after a finished or cancelled evacuation needs leave of its own.
+      settings.setStagingAll(
+          request.getAllowStaging() || (settings.getStagingAll() && !(idle && adds)));
       if (request.getHostsCount() + request.getRacksCount() == 0) {
         settings.setWholeHall(true);
       } else {

@@ -2,6 +2,8 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Inventory;
 import waves.control.proto.SplitState;
@@ -44,6 +47,9 @@ public final class Fleet {
 
   /** By host and name, as the inventory lists them. */
   private final Map<String, Map<String, Vm>> residents = new HashMap<>();
+
+  /** By host, the members of declared groups that last left it. */
+  private final SetMultimap<String, String> leavers = HashMultimap.create();
 
   private final Map<String, Group> groups = new HashMap<>();
   private final Set<String> spanningHalls = new HashSet<>();
@@ -141,6 +147,36 @@ public final class Fleet {
     return splits.containsKey(group);
   }
 
+  /** The VMs that have left this host while their group is split. It keeps their room. */
+  Stream<Tracked> awayFrom(String host) {
+    return leavers.get(host).stream().map(this::get).filter(this::isAway);
+  }
+
+  private boolean isAway(Tracked vm) {
+    SplitState split = splits.get(vm.group());
+    return split != null && !split.getFromHall().equals(vm.host().hall());
+  }
+
+  /**
+   * By host, a split group that needs it to turn back. A group that was found split has no such
+   * hosts.
+   */
+  Map<String, String> waysBack() {
+    Map<String, String> groupByHost = new TreeMap<>();
+    for (String group : splits.keySet()) {
+      List<String> way =
+          members(group).stream()
+              .map(this::get)
+              .filter(this::inPlay)
+              .map(vm -> isAway(vm) ? vm.state().getLeftHost() : vm.host().name())
+              .toList();
+      if (!way.contains("")) {
+        way.forEach(host -> groupByHost.put(host, group));
+      }
+    }
+    return groupByHost;
+  }
+
   /** The VMs that are {@link Tracked#missing}. */
   List<Tracked> missing() {
     return missing.stream().map(this::get).toList();
@@ -176,11 +212,11 @@ public final class Fleet {
     }
     VmState state = tracked.state();
     SplitState split = splits.get(tracked.group());
-    String hall =
-        split != null && split.getRetreating() ? split.getFromHall() : state.getGoalHall();
+    boolean retreating = split != null && split.getRetreating();
+    String hall = split != null && retreating ? split.getFromHall() : state.getGoalHall();
     return hall.equals(tracked.host().hall())
         ? null
-        : new Goal(hall, state.getHome(), state.getPriority());
+        : new Goal(hall, retreating ? tracked.cameFrom() : state.getHome(), state.getPriority());
   }
 
   /** Whether the VM is in one of the evacuation's two halls. */
@@ -285,6 +321,7 @@ public final class Fleet {
     if (group == null || !inPlay(tracked)) {
       return;
     }
+    list(leavers.get(tracked.state().getLeftHost()), tracked, sign);
     if (tracked.host().hall().equals(inventory.getFromHall())) {
       group.inFromHall += sign;
     } else {

@@ -256,7 +256,8 @@ public final class Ledger {
             new TreeMap<>(settings.getBudgetsMap()),
             new TreeSet<>(settings.getCordonedList()),
             new TreeSet<>(settings.getStagingGroupsList()),
-            controls.off());
+            controls.off(),
+            settings.getStagingAll());
     revision++;
   }
 

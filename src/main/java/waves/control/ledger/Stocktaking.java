@@ -63,6 +63,11 @@ final class Stocktaking {
     }
     if (ledger.format().atLeast(Format.V2)) {
       requireBounded(old);
+      for (String host : old.waysBack().keySet()) {
+        if (old.findHost(host) != null && !ledger.agent(host).getOff()) {
+          requireKept(old, host);
+        }
+      }
     }
     if (intake.keepsHostsOf(old.inventory())) {
       return;
@@ -149,7 +154,8 @@ final class Stocktaking {
     ledger.setFleet(next);
     Repairs.keepVmsOfAttempts(ledger);
     if (!sameHalls) {
-      ledger.changeSettings(settings -> settings.clearWholeHall().clearEmptyingHosts());
+      ledger.changeSettings(
+          settings -> settings.clearWholeHall().clearEmptyingHosts().clearStagingAll());
       ledger.setClock(
           opensRecord()
               ? ledger.clock().forOtherHalls(epochMs)

@@ -36,6 +36,11 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
     return !state.getGone();
   }
 
+  /** The host that it last left, or else the one that it began on. */
+  public String cameFrom() {
+    return state.getLeftHost().isEmpty() ? state.getHome() : state.getLeftHost();
+  }
+
   /** Whether a hypervisor has listed it, or taken it in. */
   boolean seen() {
     return state.getSeen() || state.getSwitchedEpochMs() != 0;

@@ -44,10 +44,8 @@ final class SplitGuard {
   private final CommitGroups groups;
   private final Sampler sampler;
   private final Set<String> split = new HashSet<>();
-  private final Map<String, String> homes = new HashMap<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
-  private long homesRevision = -1;
 
   SplitGuard(Estate estate, CommitGroups groups, Sampler sampler) {
     this.sampler = sampler;
@@ -123,7 +121,7 @@ final class SplitGuard {
             migration == null ? (double) vm.memoryBytes() : migration.left().bytes());
       } else if (estate.host(vm.host()).hall().equals(hall)) {
         boolean outward = hall.equals(estate.inventory().evacuation().to());
-        String home = home(name);
+        String home = estate.cameFrom(name);
         if ((outward && vm.host().equals(home)) || !estate.reachable(vm.host())) {
           return false; // It was there before the evacuation, or cannot leave.
         }
@@ -169,14 +167,5 @@ final class SplitGuard {
   private Member member(Vm vm, String destination) {
     Host to = destination.isEmpty() ? null : estate.host(destination);
     return new Member(vm, sampler.of(vm).writes, estate.host(vm.host()), to);
-  }
-
-  private String home(String vm) {
-    if (homesRevision != estate.revision()) {
-      homesRevision = estate.revision();
-      homes.clear();
-      estate.inventory().vms().forEach(listed -> homes.put(listed.name(), listed.host()));
-    }
-    return homes.getOrDefault(vm, "");
   }
 }

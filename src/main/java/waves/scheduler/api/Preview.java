@@ -213,8 +213,12 @@ public final class Preview {
         halls,
         request.hasStartEpochMs() ? request.getStartEpochMs() : null,
         !due.stream().allMatch(this::isDue),
-        status.vms().moved() == status.vms().due(),
+        isIdle(),
         status.epochMs());
+  }
+
+  private boolean isIdle() {
+    return status.vms().moved() == status.vms().due();
   }
 
   private Backlog backlog(Map<String, Goal> goals, Evacuate request) {
@@ -232,7 +236,8 @@ public final class Preview {
             budgets,
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
-            Set.copyOf(status.hosts().off()));
+            Set.copyOf(status.hosts().off()),
+            request.getAllowStaging() || (status.stagingAll() && !isIdle()));
     return new Backlog(site, goals, Map.of(), controls, start, impediments());
   }
 

@@ -20,6 +20,7 @@ import waves.site.Units;
  * @param stopped guests that have run nowhere for longer than their limit, the longest first
  * @param coldMoves the VMs that cannot move live, whether or not they have been asked to
  * @param waiting why the queued VMs wait, the commonest reason first
+ * @param stagingAll the operator has let every group of this evacuation be staged
  * @param warnings what holds up the whole evacuation, each with the way out
  */
 public record Status(
@@ -52,6 +53,7 @@ public record Status(
     List<Waiting> waiting,
     List<Split> splits,
     List<String> stagingGroups,
+    boolean stagingAll,
     List<String> warnings,
     Hosts hosts,
     Racks racks) {

@@ -148,6 +148,7 @@ public final class StatusSnapshot {
             .map(split -> ApiRecords.split(split, rows.epochMs(), maxSplitS))
             .toList(),
         List.copyOf(settings.getStagingGroupsList()),
+        settings.getStagingAll(),
         facts.outlook().warnings(),
         hostSummary(tally),
         hosts.get().summary());

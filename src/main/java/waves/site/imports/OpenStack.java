@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +77,10 @@ public final class OpenStack {
   private final Multimap<String, String> zonesByHost = LinkedHashMultimap.create();
 
   private final SetMultimap<String, String> hypervisorsByLabel = LinkedHashMultimap.create();
+
+  /** The hosts that may hold a server which was left out, so that their free room is unknown. */
+  private final Set<String> inDoubt = new HashSet<>();
+
   private final @Nullable Storage storage;
   private final Consumer<String> notes;
 
@@ -154,8 +159,14 @@ public final class OpenStack {
 
   private Guest vm(Row row) {
     String id = row.text("id");
-    String host = hypervisor(row);
+    List<String> hosts = hypervisors(row.text("host"));
+    String host = hosts.size() == 1 ? hosts.getFirst() : "";
     boolean live = !WITHOUT_MEMORY.contains(row.text("status"));
+    if (live && hosts.size() > 1 && inDoubt.addAll(hosts)) {
+      notes.accept(
+          "%s: host %s could be any of %s. Servers that name it are left out, and those hosts are given no VMs"
+              .formatted(row.place(), Problems.quote(row.text("host")), SiteImport.some(hosts)));
+    }
     Flavor flavor = live && !host.isEmpty() ? flavor(row) : null;
     zonesByHost.put(host, row.text("availability_zone"));
     oddGroupsByMember.get(id).forEach(problem -> problems.add(row.place(), problem));
@@ -195,21 +206,14 @@ public final class OpenStack {
   }
 
   /** Older clients give the compute service's host, which may lack the domain or have one more. */
-  private String hypervisor(Row server) {
-    String host = server.text("host");
+  private List<String> hypervisors(String host) {
     List<String> alike =
         hypervisorsByLabel.get(firstLabel(host)).stream()
             .filter(name -> name.startsWith(host + ".") || host.startsWith(name + "."))
             .toList();
-    if (hypervisorsByLabel.containsEntry(firstLabel(host), host) || alike.isEmpty()) {
-      return host;
-    } else if (alike.size() > 1) {
-      // It is not known whether the move needs this server, so the problem is not the server's own.
-      problems.add(
-          new Place(server.place() + ".host", 0),
-          Problems.quote(host) + " could be any of " + alike);
-    }
-    return alike.getFirst();
+    return hypervisorsByLabel.containsEntry(firstLabel(host), host) || alike.isEmpty()
+        ? List.of(host)
+        : alike;
   }
 
   private static String firstLabel(String host) {
@@ -241,7 +245,7 @@ public final class OpenStack {
         "",
         Math.round(row.whole("memory_mb") * Units.MIB),
         row.whole("vcpus"),
-        row.text("state").equals("up"));
+        row.text("state").equals("up") && !inDoubt.contains(name));
   }
 
   private List<Row> rows(Path file, Listing listing, Problems problems) throws IOException {

@@ -87,6 +87,11 @@ public final class StillEstate implements Estate {
   }
 
   @Override
+  public String cameFrom(String vm) {
+    return VM.host();
+  }
+
+  @Override
   public List<String> members(String group) {
     return List.of();
   }
