@@ -1,5 +1,6 @@
 package waves.site;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -7,6 +8,8 @@ import java.util.Map;
  *
  * @param rack unique within its hall only
  * @param migrationBytesPerS the most that it may send, or receive, for migration
+ * @param migrationCores the most that it may spend on compressing and decompressing
+ * @param labels what it offers to VMs that need it
  */
 public record Host(
     String name,
@@ -14,14 +17,56 @@ public record Host(
     String rack,
     long memoryBytes,
     double cores,
-    double migrationBytesPerS) {
+    double migrationBytesPerS,
+    double migrationCores,
+    List<String> labels) {
+
+  /** One with no labels, and the usual cores for migration. */
+  public Host(
+      String name,
+      String hall,
+      String rack,
+      long memoryBytes,
+      double cores,
+      double migrationBytesPerS) {
+    this(
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        Limits.USUAL_MIGRATION_CORES,
+        List.of());
+  }
+
+  public Host withMemory(long bytes) {
+    return new Host(name, hall, rack, bytes, cores, migrationBytesPerS, migrationCores, labels);
+  }
+
+  public Host withMigrationCores(double spare) {
+    return new Host(name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels);
+  }
+
+  public Host withLabels(List<String> offered) {
+    return new Host(
+        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, offered);
+  }
 
   /** The same host, with no more than the rate that the map has for it. */
   public Host slowedTo(Map<String, Double> bytesPerSByHost) {
     Double bytesPerS = bytesPerSByHost.get(name);
     return bytesPerS == null
         ? this
-        : new Host(name, hall, rack, memoryBytes, cores, Math.min(bytesPerS, migrationBytesPerS));
+        : new Host(
+            name,
+            hall,
+            rack,
+            memoryBytes,
+            cores,
+            Math.min(bytesPerS, migrationBytesPerS),
+            migrationCores,
+            labels);
   }
 
   /** Names the rack apart from any rack of the same name in another hall. */

@@ -7,6 +7,8 @@ package waves.site;
  * @param streamBytesPerS the fastest that one migration can go
  * @param maxDowntimeS for VMs that name none
  * @param maxThrottle from 0 to 1, for VMs that name none
+ * @param compression whether the agents may compress streams
+ * @param migrationCores for hosts that name none
  */
 public record Limits(
     double migrationShare,
@@ -16,11 +18,63 @@ public record Limits(
     double maxThrottle,
     double maxSplitS,
     double vcpusPerCore,
-    boolean allowStaging) {
+    boolean allowStaging,
+    boolean compression,
+    double migrationCores) {
+  public static final double USUAL_MIGRATION_CORES = 4;
+
+  /** With compression as it is where {@code site.yaml} says nothing of it. */
+  public Limits(
+      double migrationShare,
+      double rackUplinkBytesPerS,
+      double streamBytesPerS,
+      double maxDowntimeS,
+      double maxThrottle,
+      double maxSplitS,
+      double vcpusPerCore,
+      boolean allowStaging) {
+    this(
+        migrationShare,
+        rackUplinkBytesPerS,
+        streamBytesPerS,
+        maxDowntimeS,
+        maxThrottle,
+        maxSplitS,
+        vcpusPerCore,
+        allowStaging,
+        true,
+        USUAL_MIGRATION_CORES);
+  }
 
   /** The limits that generated and imported sites start from. */
   public static Limits usual(double rackUplinkBytesPerS) {
     return new Limits(0.7, rackUplinkBytesPerS, 10 * Units.GBPS, 0.3, 0.99, 600, 4, false);
+  }
+
+  public Limits withStaging() {
+    return with(maxSplitS, true, compression);
+  }
+
+  public Limits withMaxSplit(double seconds) {
+    return with(seconds, allowStaging, compression);
+  }
+
+  public Limits withCompression(boolean allowed) {
+    return with(maxSplitS, allowStaging, allowed);
+  }
+
+  private Limits with(double splitS, boolean staging, boolean compressing) {
+    return new Limits(
+        migrationShare,
+        rackUplinkBytesPerS,
+        streamBytesPerS,
+        maxDowntimeS,
+        maxThrottle,
+        splitS,
+        vcpusPerCore,
+        staging,
+        compressing,
+        migrationCores);
   }
 
   /** The most that migration may put on one rack's uplink. */

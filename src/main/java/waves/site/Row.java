@@ -3,6 +3,7 @@ package waves.site;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
@@ -15,12 +16,19 @@ public final class Row {
   private final List<String> cells;
   private final Map<String, Integer> columns;
   private final Numbers numbers;
+  private final Problems problems;
 
-  Row(Place place, List<String> cells, Map<String, Integer> columns, Numbers numbers) {
+  Row(
+      Place place,
+      List<String> cells,
+      Map<String, Integer> columns,
+      Numbers numbers,
+      Problems problems) {
     this.place = place;
     this.cells = cells;
     this.columns = columns;
     this.numbers = numbers;
+    this.problems = problems;
   }
 
   public Place place() {
@@ -51,6 +59,19 @@ public final class Row {
   /** The cell times a unit, or null where it is empty. */
   public @Nullable Double optional(String column, double unit) {
     return text(column).isEmpty() ? null : number(column) * unit;
+  }
+
+  /**
+   * The cell as the parser reads it. One that it refuses is reported, and reads as an empty one.
+   */
+  <T> T parsed(String column, Function<String, T> parser, T ifEmpty) {
+    String text = text(column);
+    try {
+      return text.isEmpty() ? ifEmpty : parser.apply(text);
+    } catch (BadInput e) {
+      problems.add(place, column + ": " + e.getMessage());
+      return ifEmpty;
+    }
   }
 
   static String trim(String text) {

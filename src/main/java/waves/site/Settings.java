@@ -37,6 +37,8 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
           "max_split_s",
           "vcpus_per_core",
           "allow_staging",
+          "compression",
+          "migration_cores",
           "evacuate");
 
   /** Empty if the file as a whole could not be read. */
@@ -79,6 +81,10 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
             limits.vcpusPerCore(),
             "allow_staging",
             limits.allowStaging(),
+            "compression",
+            limits.compression(),
+            "migration_cores",
+            limits.migrationCores(),
             "evacuate",
             evacuate);
     var style = new DumperOptions();
@@ -133,7 +139,9 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
         top.number("max_throttle_pct") / 100,
         top.number("max_split_s"),
         top.number("vcpus_per_core"),
-        top.has("allow_staging") && top.parsed("allow_staging", Settings::truth, false));
+        top.has("allow_staging") && top.parsed("allow_staging", Settings::truth, false),
+        !top.has("compression") || top.parsed("compression", Settings::truth, true),
+        top.has("migration_cores") ? top.number("migration_cores") : Limits.USUAL_MIGRATION_CORES);
   }
 
   private static Evacuation evacuation(Section top) {
@@ -145,10 +153,10 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
         evacuate.has("by") ? evacuate.parsed("by", Times::epochMs, 1L) : null);
   }
 
-  private static boolean truth(String text) {
+  static boolean truth(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "yes", "on" -> true;
-      case "false", "no", "off" -> false;
+      case "true", "yes", "on", "y", "1" -> true;
+      case "false", "no", "off", "n", "0" -> false;
       default -> throw new BadInput(Problems.quote(text) + " is neither true nor false");
     };
   }

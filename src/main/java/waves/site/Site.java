@@ -67,17 +67,11 @@ public record Site(
 
   /** The same site, where declared groups may cross in several commits if they must. */
   public Site withStaging() {
-    Limits staging =
-        new Limits(
-            limits.migrationShare(),
-            limits.rackUplinkBytesPerS(),
-            limits.streamBytesPerS(),
-            limits.maxDowntimeS(),
-            limits.maxThrottle(),
-            limits.maxSplitS(),
-            limits.vcpusPerCore(),
-            true);
-    return new Site(links, staging, evacuation, hosts, vms, traffic);
+    return withLimits(limits.withStaging());
+  }
+
+  public Site withLimits(Limits others) {
+    return new Site(links, others, evacuation, hosts, vms, traffic);
   }
 
   public Site withEvacuation(Evacuation other) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
 /** The rules that every site keeps, whether it was read from files or arrived as JSON. */
@@ -76,6 +77,7 @@ public final class SiteCheck {
     setting("vcpus_per_core", limits.vcpusPerCore(), MOST);
     fromZero(
         places.setting("max_throttle_pct"), "max_throttle_pct", limits.maxThrottle() * 100, 100);
+    fromZero(places.setting("migration_cores"), "migration_cores", limits.migrationCores(), MOST);
     evacuation(settings.evacuation(), settings.links());
   }
 
@@ -98,6 +100,8 @@ public final class SiteCheck {
       positive(place, "memory_gib", host.memoryBytes() / GIB, MOST_GIB);
       positive(place, "cores", host.cores(), MOST);
       positive(place, "migration_gbps", host.migrationBytesPerS() / GBPS, MOST);
+      fromZero(place, "migration_cores", host.migrationCores(), MOST);
+      labels(place, "labels", host.labels());
     }
   }
 
@@ -116,6 +120,7 @@ public final class SiteCheck {
       vm.ips().forEach(ip -> label(place, "ips", ip));
       label(place, "cold_move_reason", Strings.nullToEmpty(vm.coldMoveReason()));
       figures(place, vm);
+      rules(place, vm.rules());
     }
   }
 
@@ -172,6 +177,39 @@ public final class SiteCheck {
     }
     if (vm.hotBytes() != null) {
       fromZero(place, "hot_gib", vm.hotBytes() / GIB, MOST_GIB);
+    }
+    Double packed = vm.compression().packed();
+    if (packed != null) {
+      positive(place, "packed", packed, 1);
+    }
+  }
+
+  private void rules(Place place, VmRules rules) {
+    labels(place, "needs", rules.needs());
+    Moment opens = rules.notBefore();
+    Moment closes = rules.notAfter();
+    moment(place, "not_before", opens);
+    moment(place, "not_after", closes);
+    // A date and a number of seconds compare only once the evacuation has been acknowledged.
+    if (opens != null
+        && closes != null
+        && (opens.afterS() == null) == (closes.afterS() == null)
+        && closes.epochMs(0) <= opens.epochMs(0)) {
+      problems.add(place, "not_after must be later than not_before");
+    }
+  }
+
+  private void moment(Place place, String column, @Nullable Moment moment) {
+    if (moment != null && moment.afterS() != null) {
+      fromZero(place, column, moment.afterS(), MOST);
+    }
+  }
+
+  /** Hosts' labels and VMs' needs must match letter for letter. */
+  private void labels(Place place, String column, List<String> labels) {
+    for (String label : labels) {
+      name(place, column, label);
+      spelledOnce(place, column, label, "labels");
     }
   }
 

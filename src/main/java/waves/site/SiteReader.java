@@ -13,19 +13,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
 /** Reads the operator's four files. It never opens {@code lab/}. */
 public final class SiteReader {
   static final Table HOSTS =
       new Table(
-          List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"), List.of());
+          List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"),
+          List.of("migration_cores", "labels"));
   static final Table VMS =
       new Table(
           List.of("vm", "host", "memory_gib", "vcpus"),
@@ -38,11 +41,17 @@ public final class SiteReader {
               "dirty_mb_s",
               "hot_gib",
               "ips",
-              "cold_move_reason"));
+              "cold_move_reason",
+              "packed",
+              "compress",
+              "needs",
+              "spread_by",
+              "not_before",
+              "not_after"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
-  private static final Splitter ADDRESSES =
-      Splitter.on(CharMatcher.anyOf(" ,;|\n")).omitEmptyStrings();
+  private static final Splitter WORDS =
+      Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf(",;|"))).omitEmptyStrings();
 
   /** For a file read only to list its problems, because site.yaml has some. */
   private static final Limits STAND_IN = Limits.usual(1);
@@ -72,7 +81,9 @@ public final class SiteReader {
     settings.ifPresent(check::settings);
     Limits defaults = problems.isEmpty() ? settings.orElseThrow().limits() : STAND_IN;
 
-    var hosts = rows(HOSTS, folder.resolve("hosts.csv"), problems, places.hosts, SiteReader::host);
+    var hosts =
+        rows(
+            HOSTS, folder.resolve("hosts.csv"), problems, places.hosts, row -> host(row, defaults));
     hosts.ifPresent(check::hosts);
     var apps = new Spellings();
     var vms =
@@ -147,14 +158,16 @@ public final class SiteReader {
     return read ? Optional.of(List.copyOf(items)) : Optional.empty();
   }
 
-  private static Host host(Row row) {
+  private static Host host(Row row, Limits defaults) {
     return new Host(
         row.text("host"),
         row.text("hall"),
         row.text("rack"),
         Math.round(row.number("memory_gib") * GIB),
         row.number("cores"),
-        row.number("migration_gbps") * GBPS);
+        row.number("migration_gbps") * GBPS,
+        row.number("migration_cores", defaults.migrationCores()),
+        words(row, "labels"));
   }
 
   private static Vm vm(Row row, Limits defaults, Spellings apps) {
@@ -162,7 +175,6 @@ public final class SiteReader {
     Double downtimeMs = row.optional("max_downtime_ms", 1);
     Double throttlePct = row.optional("max_throttle_pct", 1);
     Double hotBytes = row.optional("hot_gib", GIB);
-    String ips = row.text("ips");
     return new Vm(
         row.text("vm"),
         row.text("host"),
@@ -175,8 +187,39 @@ public final class SiteReader {
         throttlePct == null ? defaults.maxThrottle() : throttlePct / 100,
         row.optional("dirty_mb_s", MB),
         hotBytes == null ? null : Math.min(Math.round(hotBytes), Math.max(0, memoryBytes)),
-        ips.isEmpty() ? List.of() : ADDRESSES.splitToList(ips),
-        row.text("cold_move_reason"));
+        words(row, "ips"),
+        row.text("cold_move_reason"),
+        new Compression(row.parsed("compress", Settings::truth, true), row.optional("packed", 1)),
+        new VmRules(
+            words(row, "needs"),
+            row.parsed("spread_by", SiteReader::byRack, false),
+            moment(row, "not_before"),
+            moment(row, "not_after")));
+  }
+
+  private static List<String> words(Row row, String column) {
+    return row.parsed(column, WORDS::splitToList, List.of());
+  }
+
+  private static boolean byRack(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "rack" -> true;
+      case "host" -> false;
+      default -> throw new BadInput(Problems.quote(text) + " is neither host nor rack");
+    };
+  }
+
+  /** A date and time, a duration such as 1h30m, or seconds. */
+  private static @Nullable Moment moment(Row row, String column) {
+    String cell = row.text(column);
+    if (cell.isEmpty()) {
+      return null;
+    }
+    boolean date = cell.contains(":") || cell.indexOf('-') > 0;
+    boolean duration = Character.isLetter(cell.charAt(cell.length() - 1));
+    return date
+        ? Moment.at(row.parsed(column, Times::epochMs, 0L))
+        : Moment.after(duration ? row.parsed(column, Times::seconds, 0.0) : row.number(column));
   }
 
   private static Flow flow(Row row) {

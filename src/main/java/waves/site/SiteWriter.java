@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes the operator's four files, as {@link SiteReader} reads them. */
 public final class SiteWriter {
@@ -18,7 +19,8 @@ public final class SiteWriter {
   public static void write(Site site, Path folder) throws IOException {
     Files.createDirectories(folder);
     new Settings(site.links(), site.limits(), site.evacuation()).write(folder.resolve("site.yaml"));
-    SiteReader.HOSTS.write(folder.resolve("hosts.csv"), site.hosts(), SiteWriter::cells);
+    SiteReader.HOSTS.write(
+        folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));
     SiteReader.VMS.write(folder.resolve("vms.csv"), site.vms(), vm -> cells(vm, site.limits()));
     writeTraffic(site.traffic(), folder.resolve("traffic.csv"));
   }
@@ -28,14 +30,16 @@ public final class SiteWriter {
         file, traffic, flow -> List.of(flow.from(), flow.to(), flow.bytesPerS() / MBPS));
   }
 
-  private static List<?> cells(Host host) {
+  private static List<?> cells(Host host, Limits defaults) {
     return List.of(
         host.name(),
         host.hall(),
         host.rack(),
         host.memoryBytes() / GIB,
         host.cores(),
-        host.migrationBytesPerS() / GBPS);
+        host.migrationBytesPerS() / GBPS,
+        host.migrationCores() == defaults.migrationCores() ? "" : host.migrationCores(),
+        String.join(" ", host.labels()));
   }
 
   private static List<?> cells(Vm vm, Limits defaults) {
@@ -52,6 +56,12 @@ public final class SiteWriter {
         vm.dirtyBytesPerS() == null ? "" : vm.dirtyBytesPerS() / MB,
         vm.hotBytes() == null ? "" : vm.hotBytes() / GIB,
         String.join(" ", vm.ips()),
-        Strings.nullToEmpty(vm.coldMoveReason()));
+        Strings.nullToEmpty(vm.coldMoveReason()),
+        Objects.requireNonNullElse(vm.compression().packed(), ""),
+        vm.compression().allowed() ? "" : "no",
+        String.join(" ", vm.rules().needs()),
+        vm.rules().spreadByRack() ? "rack" : "",
+        Objects.toString(vm.rules().notBefore(), ""),
+        Objects.toString(vm.rules().notAfter(), ""));
   }
 }

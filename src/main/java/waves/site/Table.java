@@ -80,7 +80,7 @@ public record Table(List<String> required, List<String> optional) {
       throw new BadInput(where + ": lacks the columns " + String.join(", ", missing));
     }
     var numbers = new Numbers(problems, true);
-    return (place, cells) -> new Row(place, cells, columns, numbers);
+    return (place, cells) -> new Row(place, cells, columns, numbers, problems);
   }
 
   /** Writes the required columns, then the optional ones. A cell is text or a number. */
@@ -202,7 +202,7 @@ public record Table(List<String> required, List<String> optional) {
         } else if (firstPadded == null) {
           firstPadded = place;
         }
-        each.accept(new Row(place, cells, columns, numbers));
+        each.accept(new Row(place, cells, columns, numbers, problems));
       }
     }
     // Empty cells after every row are a habit. After only some, those rows have slipped sideways.

@@ -25,9 +25,11 @@ public record Vm(
     @Nullable Double dirtyBytesPerS,
     @Nullable Long hotBytes,
     List<String> ips,
-    @Nullable String coldMoveReason) {
+    @Nullable String coldMoveReason,
+    Compression compression,
+    VmRules rules) {
 
-  /** One that is not known to need a cold move. */
+  /** One with no rules of its own, that may be compressed and is not known to need a cold move. */
   public Vm(
       String name,
       String host,
@@ -54,7 +56,9 @@ public record Vm(
         dirtyBytesPerS,
         hotBytes,
         ips,
-        null);
+        null,
+        Compression.UNSTATED,
+        VmRules.NONE);
   }
 
   public Vm {
@@ -77,6 +81,22 @@ public record Vm(
     return with(host, memoryBytes, maxDowntimeS, maxThrottle, dirty, hot);
   }
 
+  public Vm withIps(List<String> addresses) {
+    return with(addresses, coldMoveReason, compression, rules);
+  }
+
+  public Vm withColdMoveReason(@Nullable String reason) {
+    return with(ips, reason, compression, rules);
+  }
+
+  public Vm withCompression(Compression stated) {
+    return with(ips, coldMoveReason, stated, rules);
+  }
+
+  public Vm withRules(VmRules own) {
+    return with(ips, coldMoveReason, compression, own);
+  }
+
   private Vm with(
       String otherHost,
       long bytes,
@@ -97,6 +117,28 @@ public record Vm(
         dirty,
         hot,
         ips,
-        coldMoveReason);
+        coldMoveReason,
+        compression,
+        rules);
+  }
+
+  private Vm with(
+      List<String> addresses, @Nullable String reason, Compression stated, VmRules own) {
+    return new Vm(
+        name,
+        host,
+        memoryBytes,
+        vcpus,
+        app,
+        affinityGroup,
+        spreadGroup,
+        maxDowntimeS,
+        maxThrottle,
+        dirtyBytesPerS,
+        hotBytes,
+        addresses,
+        reason,
+        stated,
+        own);
   }
 }

@@ -1,15 +1,21 @@
 package waves.world;
 
 import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Host;
-import waves.site.Limits;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /** Makes a night shorter by a factor. Guests round down and hosts up, so what fitted still fits. */
-record Shrink(int factor) {
+record Shrink(int factor, long nowMs) {
+  Shrink(int factor) {
+    this(factor, System.currentTimeMillis());
+  }
+
   Shrink {
     if (factor < 1) {
       throw new BadInput("--shrink must be 1 or more");
@@ -30,45 +36,38 @@ record Shrink(int factor) {
   private Site of(Site site) {
     return new Site(
         site.links(),
-        of(site.limits()),
+        site.limits().withMaxSplit(site.limits().maxSplitS() / factor),
         of(site.evacuation()),
         site.hosts().stream().map(this::of).toList(),
         site.vms().stream().map(this::of).toList(),
         site.traffic());
   }
 
-  private Limits of(Limits limits) {
-    return new Limits(
-        limits.migrationShare(),
-        limits.rackUplinkBytesPerS(),
-        limits.streamBytesPerS(),
-        limits.maxDowntimeS(),
-        limits.maxThrottle(),
-        limits.maxSplitS() / factor,
-        limits.vcpusPerCore(),
-        limits.allowStaging());
-  }
-
   /** A date becomes the time left until it, which is what can be divided. */
   private Evacuation of(Evacuation evacuation) {
-    long nowMs = System.currentTimeMillis();
     double withinS = Math.max(1, evacuation.deadlineEpochMs(nowMs) - nowMs) / 1000.0;
     return new Evacuation(evacuation.from(), evacuation.to(), withinS / factor, null);
   }
 
   private Host of(Host host) {
-    return new Host(
-        host.name(),
-        host.hall(),
-        host.rack(),
-        Math.ceilDiv(host.memoryBytes(), factor),
-        host.cores(),
-        host.migrationBytesPerS());
+    return host.withMemory(Math.ceilDiv(host.memoryBytes(), factor));
   }
 
   private Vm of(Vm vm) {
     return vm.withMemory(Math.max(1, vm.memoryBytes() / factor))
-        .withGuesses(vm.dirtyBytesPerS(), vm.hotBytes() == null ? null : vm.hotBytes() / factor);
+        .withGuesses(vm.dirtyBytesPerS(), vm.hotBytes() == null ? null : vm.hotBytes() / factor)
+        .withRules(of(vm.rules()));
+  }
+
+  private VmRules of(VmRules rules) {
+    return new VmRules(
+        rules.needs(), rules.spreadByRack(), of(rules.notBefore()), of(rules.notAfter()));
+  }
+
+  private @Nullable Moment of(@Nullable Moment moment) {
+    return moment == null
+        ? null
+        : Moment.after(Math.max(0, moment.epochMs(nowMs) - nowMs) / 1000.0 / factor);
   }
 
   private GuestLoad of(GuestLoad load) {

@@ -104,8 +104,8 @@ class ImmovableGuestsTest {
   @Test
   void aGuestThatTheInventoryRulesOutIsNeverTried() {
     var cold =
-        new Vm(
-            "vm0", "a0", 4L << 30, 2, "", "", "", 0.3, 0.99, 0.0, null, List.of(), "it has a GPU");
+        new Vm("vm0", "a0", 4L << 30, 2, "", "", "", 0.3, 0.99, 0.0, null, List.of())
+            .withColdMoveReason("it has a GPU");
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? cold : vm);
     var drill = new Drill(world).evacuate().pass(20);
     assertThat(status(drill).coldMoves()).extracting(VmStatus::vm).containsExactly("vm0");

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.Inventories;
 
 class SiteReaderTest {
   private static final String HEADER = "vm,host,memory_gib,vcpus\n";
@@ -97,6 +98,63 @@ class SiteReaderTest {
             DIR/vms.csv:5: has more cells than the header; quote any cell that holds the separator\
             """
                 .replace("DIR", folder.toString()));
+  }
+
+  @Test
+  void rulesAndCompressionAreReadAndSurviveTheFilesAndTheLog(@TempDir Path copy)
+      throws IOException {
+    edit(
+        "site.yaml",
+        "migration_share: 0.7",
+        "migration_share: 0.7\ncompression: false\nmigration_cores: 2");
+    Files.writeString(
+        folder.resolve("hosts.csv"),
+        """
+        host,hall,rack,memory_gib,cores,migration_gbps,migration_cores,labels
+        a-1,hall-a,r,64,8,10,,
+        b-1,hall-b,r,64,8,10,6,avx512  gpu
+        """);
+    Site site =
+        vms(
+            """
+            vm,host,memory_gib,vcpus,ips,packed,compress,needs,spread_by,not_before,not_after
+            a,a-1,1,1,10.0.0.1,0.4,No,gpu,Rack,90,2030-01-31 06:00+01:00
+            b,a-1,1,1,,,,,host,1h30m,
+            """);
+    assertThat(site.limits().compression()).isFalse();
+    assertThat(site.hosts()).extracting(Host::migrationCores).containsExactly(2.0, 6.0);
+    assertThat(site.hosts().getLast().labels()).containsExactly("avx512", "gpu");
+    assertThat(site.vms())
+        .extracting(Vm::compression)
+        .containsExactly(new Compression(false, 0.4), Compression.UNSTATED);
+    assertThat(site.vms())
+        .extracting(Vm::rules)
+        .containsExactly(
+            new VmRules(
+                List.of("gpu"),
+                true,
+                Moment.after(90),
+                Moment.at(Instant.parse("2030-01-31T05:00:00Z").toEpochMilli())),
+            new VmRules(List.of(), false, Moment.after(5400), null));
+    SiteWriter.write(site, copy);
+    assertThat(SiteReader.read(copy)).isEqualTo(site);
+    assertThat(Inventories.decode(Inventories.encode(site))).isEqualTo(site);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "packed,40,packed must be at most 1",
+    "compress,never,is neither true nor false",
+    "spread_by,row,is neither host nor rack",
+    "not_before,tonight,is not a duration",
+    "not_after,31.1.2030 6:00,is not a date and time",
+    "not_before,-5,not_before must not be negative",
+    "needs,gpu GPU,only in letter case",
+    "'not_before,not_after','1h,600',not_after must be later than not_before"
+  })
+  void aRuleThatCouldBeMisreadIsRefused(String columns, String cells, String problem) {
+    assertThatThrownBy(() -> vms(HEADER.strip() + "," + columns + "\na,a-1,1,1," + cells))
+        .hasMessageContainingAll("vms.csv:2", problem);
   }
 
   @Test

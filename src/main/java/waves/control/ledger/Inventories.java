@@ -4,20 +4,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.HostSpec;
 import waves.control.proto.Inventory;
 import waves.control.proto.LimitsSpec;
 import waves.control.proto.LinkSpec;
+import waves.control.proto.MomentSpec;
 import waves.control.proto.VmSpec;
+import waves.site.Compression;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
-/** Turns a checked site into the form that the log holds, and back. Guests' addresses stay out. */
+/** Turns a checked site into the form that the log holds, and back. */
 public final class Inventories {
   private Inventories() {}
 
@@ -59,7 +65,9 @@ public final class Inventories {
         .setMaxThrottle(limits.maxThrottle())
         .setMaxSplitS(limits.maxSplitS())
         .setVcpusPerCore(limits.vcpusPerCore())
-        .setAllowStaging(limits.allowStaging());
+        .setAllowStaging(limits.allowStaging())
+        .setNoCompression(!limits.compression())
+        .setMigrationCores(limits.migrationCores());
   }
 
   private static LinkSpec.Builder encode(Link link) {
@@ -78,7 +86,9 @@ public final class Inventories {
         .setRack(host.rack())
         .setMemoryBytes(host.memoryBytes())
         .setCores(host.cores())
-        .setMigrationBytesPerS(host.migrationBytesPerS());
+        .setMigrationBytesPerS(host.migrationBytesPerS())
+        .setMigrationCores(host.migrationCores())
+        .addAllLabels(host.labels());
   }
 
   static VmSpec encode(Vm vm) {
@@ -92,7 +102,11 @@ public final class Inventories {
             .setAffinityGroup(vm.affinityGroup())
             .setSpreadGroup(vm.spreadGroup())
             .setMaxDowntimeS(vm.maxDowntimeS())
-            .setMaxThrottle(vm.maxThrottle());
+            .setMaxThrottle(vm.maxThrottle())
+            .addAllIps(vm.ips())
+            .setNoCompression(!vm.compression().allowed())
+            .addAllNeeds(vm.rules().needs())
+            .setSpreadByRack(vm.rules().spreadByRack());
     if (vm.dirtyBytesPerS() != null) {
       out.setDirtyBytesPerS(vm.dirtyBytesPerS());
     }
@@ -102,11 +116,23 @@ public final class Inventories {
     if (vm.hotBytes() != null) {
       out.setHotBytes(vm.hotBytes());
     }
+    Optional.ofNullable(vm.compression().packed()).ifPresent(out::setPacked);
+    Optional.ofNullable(vm.rules().notBefore())
+        .map(Inventories::encode)
+        .ifPresent(out::setNotBefore);
+    Optional.ofNullable(vm.rules().notAfter()).map(Inventories::encode).ifPresent(out::setNotAfter);
     return out.build();
+  }
+
+  private static MomentSpec.Builder encode(Moment moment) {
+    return moment.afterS() != null
+        ? MomentSpec.newBuilder().setAfterS(moment.afterS())
+        : MomentSpec.newBuilder().setAtEpochMs(moment.epochMs(0));
   }
 
   public static Site decode(Inventory in) {
     List<Vm> vms = in.getVmsList().stream().map(Inventories::decode).toList();
+    Limits limits = decode(in.getLimits());
     List<Flow> traffic = new ArrayList<>(in.getFlowFromCount());
     for (int i = 0; i < in.getFlowFromCount(); i++) {
       traffic.add(
@@ -117,13 +143,13 @@ public final class Inventories {
     }
     return new Site(
         in.getLinksList().stream().map(Inventories::decode).toList(),
-        decode(in.getLimits()),
+        limits,
         new Evacuation(
             in.getFromHall(),
             in.getToHall(),
             in.hasWithinS() ? in.getWithinS() : null,
             in.hasByEpochMs() ? in.getByEpochMs() : null),
-        in.getHostsList().stream().map(Inventories::decode).toList(),
+        in.getHostsList().stream().map(host -> decode(host, limits)).toList(),
         vms,
         traffic);
   }
@@ -137,21 +163,25 @@ public final class Inventories {
         in.getMaxThrottle(),
         in.getMaxSplitS(),
         in.getVcpusPerCore(),
-        in.getAllowStaging());
+        in.getAllowStaging(),
+        !in.getNoCompression(),
+        in.hasMigrationCores() ? in.getMigrationCores() : Limits.USUAL_MIGRATION_CORES);
   }
 
   private static Link decode(LinkSpec in) {
     return new Link(in.getName(), in.getHallA(), in.getHallB(), in.getBytesPerS(), in.getMtu());
   }
 
-  private static Host decode(HostSpec in) {
+  private static Host decode(HostSpec in, Limits defaults) {
     return new Host(
         in.getName(),
         in.getHall(),
         in.getRack(),
         in.getMemoryBytes(),
         in.getCores(),
-        in.getMigrationBytesPerS());
+        in.getMigrationBytesPerS(),
+        in.hasMigrationCores() ? in.getMigrationCores() : defaults.migrationCores(),
+        List.copyOf(in.getLabelsList()));
   }
 
   static Vm decode(VmSpec in) {
@@ -167,7 +197,21 @@ public final class Inventories {
         in.getMaxThrottle(),
         in.hasDirtyBytesPerS() ? in.getDirtyBytesPerS() : null,
         in.hasHotBytes() ? in.getHotBytes() : null,
-        List.of(),
-        in.getColdMoveReason());
+        List.copyOf(in.getIpsList()),
+        in.getColdMoveReason(),
+        new Compression(!in.getNoCompression(), in.hasPacked() ? in.getPacked() : null),
+        new VmRules(
+            List.copyOf(in.getNeedsList()),
+            in.getSpreadByRack(),
+            decode(in.getNotBefore()),
+            decode(in.getNotAfter())));
+  }
+
+  private static @Nullable Moment decode(MomentSpec in) {
+    return switch (in.getTimeCase()) {
+      case AFTER_S -> Moment.after(in.getAfterS());
+      case AT_EPOCH_MS -> Moment.at(in.getAtEpochMs());
+      case TIME_NOT_SET -> null;
+    };
   }
 }

@@ -200,21 +200,21 @@ public final class SiteImport {
     return guests.stream()
         .map(vm ->
             new Vm(
-                names.count(vm.name()) > 1 && !vm.name().isEmpty()
-                    ? vm.name() + "-" + (vm.id().isEmpty() ? vm.host() : vm.id())
-                    : vm.name(),
-                vm.host(),
-                vm.memoryBytes(),
-                vm.vcpus(),
-                vm.app(),
-                together.group(vm.together()),
-                apart.group(vm.apart()),
-                limits.maxDowntimeS(),
-                limits.maxThrottle(),
-                null,
-                null,
-                vm.ips(),
-                vm.coldMove()))
+                    names.count(vm.name()) > 1 && !vm.name().isEmpty()
+                        ? vm.name() + "-" + (vm.id().isEmpty() ? vm.host() : vm.id())
+                        : vm.name(),
+                    vm.host(),
+                    vm.memoryBytes(),
+                    vm.vcpus(),
+                    vm.app(),
+                    together.group(vm.together()),
+                    apart.group(vm.apart()),
+                    limits.maxDowntimeS(),
+                    limits.maxThrottle(),
+                    null,
+                    null,
+                    vm.ips())
+                .withColdMoveReason(vm.coldMove()))
         .toList();
   }
 

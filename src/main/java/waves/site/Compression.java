@@ -1,0 +1,12 @@
+package waves.site;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operator says about compressing one VM's memory.
+ *
+ * @param packed a guess at the share of the bytes that compressing leaves
+ */
+public record Compression(boolean allowed, @Nullable Double packed) {
+  public static final Compression UNSTATED = new Compression(true, null);
+}
