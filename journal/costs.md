@@ -45,3 +45,15 @@ leader's clock had leapt by 19 s. The link ran at its budget for 0.3 s. The coun
 the leap, so the tenants seemed to be gone. That fault was older than this work, and shows only if a link whose tenants
 set its room is full at that moment. A read that comes over 0.15 s late now puts the spans across it in doubt. Dividing by the
 shortest possible span was the other choice, and would take room away at every stall of a busy leader.
+
+## An abort before the source is heard
+
+In the outside check's `distant` scenario, seed 311, a new leader aborted an attempt that had sent 1.08 GiB, charged it nothing, and gave
+as the reason that a guest of 50 MB/s "writes faster than it can be copied now". `CostRecordTest` reproduces both, with a frozen source
+and a killed leader.
+
+- An abort charged what its leader had heard, and only the throttle was corrected later. The ledger now notes the bytes that a decision
+  charged too, and the source's settling adds the rest. A log of format 1 replays as before.
+- To a leader that has not heard the source, the attempt looked as if it had not begun. Such an attempt is given up at once if it cannot
+  converge on the room that there is, since nothing is lost, and a new leader remembers no better room. It is now parked until its hosts
+  answer, and then judged as any other copy.

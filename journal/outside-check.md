@@ -23,7 +23,7 @@ with no fault to excuse it, or wrongly called a rack safe. The schedulers spared
 | `defects` | 310 | 3 | 662 ms | 32 | | |
 | `distant` | 311 | 3 | 84 ms | 30 | `report-costs` | |
 
-- **`report-costs` found a fault that is not cured.** The report charges one VM 0.84 GiB of the 1.92 that were sent. Its first attempt
+- **`report-costs` found a fault**, [since cured](costs.md#an-abort-before-the-source-is-heard). The report charges one VM 0.84 GiB of the 1.92 that were sent. Its first attempt
   sent 1.08 GiB, of which status had shown 0.79. The majority was then frozen for 4.3 s. A second later, as the source's agent froze, the
   leader aborted the attempt and charged it nothing. It seems that a leader who has not yet heard the source logs no bytes, and never
   corrects that. The abort's reason is doubtful too: "it writes faster than it can be copied now", of a guest that writes 50 MB/s.

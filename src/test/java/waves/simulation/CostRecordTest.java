@@ -12,14 +12,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.audit.evidence.Event;
+import waves.control.Timing;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.SetBudget;
 import waves.control.proto.VmState;
 import waves.world.Fault;
 import waves.world.Fault.Action;
 import waves.world.Fault.Kind;
 
-/** The pause and the throttle in the log are the guest's own. */
+/** The bytes, the pause and the throttle in the log are the guest's own. */
 class CostRecordTest {
   @ParameterizedTest
   @EnumSource
@@ -98,6 +100,34 @@ class CostRecordTest {
     Drill drill = throttled().fault(Action.PAUSE, "a0", 8);
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
     assertThat(check(drill.pass(9)).getThrottleS()).isGreaterThan(2);
+  }
+
+  /** The new leader aborts the attempt, for its source's silence, without ever having heard it. */
+  @Test
+  void bytesCountThoughTheLeaderThatHeardOfThemIsGone() {
+    Drill drill = halfCopied().fault(Action.PAUSE, "a0", 40).fault(Action.KILL, Kind.LEADER, 5);
+    VmState logged = check(drill);
+    assertThat(logged.getAttempts()).isEqualTo(2);
+    double sentBytes = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
+    // The source's last look at its progress may be a report old.
+    assertThat(logged.getSentBytes()).isBetween(sentBytes - 1.25e9 * Timing.REPORT_S, sentBytes);
+  }
+
+  @Test
+  void aCopyIsKeptThoughANewLeaderHasLittleRoomAndHasNotHeardOfIt() {
+    Drill drill = halfCopied().fault(Action.PAUSE, "a0", 12);
+    var budget = SetBudget.newBuilder().setLink("link");
+    drill.fault(Action.KILL, Kind.LEADER, 5).pass(1);
+    drill.ask(Command.newBuilder().setSetBudget(budget.clone().setBytesPerS(15e6)));
+    drill.pass(8).ask(Command.newBuilder().setSetBudget(budget));
+    VmState logged = check(drill);
+    assertThat(logged.getLastFailure()).isEmpty();
+    assertThat(logged.getAttempts()).isOne();
+  }
+
+  private static Drill halfCopied() {
+    var drill = new Drill(Drill.writing(Drill.hall(1, vm -> vm.withLimits(0.3, 0)), 50, "vm0"));
+    return drill.evacuate().untilSeen(Event.Sending.class).pass(1.7);
   }
 
   private static Drill throttled() {

@@ -243,8 +243,12 @@ final class MoveRecords {
     }
   }
 
-  private static Attempt.Builder noting(Attempt attempt, Cost cost) {
+  /** A decision may come before its leader has heard the source, so it notes what it charged. */
+  private Attempt.Builder noting(Attempt attempt, Cost cost) {
     Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS());
+    if (ledger.format().atLeast(Format.V2)) {
+      next.setChargedBytes(cost.getSentBytes());
+    }
     return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
   }
 
@@ -253,6 +257,9 @@ final class MoveRecords {
     Cost.Builder rest = Cost.newBuilder().setPauseS(cost.getPauseS());
     if (attempt.hasChargedThrottleS()) {
       rest.setThrottleS(Math.max(0, cost.getThrottleS() - attempt.getChargedThrottleS()));
+    }
+    if (attempt.hasChargedBytes()) {
+      rest.setSentBytes(Math.max(0, cost.getSentBytes() - attempt.getChargedBytes()));
     }
     return rest.build();
   }

@@ -10,6 +10,7 @@ import waves.planner.FinalCopy;
 import waves.planner.JointConvergence.Member;
 import waves.planner.JointConvergence.Verdict;
 import waves.planner.MemoryRate;
+import waves.planner.Move.Stage;
 import waves.planner.Obstacle;
 import waves.planner.Timetable;
 import waves.planner.Timetable.Step;
@@ -297,7 +298,7 @@ final class Convergence {
       hinder(Hindrance.NONE, nowS);
       headway.calmFor(nowS - hinderedSinceS);
       return goOn(members, verdict, nowS);
-    } else if (costs.judge(members, bandwidth.usual()).converges()) {
+    } else if (isUnheard() || costs.judge(members, bandwidth.usual()).converges()) {
       hinder(Hindrance.DIP, nowS);
       return null;
     }
@@ -306,6 +307,13 @@ final class Convergence {
     undone = null;
     sampleAll(2, nowS);
     return outlast(members, nowS - hinderedSinceS);
+  }
+
+  /** A new leader does not know what an attempt has copied until its hosts have answered. */
+  private boolean isUnheard() {
+    return !group.isBegun()
+        && group.members().stream()
+            .anyMatch(member -> member.move() != null && member.stage() == Stage.PREPARING);
   }
 
   private void hinder(Hindrance now, double nowS) {
