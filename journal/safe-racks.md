@@ -50,6 +50,15 @@ The log recorded only differences from the inventory, so it could not tell a VM 
 listed. The leader's memory of earlier listings would do until a failover, after which a deleted guest would need the operator's
 word. So the first sighting is logged: one small entry for each host that has guests, once.
 
+## Guests that the log does not explain
+
+A guest that had been seen, and was then restarted without the agent's monitors, read `GONE`, and its rack was safe. Keeping such
+a VM unknown would need the operator's word for every guest that a tenant deletes. So the drivers read the process table
+instead, and list any QEMU that they cannot drive. With the name of a VM of that host, it is that VM, blocked for a cold move.
+
+Any other guest that the log does not explain is a stray, which status names. A stopped one is not added to the log as a running
+one is: it may be a leftover copy, and the VM that it stood for would then not be found where it really runs.
+
 ## What the checks catch
 
 The audit's checker was run on b743286 with one rule taken out at a time, over seeds 1 to 1,000 of `bench/faults`:

@@ -114,6 +114,7 @@ final class Guests {
               case RUNNING -> GuestState.RUNNING;
               case STOPPED, RECEIVED -> GuestState.PAUSED;
               case RECEIVING -> GuestState.INCOMING;
+              case UNDRIVEN -> GuestState.UNKNOWN;
             })
         .build();
   }

@@ -239,6 +239,12 @@ final class StatusText {
       out.println("NOT IN THE INVENTORY, so in no rack: " + names(hosts.unlisted()));
       out.println("    Add them to hosts.csv, and run: waves survey SITE");
     }
+    for (Status.Stray stray : hosts.strays().stream().limit(MOST_SHOWN).toList()) {
+      out.printf("STRAY, and will not be moved: %s%n", stray.words());
+    }
+    if (hosts.strays().size() > MOST_SHOWN) {
+      out.println("    For the other strays, run: waves racks");
+    }
     if (!hosts.cordoned().isEmpty()) {
       out.println("Cordoned: " + names(hosts.cordoned()));
     }

@@ -185,6 +185,12 @@ final class SurveyCommand extends SteeringCommand {
         problems,
         "Cannot move live (see waves status --cold)",
         known.vms().stream().filter(vm -> vm.coldMove() != null).map(VmStatus::vm).toList());
+    add(
+        problems,
+        "Strays, which will not be moved (see waves status)",
+        known.status().hosts().strays().stream()
+            .map(stray -> stray.guest() + " on " + stray.host())
+            .toList());
     known.status().hosts().failing().forEach(host -> problems.add(host.reason()));
     if (measured.uncheckedHosts() > 0) {
       problems.add(

@@ -8,12 +8,15 @@ import static waves.scheduler.api.HostStatus.State.UNKNOWN;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
+import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
 import waves.report.Notice;
@@ -178,6 +181,42 @@ class SafeRacksTest {
     drill.ask(Command.newBuilder().setResolveHostOff(dead));
     assertThat(status(drill).gone())
         .anyMatch(vm -> vm.vm().equals("vm0") && vm.reason().contains(dead + ", was declared off"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "old, PAUSED, 'it is in no inventory, and it is stopped here'",
+    "old, INCOMING, 'it is in no inventory, and part of it has arrived here'",
+    "vm0, PAUSED, 'the log has it on HOST, and it is stopped here'"
+  })
+  void aGuestThatTheLogDoesNotExplainIsNamedUntilItEnds(String vm, GuestState state, String why) {
+    Drill drill = emptied();
+    Hypervisor host = drill.simulation.halls.host("a2").hypervisor;
+    host.receive(vm, 1L << 30, 1);
+    if (state == GuestState.PAUSED) {
+      host.fill(vm, new Hypervisor.State(0, 0));
+    }
+    String reason = why.replace("HOST", drill.runs("vm0").getLast());
+    assertThat(status(drill.pass(30)).hosts().strays())
+        .containsExactly(new Status.Stray(vm, "a2", reason));
+    assertThat(rack(drill, "r2").reasons()).containsExactly("a2 holds 1 (stray: " + vm + ")");
+    assertThat(report(drill).notices()).anyMatch(notice -> notice.subject().equals(vm));
+
+    host.destroy(vm);
+    assertThat(status(drill.pass(30)).hosts().strays()).isEmpty();
+    assertThat(status(drill).racks().safe()).contains("r2");
+  }
+
+  @Test
+  void aVmThatComesBackStoppedOnItsHostIsNoLongerGone() {
+    Drill drill = emptied();
+    Hypervisor host = drill.simulation.halls.host(drill.runs("vm0").getLast()).hypervisor;
+    host.delete("vm0");
+    assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
+    host.receive("vm0", 1L << 30, 1);
+    host.fill("vm0", new Hypervisor.State(0, 0));
+    assertThat(status(drill.pass(30)).vms().gone()).isZero();
+    assertThat(status(drill).hosts().strays()).isEmpty();
   }
 
   private static Drill emptied() {

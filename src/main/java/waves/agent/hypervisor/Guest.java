@@ -22,6 +22,8 @@ public record Guest(
     /** Part of its state has arrived. It cannot run. */
     RECEIVING,
     /** All of its state has arrived, and it has never run here. */
-    RECEIVED
+    RECEIVED,
+    /** Its process is there, but out of the agent's reach. Nothing more is known of it. */
+    UNDRIVEN
   }
 }

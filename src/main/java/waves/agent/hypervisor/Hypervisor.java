@@ -31,6 +31,16 @@ public interface Hypervisor extends Closeable {
   /** Watches a running guest for a while, and returns how many distinct bytes it wrote. */
   long sampleDirtyBytes(String vm, double windowS) throws IOException;
 
+  /**
+   * Some of a running guest's memory, to judge how far it compresses: runs of pages drawn evenly
+   * over all of it, less the empty ones. It runs beside other commands, and never stops the guest.
+   *
+   * @return nothing, from a driver that cannot read a guest's memory
+   */
+  default Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+    return Optional.empty();
+  }
+
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */
   default void expectThrottle(String vm) {}
 

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * attachment either sees the new token, or is already connected and gets thrown off.
  */
 final class Claim {
+  private static final String FILE = "agent";
+
   private final Path file;
   private final String token = UUID.randomUUID().toString();
   private final Runnable onLost;
@@ -21,9 +23,14 @@ final class Claim {
 
   Claim(QemuFolder folder, Runnable onLost) throws IOException {
     this.onLost = onLost;
-    file = folder.path().resolve("agent");
+    file = folder.path().resolve(FILE);
     Path partial = Files.writeString(folder.path().resolve("agent-" + token), token);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Whether any agent has attached to that folder. */
+  static boolean isMadeOn(Path folder) {
+    return Files.exists(folder.resolve(FILE));
   }
 
   void require() throws IOException {

@@ -9,14 +9,17 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.site.BadInput;
 
-/** Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM}. */
+/** Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&only=TEXT]}. */
 public final class QemuDriver implements HypervisorDriver {
   private static final String SCHEME = "qemu";
   private static final String START = "start=";
 
-  public static URI uri(Path folder, Path start) {
+  private static final String ONLY = "&only=";
+
+  /** For one of several hosts on a machine. */
+  public static URI uri(Path folder, Path start, String only) {
     try {
-      return new URI(SCHEME, null, folder.toString(), START + start, null);
+      return new URI(SCHEME, null, folder.toString(), START + start + ONLY + only, null);
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException(e);
     }
@@ -38,13 +41,17 @@ public final class QemuDriver implements HypervisorDriver {
           "%s should be qemu:FOLDER?start=PROGRAM, with two absolute paths".formatted(uri));
     }
     var folder = new QemuFolder(Path.of(uri.getPath()));
-    Path start = Path.of(query.substring(START.length()));
+    String[] values = query.substring(START.length()).split(ONLY, 2);
+    Path start = Path.of(values[0]);
     if (!Files.isRegularFile(start) || !Files.isExecutable(start)) {
       throw new BadInput(start + ", which should start a destination's QEMU, cannot be run");
     }
     if (!Files.isDirectory(folder.path())) {
       throw new IOException("there is no folder " + folder.path());
     }
-    return QemuHost.attach(folder, start, onLost);
+    var undriven =
+        new UndrivenGuests(
+            values.length > 1 ? values[1] : "", "has no monitor for the agent in " + folder.path());
+    return QemuHost.attach(folder, start, undriven, onLost);
   }
 }

@@ -72,6 +72,17 @@ final class QemuGuest {
     }
   }
 
+  /** Whether it is being received, though perhaps only since the last listing began. */
+  boolean isStarting() throws IOException {
+    return starting != null || (incoming != null && describe().isPresent());
+  }
+
+  boolean isIn(QemuProcess process) throws IOException {
+    Qmp qmp = starting == null ? monitor.find() : null;
+    return qmp != null
+        && process.hasThread(qmp.call("query-cpus-fast").path(0).path("thread-id").asLong());
+  }
+
   /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */
   private Guest describe(Qmp qmp) throws IOException {
     Incoming under = incoming;
@@ -204,7 +215,7 @@ final class QemuGuest {
     Incoming under = incoming;
     switch (under != null && under.waitsAt(qmp) ? State.RECEIVED : state(qmp)) {
       case RUNNING -> {}
-      case RECEIVING -> throw new IOException(vm + " has not fully arrived");
+      case RECEIVING, UNDRIVEN -> throw new IOException(vm + " has not fully arrived");
       case RECEIVED -> qmp.call("cont");
       case STOPPED -> {
         cancel();

@@ -3,6 +3,7 @@ package waves.agent.qemu;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,17 +19,20 @@ import waves.agent.hypervisor.Progress;
 final class QemuHost implements Hypervisor {
   private final QemuFolder folder;
   private final Path start;
+  private final UndrivenGuests undriven;
   private final Claim claim;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
 
-  private QemuHost(QemuFolder folder, Path start, Claim claim) {
+  private QemuHost(QemuFolder folder, Path start, UndrivenGuests undriven, Claim claim) {
+    this.undriven = undriven;
     this.folder = folder;
     this.start = start;
     this.claim = claim;
   }
 
-  static QemuHost attach(QemuFolder folder, Path start, Runnable onLost) throws IOException {
-    var host = new QemuHost(folder, start, new Claim(folder, onLost));
+  static QemuHost attach(QemuFolder folder, Path start, UndrivenGuests undriven, Runnable onLost)
+      throws IOException {
+    var host = new QemuHost(folder, start, undriven, new Claim(folder, onLost));
     try {
       for (String vm : folder.vms()) {
         host.of(vm).takeOver();
@@ -47,7 +51,28 @@ final class QemuHost implements Hypervisor {
     for (String vm : folder.vms()) {
       of(vm).describe().ifPresent(found::add);
     }
+    found.addAll(undriven.list(process -> isDriven(process, found)));
     return found;
+  }
+
+  private boolean isDriven(QemuProcess process, List<Guest> listed) throws IOException {
+    Optional<String> named = process.vm();
+    if (named.isPresent()
+        && (listed.stream().anyMatch(guest -> guest.vm().equals(named.get()))
+            || of(named.get()).isStarting())) {
+      return true;
+    }
+    Path home = process.monitor().map(Path::getParent).orElse(folder.path());
+    if (Claim.isMadeOn(home) && !Files.isSameFile(home, folder.path())) {
+      return true; // Another host's agent shares this machine.
+    }
+    // Its monitors may be in a configuration file, where the command line does not show them.
+    for (Guest guest : listed) {
+      if (of(guest.vm()).isIn(process)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
@@ -86,10 +87,26 @@ public final class Census {
     return true;
   }
 
-  /** Whether the guest runs though the ledger has it nowhere. */
+  /** The listed guests that the ledger neither has on the host nor has a move of there. */
+  public static List<Guest> unexplained(Ledger ledger, String host, Listing listing) {
+    return listing.getGuestsList().stream()
+        .filter(guest -> guest.getState() != GuestState.ABSENT)
+        .filter(guest -> !ledger.fleet().residents(host).contains(guest.getVm()))
+        .filter(guest -> isAtRest(ledger, guest.getVm(), host))
+        .toList();
+  }
+
+  /**
+   * Whether the guest should be taken for a VM that the ledger has nowhere. One that is not seen to
+   * run could be a leftover copy, so it is taken only for a VM that was last on the same host.
+   */
   static boolean isStray(Ledger ledger, Guest guest, String host) {
     Tracked known = ledger.fleet().find(guest.getVm());
-    return guest.getState() == GuestState.RUNNING
+    boolean back =
+        known != null
+            && known.host().name().equals(host)
+            && (guest.getState() == GuestState.PAUSED || guest.getState() == GuestState.UNKNOWN);
+    return (guest.getState() == GuestState.RUNNING || back)
         && (known == null || !known.present())
         && isAtRest(ledger, guest.getVm(), host);
   }

@@ -73,7 +73,7 @@ final class QemuHosts implements Closeable {
   }
 
   static URI uri(Path root, String host) {
-    return QemuDriver.uri(folder(root, host), root.resolve(START));
+    return QemuDriver.uri(folder(root, host), root.resolve(START), folder(root, host) + "/");
   }
 
   /** Puts a {@link Tap} on every QEMU that starts from now on. */

@@ -140,6 +140,7 @@ public record Status(
    * @param unlisted hosts whose agent is connected and that the inventory lacks. No rack counts
    *     them
    * @param silentGuests what the silent hosts hold
+   * @param strays the first of them
    */
   public record Hosts(
       int total,
@@ -150,6 +151,7 @@ public record Status(
       List<String> off,
       List<String> unlisted,
       List<Guests> silentGuests,
+      List<Stray> strays,
       List<FailingHost> failing,
       List<SlowHost> slow) {}
 
@@ -178,6 +180,13 @@ public record Status(
    * @param vms how many
    */
   public record Guests(String host, int vms, List<String> names) {}
+
+  /** A guest that a host holds though the log does not have it there. It is not moved. */
+  public record Stray(String guest, String host, String reason) {
+    public String words() {
+      return "%s on %s: %s".formatted(guest, host, reason);
+    }
+  }
 
   /**
    * The racks of the hall that is being emptied.

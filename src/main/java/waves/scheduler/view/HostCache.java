@@ -10,6 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.Census;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.Tracked;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
 import waves.scheduler.api.Status;
 import waves.site.Host;
 
@@ -21,6 +27,9 @@ final class HostCache {
   private Set<String> silent = new HashSet<>();
   private final Set<String> unlisted = new TreeSet<>();
 
+  /** Hosts with a guest that a change in the log alone could turn into a stray, or out of one. */
+  private final Set<String> watched = new HashSet<>();
+
   /** {@code earlier} are this term's facts for the inventory before, and serve where they fit. */
   HostCache(LeaderView view, List<HostFacts> earlier) {
     hosts = view.ledger().fleet().site().hosts();
@@ -29,6 +38,7 @@ final class HostCache {
       places.put(host.name(), place);
       boolean known = place < earlier.size() && earlier.get(place).host().equals(host);
       facts.add(known ? earlier.get(place) : read(view, host));
+      watchIfNeeded(facts.getLast());
       if (!facts.getLast().connected()) {
         silent.add(host.name());
       }
@@ -70,6 +80,12 @@ final class HostCache {
     }
     changed.forEach(host -> noteIfUnlisted(view, host));
     changed.retainAll(places.keySet());
+    for (String name : watched) {
+      HostFacts known = facts.get(requireNonNull(places.get(name)));
+      if (!strays(view, name).equals(known.strays())) {
+        changed.add(name);
+      }
+    }
     if (changed.isEmpty()) {
       return;
     }
@@ -78,6 +94,7 @@ final class HostCache {
     for (String name : changed) {
       int place = requireNonNull(places.get(name));
       HostFacts host = read(view, hosts.get(place));
+      watchIfNeeded(host);
       if (facts.set(place, host).connected() != host.connected()) {
         silent = shared ? new HashSet<>(silent) : silent;
         shared = false;
@@ -100,6 +117,50 @@ final class HostCache {
 
   private static HostFacts read(LeaderView view, Host host) {
     String name = host.name();
-    return new HostFacts(host, view.ledger().agent(name), view.reachable(name), view.listing(name));
+    return new HostFacts(
+        host,
+        view.ledger().agent(name),
+        view.reachable(name),
+        view.listing(name),
+        strays(view, name));
+  }
+
+  private void watchIfNeeded(HostFacts host) {
+    Listing listing = host.listing();
+    if (!host.strays().isEmpty()
+        || (listing != null
+            && listing.getGuestsList().stream()
+                .map(Guest::getState)
+                .anyMatch(state -> state == GuestState.PAUSED || state == GuestState.UNKNOWN))) {
+      watched.add(host.host().name());
+    } else {
+      watched.remove(host.host().name());
+    }
+  }
+
+  private static List<Status.Stray> strays(LeaderView view, String host) {
+    Listing listing = view.listing(host);
+    if (listing == null || !view.reachable(host)) {
+      return List.of();
+    }
+    return Census.unexplained(view.ledger(), host, listing).stream()
+        .map(guest -> new Status.Stray(guest.getVm(), host, whyStray(view.ledger(), guest)))
+        .toList();
+  }
+
+  private static String whyStray(Ledger ledger, Guest guest) {
+    Tracked known = ledger.fleet().find(guest.getVm());
+    String record =
+        known == null
+            ? "it is in no inventory"
+            : known.present() ? "the log has it on " + known.host().name() : "the log has it gone";
+    return record
+        + ", and "
+        + switch (guest.getState()) {
+          case RUNNING -> "it runs here";
+          case PAUSED -> "it is stopped here";
+          case INCOMING -> "part of it has arrived here";
+          default -> guest.getObstacle();
+        };
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.scheduler.api.Status.Stray;
 import waves.site.Host;
 import waves.site.Link;
 
@@ -12,8 +13,14 @@ import waves.site.Link;
  * What the log and the leader know of a host.
  *
  * @param listing what its hypervisor holds, unless a move has outdated that
+ * @param strays the guests in that listing that the log does not have on this host
  */
-record HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
+record HostFacts(
+    Host host, AgentState agent, boolean connected, @Nullable Listing listing, List<Stray> strays) {
+  HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
+    this(host, agent, connected, listing, List.of());
+  }
+
   /** How many guests its hypervisor holds, stopped copies included, or null if it has not said. */
   @Nullable Integer guests() {
     if (!connected || listing == null) {

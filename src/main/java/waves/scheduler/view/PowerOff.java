@@ -12,7 +12,9 @@ import waves.control.ledger.Attempts;
 import waves.control.ledger.Inbound;
 import waves.control.proto.Attempt;
 import waves.report.Figures;
+import waves.report.Notice;
 import waves.scheduler.api.HostStatus.State;
+import waves.scheduler.api.Status.Stray;
 import waves.site.Host;
 
 /**
@@ -53,7 +55,7 @@ record PowerOff(
     String host = facts.host().name();
     Integer guests = facts.guests();
     int held = Math.max(vms, requireNonNullElse(guests, 0));
-    String holds = held > 0 ? host + " holds " + held : null;
+    String holds = held > 0 ? host + " holds " + held + strays(facts) : null;
     String reservation = reservation(facts.host());
     if (closed && holds == null) {
       return new Verdict(State.UNKNOWN, "this evacuation is over");
@@ -69,6 +71,11 @@ record PowerOff(
           State.UNKNOWN, "%s may hold %s never seen".formatted(host, Figures.count(unknownVms)));
     }
     return new Verdict(reservation == null ? State.EMPTY : State.RESERVED, reservation);
+  }
+
+  private static String strays(HostFacts facts) {
+    List<String> names = facts.strays().stream().map(Stray::guest).toList();
+    return names.isEmpty() ? "" : " (stray: %s)".formatted(Notice.names(names));
   }
 
   /** The hosts that it treats apart from the rest of their hall. */

@@ -144,6 +144,10 @@ final class StatusNotices {
       String text = "Their agents answer, but no rack counts them. Add them to hosts.csv.";
       warn("not in the inventory", Notice.names(hosts.unlisted()), text, "waves survey SITE");
     }
+    for (Status.Stray stray : hosts.strays()) {
+      String text = "On %s, and will not be moved: %s.".formatted(stray.host(), stray.reason());
+      warn("stray", stray.guest(), text, null);
+    }
     if (!hosts.cordoned().isEmpty()) {
       String fix = Shell.command("waves cordon --undo", hosts.cordoned().getFirst());
       notices.add(

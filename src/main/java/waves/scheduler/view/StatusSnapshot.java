@@ -228,7 +228,9 @@ public final class StatusSnapshot {
     List<String> silent = new ArrayList<>();
     List<String> off = new ArrayList<>();
     List<Status.SlowHost> slow = new ArrayList<>();
+    List<Status.Stray> strays = new ArrayList<>();
     for (HostFacts host : facts.hosts()) {
+      strays.addAll(host.strays());
       if (facts.slowHosts().get(host.host().name()) instanceof Double bytesPerS) {
         slow.add(
             new Status.SlowHost(host.host().name(), bytesPerS, host.host().migrationBytesPerS()));
@@ -249,6 +251,7 @@ public final class StatusSnapshot {
         off,
         facts.unlisted(),
         tally.silentGuests(),
+        strays.stream().limit(Status.MOST_LISTED).toList(),
         failingHosts(),
         slow);
   }

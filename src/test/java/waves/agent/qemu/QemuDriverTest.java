@@ -114,7 +114,8 @@ class QemuDriverTest {
   private Hypervisor attach(String script) throws IOException {
     Path start = Files.writeString(folder.resolve("start"), "#!/bin/sh\n" + script + "\n");
     assertThat(start.toFile().setExecutable(true)).isTrue();
-    return new QemuDriver().attach(QemuDriver.uri(folder, start), "host", () -> {});
+    return new QemuDriver()
+        .attach(QemuDriver.uri(folder, start, folder.toString()), "host", () -> {});
   }
 
   /** A monitor that serves one client. */

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.qemu.QemuDriver;
@@ -104,6 +106,69 @@ final class OrdinaryQemuIT {
     assertThat(source.guests().getFirst().obstacle()).endsWith("its state as paused");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "-name web | web",
+        "-name guest=web,,1,debug-threads=on | web,1",
+        "-chardev socket,id=waves-qmp,path=ROOT/web.qmp,server=on,wait=off | web",
+        "-serial null | QEMU process PID"
+      })
+  void aQemuWithoutTheAgentsMonitorsIsListed(String options, String name) throws IOException {
+    Files.writeString(root.resolve("a.cfg"), PLAIN);
+    List<String> command = new ArrayList<>(List.of(root + "/a.start", VM, "" + 64 * MIB));
+    command.addAll(List.of(options.replace("ROOT", root.toString()).split(" ")));
+    Process qemu = new ProcessBuilder(command).start();
+    try {
+      await().until(() -> !source.guests().isEmpty());
+      Guest guest = source.guests().getFirst();
+      assertThat(guest.vm()).isEqualTo(name.replace("PID", "" + qemu.pid()));
+      assertThat(guest.state()).isEqualTo(Guest.State.UNDRIVEN);
+      assertThat(guest.obstacle()).contains(qemu.pid() + " has no monitor for the agent");
+      assertThat(destination.guests()).isEmpty();
+    } finally {
+      qemu.destroyForcibly().onExit().join();
+    }
+    assertThat(source.guests()).isEmpty();
+  }
+
+  @Test
+  void aQemuWhoseSocketsWereDeletedIsStillListed() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    for (String socket : List.of("web.qmp", "web.fence")) {
+      Files.move(root.resolve("a").resolve(socket), root.resolve(socket));
+    }
+    assertThat(source.guests()).extracting(Guest::vm).containsExactly(VM);
+    for (String socket : List.of("web.qmp", "web.fence")) {
+      Files.move(root.resolve(socket), root.resolve("a").resolve(socket));
+    }
+  }
+
+  @Test
+  void aQemuWithItsMonitorsInAConfigurationFileIsListedOnce() throws IOException {
+    var config = new StringBuilder(PLAIN);
+    for (String kind : List.of("qmp", "fence")) {
+      config.append(
+          """
+          [chardev "waves-KIND"]
+          backend = "socket"
+          path = "ROOT/a/web.KIND"
+          server = "on"
+          wait = "off"
+          [mon]
+          chardev = "waves-KIND"
+          mode = "control"
+          """
+              .replace("KIND", kind)
+              .replace("ROOT", root.toString()));
+    }
+    Files.writeString(root.resolve("a.cfg"), config);
+    new ProcessBuilder(root + "/a.start", VM, "" + 64 * MIB).start();
+    await().ignoreExceptions().until(() -> source.guest(VM).isPresent());
+    assertThat(source.guests()).extracting(Guest::vm).containsExactly(VM);
+  }
+
   @Test
   void aDestinationThatLacksADeviceSaysWhich() throws IOException {
     boot(PLAIN, 64 * MIB);
@@ -166,7 +231,8 @@ final class OrdinaryQemuIT {
             """
                 .formatted(folder, folder));
     assertThat(start.toFile().setExecutable(true)).isTrue();
-    return new QemuDriver().attach(QemuDriver.uri(folder, start), host, () -> {});
+    return new QemuDriver()
+        .attach(QemuDriver.uri(folder, start, folder.toString()), host, () -> {});
   }
 
   private void boot(String config, long bytes) throws IOException {

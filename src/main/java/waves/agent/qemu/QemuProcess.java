@@ -1,0 +1,83 @@
+package waves.agent.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A QEMU as the process table shows it, whoever started it. */
+public record QemuProcess(long pid, List<String> words) {
+  private static final Path PROC = Path.of("/proc");
+  private static final Pattern PROGRAM = Pattern.compile("(.*/)?(qemu-system-[^/]+|qemu-kvm|kvm)");
+
+  /** A comma that is not doubled ends a part of an option. */
+  private static final Pattern PART = Pattern.compile("(?:[^,]|,,)++");
+
+  /** Every QEMU that has this text in its command line. */
+  static List<QemuProcess> all(String text) throws IOException {
+    List<QemuProcess> found = new ArrayList<>();
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(PROC, "[0-9]*")) {
+      for (Path folder : folders) {
+        String line = commandLine(folder);
+        List<String> words = List.of(line.split("\0", -1));
+        if (PROGRAM.matcher(words.getFirst()).matches() && line.contains(text)) {
+          found.add(new QemuProcess(Long.parseLong(folder.getFileName().toString()), words));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The guest's name, by its monitor's socket or else by {@code -name}. */
+  public Optional<String> vm() {
+    return monitor()
+        .map(QemuFolder::vmOf)
+        .or(() ->
+            parts("name")
+                .filter(part -> part.startsWith("guest=") || !part.contains("="))
+                .map(part -> part.replaceFirst("^guest=", ""))
+                .findFirst());
+  }
+
+  /** Where it was told to put the agent's monitor. */
+  Optional<Path> monitor() {
+    return parts("chardev")
+        .filter(part -> part.matches("path=/([^%]|%\\p{XDigit}{2})+\\." + QemuFolder.MONITOR))
+        .filter(_ -> parts("chardev").anyMatch(("id=" + QemuFolder.chardev("qmp"))::equals))
+        .map(part -> Path.of(part.substring("path=".length())))
+        .findFirst();
+  }
+
+  boolean hasThread(long thread) {
+    return Files.exists(PROC.resolve(pid + "/task/" + thread));
+  }
+
+  boolean isAlive() {
+    return !commandLine(PROC.resolve(Long.toString(pid))).isEmpty();
+  }
+
+  private Stream<String> parts(String option) {
+    return IntStream.range(1, words.size())
+        .filter(i -> words.get(i - 1).matches("--?" + option))
+        .boxed()
+        .flatMap(i -> PART.matcher(words.get(i)).results())
+        .map(part -> part.group().replace(",,", ","));
+  }
+
+  /** Empty once the process has ended. The JDK would give only its first 4,096 bytes. */
+  private static String commandLine(Path folder) {
+    try {
+      return new String(Files.readAllBytes(folder.resolve("cmdline")), UTF_8);
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+}
