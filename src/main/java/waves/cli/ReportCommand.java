@@ -16,6 +16,7 @@ import waves.report.Report;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.view.NightReport;
+import waves.site.BadInput;
 import waves.site.Json;
 
 @Command(
@@ -68,6 +69,10 @@ final class ReportCommand implements Callable<Integer> {
 
   private Report report() throws IOException {
     if (runDir != null) {
+      if (spec.commandLine().getParseResult().hasMatchedOption("--cluster")) {
+        throw new BadInput(
+            "give either RUN, for the audit's record, or --cluster, for the schedulers'");
+      }
       Night night = Audit.read(runDir);
       int number = evacuation == null ? 1 : evacuation;
       return RunReport.of(night.evacuation(number), Audit.judge(night, number));

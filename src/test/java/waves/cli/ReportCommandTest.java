@@ -57,6 +57,15 @@ class ReportCommandTest {
             withinPercentage(2));
   }
 
+  @Test
+  void aRunAndAClusterAreNotAskedAboutTogether() {
+    String[] line = {"report", folder.toString(), "--cluster", "cluster.json"};
+    var text = new StringWriter();
+    assertThat(Main.commandLine(line).setErr(new PrintWriter(text, true)).execute(line))
+        .isEqualTo(2);
+    assertThat(text.toString()).contains("give either RUN");
+  }
+
   private static String run(String... line) {
     var text = new StringWriter();
     assertThat(Main.commandLine(line).setOut(new PrintWriter(text, true)).execute(line)).isZero();
