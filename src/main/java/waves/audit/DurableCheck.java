@@ -42,10 +42,25 @@ final class DurableCheck {
       findings.breach("at %.3f s status said that %s had moved, and it had not", atS, read.vm());
     } else if (read.standing() == Standing.UNREQUESTED
         && night.behind(read.host())
-        && !guest.died()
+        && !wasDead(guest, read)
         && wanted.least(read.sentS(), read.atS()) > 0) {
       findings.lack("at %.3f s status had lost the acknowledged request for %s", atS, read.vm());
     }
+  }
+
+  /** Whether the guest had died, and had not been booted again, at some time during the read. */
+  private static boolean wasDead(GuestHistory guest, StatusRead read) {
+    for (int i = 0; i < guest.runs.size(); i++) {
+      Run run = guest.runs.get(i);
+      Run next = i + 1 < guest.runs.size() ? guest.runs.get(i + 1) : null;
+      if (run.crashed
+          && run.end != null
+          && run.end.atS() <= read.atS()
+          && (next == null || (next.life > run.life && next.start.atS() >= read.sentS()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The commit falls within the pause, so during one either end may be the owner. */

@@ -6,11 +6,9 @@ import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,11 +41,6 @@ final class Operator {
 
   /** Racks are read at most this often for each read of every VM, as they cost about as much. */
   private static final int RACK_READS_A_HALL = 100;
-
-  /**
-   * Status cannot be blamed for repeating the files, so it is not read of VMs that they get wrong.
-   */
-  final Set<String> misreported = new HashSet<>();
 
   private final Scene scene;
   private final Network network;
@@ -154,9 +147,7 @@ final class Operator {
     List<Event.StatusRead> reads = new ArrayList<>();
     for (String vm : vms) {
       Tracked tracked = ledger.fleet().find(vm);
-      if (misreported.contains(vm)) {
-        continue;
-      } else if (tracked == null) {
+      if (tracked == null) {
         reads.add(
             new Event.StatusRead(sentS, scene.nowS(), vm, "", Standing.UNREQUESTED, "not known"));
         continue;

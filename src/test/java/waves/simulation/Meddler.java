@@ -26,8 +26,7 @@ final class Meddler {
   /** Longer than any run of faults. */
   private static final double INSISTS_S = 300;
 
-  /** The time for agents to find what the files got wrong, and for the audit to expect it. */
-  private static final double CORRECTED_WITHIN_S = 30;
+  final Hearsay hearsay = new Hearsay();
 
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -43,8 +42,8 @@ final class Meddler {
     this.random = random;
     site = simulation.scene.world.site();
     vms = site.moving().stream().map(Vm::name).toList();
-    files = new SiteFiles(simulation, random);
-    upheavals = new Upheavals(simulation, random, files);
+    files = new SiteFiles(simulation, random, hearsay);
+    upheavals = new Upheavals(simulation, random, files, hearsay);
   }
 
   void read() {
@@ -206,10 +205,10 @@ final class Meddler {
       ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms(vm.name())));
     }
     awaitAnswers();
-    if (!simulation.operator.misreported.isEmpty()) {
-      simulation.pass(CORRECTED_WITHIN_S);
-      simulation.operator.misreported.clear();
+    if (files.anyMisreported()) {
+      simulation.pass(Hearsay.CORRECTED_WITHIN_S);
     }
+    hearsay.corrected(simulation.scene.nowS());
   }
 
   private long inS(double spanS) {
@@ -234,8 +233,7 @@ final class Meddler {
   }
 
   private void ask(Command.Builder command) {
-    files.noteSingledOut(command.getSetVmLimits().getVm());
-    command.getExclude().getVmsList().forEach(files::noteSingledOut);
+
     unanswered++;
     simulation.operator.ask(command, _ -> unanswered--);
   }

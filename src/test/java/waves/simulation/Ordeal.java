@@ -38,6 +38,7 @@ final class Ordeal {
       Summary summary,
       List<String> leftovers,
       List<Event> evidence,
+      int hearsayReads,
       List<LoggedCosts.Figure> costs) {
     List<String> failures() {
       List<String> all = new ArrayList<>();
@@ -93,13 +94,14 @@ final class Ordeal {
       simulation.pass(1);
     }
     meddler.relent();
-    List<Event> evidence = simulation.finish((_, _) -> {});
+    List<Event> evidence = meddler.hearsay.sift(simulation.finish((_, _) -> {}));
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
     return new Result(
         Audit.judge(night),
         leftovers(simulation),
         evidence,
+        meddler.hearsay.repeats(),
         ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation(), evidence));
   }
 

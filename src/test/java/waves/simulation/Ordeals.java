@@ -59,6 +59,7 @@ final class Ordeals {
     count("VMs moved", result.summary().moved());
     count("VMs left blocked, or killed by a fault", result.summary().blocked().size());
     count("attempts aborted", result.summary().aborts());
+    count("status reads that repeat hearsay, and are not judged", result.hearsayReads());
     count("groups staged", result.summary().stagedGroups());
     Summary.OneHost oneHost = result.summary().oneHost();
     count("one-host: two copies", oneHost.twoCopies());

@@ -31,18 +31,19 @@ final class SiteFiles {
   private final SplittableRandom random;
   private final Site site;
   private final Map<String, String> lastHosts = new HashMap<>();
-  private final Set<String> misreported;
+  private final Hearsay hearsay;
+  private final Set<String> misreported = new HashSet<>();
   private final Set<String> everLeftOut = new HashSet<>();
-  private final Set<String> singledOut = new HashSet<>();
+  private final Set<String> vmsEverLeftOut = new HashSet<>();
   private int eventsRead;
   private Evacuation halls;
 
-  SiteFiles(Simulation simulation, SplittableRandom random) {
+  SiteFiles(Simulation simulation, SplittableRandom random, Hearsay hearsay) {
+    this.hearsay = hearsay;
     this.simulation = simulation;
     this.random = random;
     site = simulation.scene.world.site();
     halls = site.evacuation();
-    misreported = simulation.operator.misreported;
   }
 
   Evacuation halls() {
@@ -67,9 +68,8 @@ final class SiteFiles {
   }
 
   /** Whether a cluster that finds the VM running knows all that there is to know of it. */
-  boolean isPlain(Vm vm) {
-    return !singledOut.contains(vm.name())
-        && vm.affinityGroup().isEmpty()
+  private boolean isPlain(Vm vm) {
+    return vm.affinityGroup().isEmpty()
         && vm.spreadGroup().isEmpty()
         && vm.maxDowntimeS() == site.limits().maxDowntimeS()
         && vm.maxThrottle() == site.limits().maxThrottle();
@@ -80,9 +80,13 @@ final class SiteFiles {
     misreported.add(vm);
   }
 
-  /** Its limits or its exclusion are forgotten if it dies, and the files drop it with its host. */
-  void noteSingledOut(String vm) {
-    singledOut.add(vm);
+  boolean anyMisreported() {
+    return !misreported.isEmpty() || !vmsEverLeftOut.isEmpty();
+  }
+
+  /** Whether the cluster has been kept from a group or a limit that only the files could tell. */
+  boolean haveHidden(Vm vm) {
+    return !isPlain(vm) && vmsEverLeftOut.contains(vm.name());
   }
 
   boolean everLeftOut(String host) {
@@ -146,6 +150,7 @@ final class SiteFiles {
       } else if (runs && isPlain(vm) && oneIn(20)) {
         misreported.add(vm.name());
         vms.add(vm.on(any(names)));
+        hearsay.misplaced(vm.name(), vms.getLast().host(), simulation.scene.nowS());
       } else {
         vms.add(listed);
       }
@@ -180,6 +185,14 @@ final class SiteFiles {
   }
 
   private Inventory encode(Site files) {
+    Set<String> listed = new HashSet<>();
+    files.vms().forEach(vm -> listed.add(vm.name()));
+    for (Vm vm : site.vms()) {
+      if (!listed.contains(vm.name())) {
+        vmsEverLeftOut.add(vm.name());
+        hearsay.leftOut(vm.name(), simulation.scene.nowS());
+      }
+    }
     return Inventories.encode(files.withEvacuation(halls));
   }
 

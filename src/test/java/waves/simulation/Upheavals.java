@@ -1,11 +1,10 @@
 package waves.simulation;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Ledger;
@@ -26,10 +25,12 @@ final class Upheavals {
   private final SplittableRandom random;
   private final SiteFiles files;
   private final Site site;
-  private final Set<String> booted = new HashSet<>();
+  private final Hearsay hearsay;
+  private final Map<String, Double> bootedAtS = new HashMap<>();
   private final Map<String, Runnable> off = new LinkedHashMap<>();
 
-  Upheavals(Simulation simulation, SplittableRandom random, SiteFiles files) {
+  Upheavals(Simulation simulation, SplittableRandom random, SiteFiles files, Hearsay hearsay) {
+    this.hearsay = hearsay;
     this.simulation = simulation;
     this.random = random;
     this.files = files;
@@ -61,9 +62,8 @@ final class Upheavals {
             .toList();
     List<Vm> guests = site.vms().stream().filter(vm -> files.lastHost(vm).equals(host)).toList();
     // To resume the source's copy of a guest that has run here would lose its work.
-    if (incoming.stream().noneMatch(this::ranUnbeknown)
-        && guests.stream().noneMatch(vm -> bootedUnseen(ledger, vm))) {
-      guests.forEach(vm -> files.noteMisreported(vm.name()));
+    if (incoming.stream().noneMatch(this::ranUnbeknown)) {
+      guests.forEach(vm -> noteDeath(ledger, vm));
       simulation.halls.stillborn.addAll(incoming);
       off.put(host, simulation.injector.cutPower(host));
     }
@@ -74,11 +74,18 @@ final class Upheavals {
         && hypervisor(attempt.getDestination()).condition(attempt.getVm()) == GuestState.RUNNING;
   }
 
-  /** If it died now, nobody could ever tell status where it ran last. */
-  private boolean bootedUnseen(Ledger ledger, Vm vm) {
+  private void noteDeath(Ledger ledger, Vm vm) {
+    files.noteMisreported(vm.name());
+    String knownHost = knownHost(ledger, vm);
+    Double sinceS = bootedAtS.get(vm.name());
+    if (sinceS != null && !knownHost.equals(files.lastHost(vm))) {
+      hearsay.diedUnseen(vm.name(), knownHost, sinceS);
+    }
+  }
+
+  private static String knownHost(Ledger ledger, Vm vm) {
     Tracked known = ledger.fleet().find(vm.name());
-    return booted.contains(vm.name())
-        && (known == null || !known.host().name().equals(files.lastHost(vm)));
+    return known == null ? "" : known.host().name();
   }
 
   void restorePower(String host) {
@@ -92,22 +99,21 @@ final class Upheavals {
   void stopOrBootAGuest() {
     Ledger ledger = simulation.ledger();
     Vm vm = any(site.vms());
-    if (ledger == null
-        || !ledger.attempts().ofVm(vm.name()).isEmpty()
-        || bootedUnseen(ledger, vm)) {
+    if (ledger == null || !ledger.attempts().ofVm(vm.name()).isEmpty()) {
       return;
     }
     Host host = any(site.hosts());
     if (files.anyCopyOf(vm)) {
-      files.noteMisreported(vm.name());
+      noteDeath(ledger, vm);
       hypervisor(files.lastHost(vm)).delete(vm.name());
-    } else if (files.isPlain(vm)
+    } else if (!files.haveHidden(vm)
         && !off.containsKey(host.name())
         && !files.everLeftOut(host.name())) {
       simulation.scene.record(
           new Event.Created(
               simulation.scene.nowS(), vm.name(), host.name(), vm.memoryBytes(), vm.vcpus(), 0));
-      booted.add(vm.name());
+      bootedAtS.put(vm.name(), simulation.scene.nowS());
+      hearsay.bootedElsewhere(vm.name(), knownHost(ledger, vm), simulation.scene.nowS());
       hypervisor(host.name()).boot(vm);
       simulation.halls.links.runs(vm.name(), host.hall());
     }

@@ -230,11 +230,18 @@ public final class Fleet {
     if (!listed.affinityGroup().isEmpty()) {
       groups.computeIfAbsent(listed.affinityGroup(), _ -> new Group()).members.add(listed.name());
     }
-    Tracked tracked = Tracked.of(listed, host(state.getHost()), state);
+    Tracked tracked = Tracked.of(listed, owner(state), state);
     places.put(tracked.name(), vms.size());
     vms.add(tracked);
     count(tracked, 1);
     house(tracked);
+  }
+
+  /** A VM that is gone may outlast its host, of which only the name is then known. */
+  private Host owner(VmState state) {
+    return state.getGone() && !hosts.containsKey(state.getHost())
+        ? new Host(state.getHost(), "", "", 0, 0, 0)
+        : host(state.getHost());
   }
 
   /** Changes a VM's state. After a change of owner, call {@link #review} for its group. */
@@ -249,7 +256,7 @@ public final class Fleet {
   void put(int place, VmState state) {
     Tracked old = vms.get(place);
     boolean stays = old.host().name().equals(state.getHost());
-    replace(place, Tracked.of(old.listed(), stays ? old.host() : host(state.getHost()), state));
+    replace(place, Tracked.of(old.listed(), stays ? old.host() : owner(state), state));
   }
 
   /** Takes the other's hosts and records where they are the same, before this fleet is in use. */

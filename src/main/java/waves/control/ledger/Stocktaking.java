@@ -5,7 +5,9 @@ import java.util.List;
 import waves.control.proto.Attempt;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmState;
+import waves.site.Limits;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /**
  * Takes an inventory over the one before. The ledger's word on a VM that has moved outranks the
@@ -75,18 +77,7 @@ final class Stocktaking {
     for (Tracked tracked : old.all()) {
       if (tracked.due() || (tracked.present() && matters(tracked))) {
         requireKept(old, tracked.host().name());
-      } else if (tracked.state().getExcluded() && ledger.format().atLeast(Format.V2)) {
-        requireExclusionKept(tracked);
       }
-    }
-  }
-
-  /** A gone VM leaves the ledger with its host. If it ran again later, it would then be moved. */
-  private void requireExclusionKept(Tracked gone) throws Refusal {
-    if (next.find(gone.name()) == null && next.findHost(gone.host().name()) == null) {
-      throw new Refusal(
-          "%s is excluded, and that would be forgotten with its host %s; keep either in the files, or run `waves exclude --undo %1$s`"
-              .formatted(gone.name(), gone.host().name()));
     }
   }
 
@@ -181,9 +172,11 @@ final class Stocktaking {
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
   private static boolean matters(Tracked vm) {
     VmState state = vm.state();
-    return vm.due()
-        || wasTried(state)
-        || state.getExcluded()
+    return vm.due() || wasTried(state) || isSingledOut(state);
+  }
+
+  private static boolean isSingledOut(VmState state) {
+    return state.getExcluded()
         || state.getCancelled()
         || state.hasMaxDowntimeS()
         || state.hasMaxThrottle();
@@ -192,7 +185,24 @@ final class Stocktaking {
   private boolean isKeptThoughLeftOut(Tracked known) {
     return matters(known)
         && next.find(known.name()) == null
-        && next.findHost(known.host().name()) != null;
+        && (next.findHost(known.host().name()) != null || outlastsItsHost(known));
+  }
+
+  /**
+   * Whether a VM that is gone would be treated otherwise if it ran again and had been forgotten.
+   */
+  private boolean outlastsItsHost(Tracked gone) {
+    Vm vm = gone.listed();
+    Limits usual = next.site().limits();
+    return ledger.format().atLeast(Format.V2)
+        && (isSingledOut(gone.state())
+            || !ledger.attempts().ofVm(vm.name()).isEmpty()
+            || !vm.affinityGroup().isEmpty()
+            || !vm.spreadGroup().isEmpty()
+            || vm.maxDowntimeS() != usual.maxDowntimeS()
+            || vm.maxThrottle() != usual.maxThrottle()
+            || !vm.compression().allowed()
+            || !vm.rules().equals(VmRules.NONE));
   }
 
   private void keepIfLeftOut(Tracked known) {
@@ -221,12 +231,27 @@ final class Stocktaking {
         && Census.isAtRest(ledger, vm.name(), known.host().name());
   }
 
+  /**
+   * Whether an inventory has dropped its host, so that the files must say where it is. They say
+   * nothing of a VM that is gone if they leave it out, or go on listing it on a host that it had
+   * left.
+   */
+  private boolean needsAHost(Tracked known, Vm vm) {
+    boolean dropped = next.findHost(known.host().name()) == null;
+    if (known.present() || !ledger.format().atLeast(Format.V2)) {
+      return dropped;
+    }
+    return (dropped || ledger.fleet().findHost(known.host().name()) == null)
+        && next.find(vm.name()) != null
+        && (known.state().hasFound() || !vm.host().equals(known.listed().host()));
+  }
+
   private VmState.Builder carry(Tracked known, Vm vm) {
     VmState.Builder state = known.state().toBuilder();
     boolean corrected =
         (!wasTried(known.state()) && !vm.host().equals(known.listed().host()))
             || isMisplaced(known, vm);
-    if (corrected || next.findHost(state.getHost()) == null) {
+    if (corrected || needsAHost(known, vm)) {
       state.setHost(vm.host()).setHome(vm.host()).clearGone().clearMissing().clearSeen();
     }
     if (opensRecord()) {

@@ -125,8 +125,10 @@ final class SplitGuard {
         if ((outward && vm.host().equals(home)) || !estate.reachable(vm.host())) {
           return false; // It was there before the evacuation, or cannot leave.
         }
-        welcome &= !outward || (estate.reachable(home) && estate.controls().takesVms(home));
-        back.add(member(vm, outward ? home : ""), (double) vm.memoryBytes());
+        boolean listed = outward && isListed(home);
+        welcome &=
+            !outward || (listed && estate.reachable(home) && estate.controls().takesVms(home));
+        back.add(member(vm, listed ? home : ""), (double) vm.memoryBytes());
       }
     }
     double limitS = estate.inventory().limits().maxSplitS();
@@ -143,6 +145,11 @@ final class SplitGuard {
     }
     boolean lastChance = leftS < BACK_MARGIN * backS + RESERVE_SHARE * limitS;
     return lastChance && (stalled || (BACK_MARGIN * onS > leftS && backS < onS));
+  }
+
+  /** Later files may leave out a host that a member has left. */
+  private boolean isListed(String host) {
+    return estate.inventory().hosts().stream().anyMatch(one -> one.name().equals(host));
   }
 
   /** The hall that the group's remaining members are due in, or empty. */

@@ -9,9 +9,12 @@ import org.junit.jupiter.api.Test;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Exclude;
+import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
 import waves.control.proto.Outcome;
+import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
+import waves.control.proto.SetVmLimits;
 import waves.control.proto.Snapshot;
 import waves.site.Site;
 import waves.site.Vm;
@@ -38,26 +41,56 @@ class RepairsTest {
   @Test
   void aVmThatTheFilesDropIsKeptWhileAnAttemptNamesIt() {
     long unsettled = loseAVmAndLeaveItOut();
+    assertThat(f.hostOf("lone")).isEqualTo("b2");
     assertThat(ledger.fleet().get("lone").present()).isFalse();
     f.settle(unsettled, "b1");
-    f.evacuate(SITE.withVms(SITE.vms().subList(1, 4)));
+    f.evacuate(SITE.withVms(SITE.vms().subList(1, 3)).withHosts(SITE.hosts().subList(0, 3)));
     assertThat(ledger.fleet().find("lone")).isNull();
+  }
+
+  private void loseAVmWithItsHost(Command.Builder first) {
+    long landed = f.admit("lone", "b2", false);
+    f.commit(landed);
+    f.settle(landed, "b2", "a1");
+    f.command(first);
+    f.command(Command.newBuilder().setResolveHostOff("b2"));
+  }
+
+  private Tracked leaveOutAndFindAgain() {
+    Site without = SITE.withVms(SITE.vms().subList(1, 4)).withHosts(SITE.hosts().subList(0, 3));
+    assertThat(f.evacuate(without).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    Reconcile.Builder found = Reconcile.newBuilder().setHost("a2").setIncarnation(1);
+    found.addFoundBuilder().setVm("lone").setState(GuestState.RUNNING);
+    f.apply(Entry.newBuilder().setReconcile(found));
+    assertThat(f.hostOf("lone")).isEqualTo("a2");
+    return ledger.fleet().get("lone");
   }
 
   @Test
   void anExclusionIsNotForgottenWithTheHostOfAGoneVm() {
-    long landed = f.admit("lone", "b2", false);
-    f.commit(landed);
-    f.settle(landed, "b2", "a1");
-    Exclude.Builder exclude = Exclude.newBuilder().addVms("lone");
-    f.command(Command.newBuilder().setExclude(exclude.setExcluded(true)));
-    f.command(Command.newBuilder().setResolveHostOff("b2"));
-    Site without = SITE.withVms(SITE.vms().subList(1, 4)).withHosts(SITE.hosts().subList(0, 3));
+    loseAVmWithItsHost(
+        Command.newBuilder().setExclude(Exclude.newBuilder().addVms("lone").setExcluded(true)));
+    Tracked found = leaveOutAndFindAgain();
+    assertThat(found.state().getExcluded()).isTrue();
+    assertThat(found.due()).isFalse();
+  }
 
-    assertThat(f.evacuate(without).getMessage()).contains("waves exclude --undo lone");
+  @Test
+  void norAreItsLimits() {
+    loseAVmWithItsHost(
+        Command.newBuilder()
+            .setSetVmLimits(SetVmLimits.newBuilder().setVm("lone").setMaxThrottle(0)));
+    Tracked found = leaveOutAndFindAgain();
+    assertThat(found.vm().maxThrottle()).isZero();
+    assertThat(found.due()).isTrue();
+  }
 
-    f.command(Command.newBuilder().setExclude(exclude.setExcluded(false)));
-    assertThat(f.evacuate(without).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  @Test
+  void staleFilesThatDropItsHostDoNotPutAGoneVmBackWhereItBegan() {
+    loseAVmWithItsHost(Command.newBuilder().setSetPaused(false));
+    f.evacuate(SITE.withHosts(SITE.hosts().subList(0, 3)));
+    assertThat(f.hostOf("lone")).isEqualTo("b2");
+    assertThat(ledger.fleet().get("lone").present()).isFalse();
   }
 
   @Test

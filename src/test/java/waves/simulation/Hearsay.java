@@ -1,0 +1,94 @@
+package waves.simulation;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import waves.audit.evidence.Event;
+
+/**
+ * The false things that a cluster has been told, or could not help believing. Status may repeat one
+ * of them until its agents have had time to look. Every other answer goes to the audit.
+ */
+final class Hearsay {
+  /** The time for agents to find what the files got wrong, once they have been put right. */
+  static final double CORRECTED_WITHIN_S = 30;
+
+  /** {@code host} is empty for a VM that the cluster need not know. */
+  private record Claim(String host, double fromS, Lasts lasts) {}
+
+  private enum Lasts {
+    UNTIL_SEEN,
+    UNTIL_CORRECTED,
+    FOR_GOOD
+  }
+
+  private final ListMultimap<String, Claim> claims = ArrayListMultimap.create();
+  private double correctedAtS = Double.POSITIVE_INFINITY;
+  private int repeats;
+
+  /** Files put the VM on a host that does not run it. */
+  void misplaced(String vm, String host, double nowS) {
+    claims.put(vm, new Claim(host, nowS, Lasts.UNTIL_CORRECTED));
+  }
+
+  void leftOut(String vm, double nowS) {
+    misplaced(vm, "", nowS);
+  }
+
+  /** The guest has been booted anew, and no agent has listed it yet. */
+  void bootedElsewhere(String vm, String knownHost, double nowS) {
+    claims.put(vm, new Claim(knownHost, nowS, Lasts.UNTIL_SEEN));
+  }
+
+  /** The guest has lived and died out of the agents' sight, and was last known on this host. */
+  void diedUnseen(String vm, String knownHost, double bootedAtS) {
+    claims.put(vm, new Claim(knownHost, bootedAtS, Lasts.FOR_GOOD));
+  }
+
+  void corrected(double nowS) {
+    correctedAtS = nowS;
+  }
+
+  /** How many reads {@link #sift} has taken out. */
+  int repeats() {
+    return repeats;
+  }
+
+  /** The evidence, without the reads that only repeat a claim. */
+  List<Event> sift(List<Event> evidence) {
+    List<Event> kept = new ArrayList<>();
+    Map<String, String> hosts = new HashMap<>();
+    for (Event event : evidence) {
+      if (event instanceof Event.Running running) {
+        hosts.put(running.vm(), running.host());
+      } else if (event instanceof Event.StatusRead read
+          && read.host().equals(hosts.get(read.vm()))) {
+        claims
+            .get(read.vm())
+            .removeIf(claim ->
+                claim.lasts == Lasts.UNTIL_SEEN
+                    && claim.fromS < read.sentS()
+                    && !claim.host.equals(read.host()));
+      }
+      if (event instanceof Event.StatusRead read && repeatsAClaim(read)) {
+        repeats++;
+      } else if (event instanceof Event.Closed closed) {
+        kept.add(new Event.Closed(closed.atS(), closed.witness(), closed.events() - repeats));
+      } else {
+        kept.add(event);
+      }
+    }
+    return kept;
+  }
+
+  private boolean repeatsAClaim(Event.StatusRead read) {
+    return claims.get(read.vm()).stream()
+        .anyMatch(claim ->
+            claim.host.equals(read.host())
+                && claim.fromS <= read.atS()
+                && (claim.lasts == Lasts.FOR_GOOD || read.sentS() < correctedAtS));
+  }
+}
