@@ -41,7 +41,7 @@ each on three cores at a load of up to 93, and three failed.
 | --- | --- | --- | --- |
 | `defects` 203 at 4fe2f59 | `cold-moves` | a sound guest, whose only destination started no guest, was listed for a cold move after that host's trial | 51a7d57 |
 | `churn` 207 at 0f4b709 | `recovers` | nothing moved for 120 s after the budgets were lowered. That was taken for a dip, and 18 guests queued behind one that waited for its end | 125c81e, `ParkingTest` |
-| `five` 215 at 794a97a | `room` | a link carried 110% to 116% of its room for 2 s. With five schedulers on three cores, a new leader had no counters for over 4 s. It took half the budget, which was more than the tenants left | none. The promise assumes live counters, but the last room in the log would be a safer guess |
+| `five` 215 at 794a97a | `room` | a link carried 110% to 116% of its room for 2 s. With five schedulers on three cores, a new leader had no counters for over 4 s. It took half the budget, which was more than the tenants left | a leader with no counters now takes half the last room in the log ([room.md](room.md)) |
 
 The self-test of `pause` also failed in that last run, by the checker's fault: the guest's true first run fell inside the forged pause.
 

@@ -33,6 +33,12 @@ Just before 837b57b, by the replay, `write-heavy-real` took 1.0898 with its 5 s 
 Keeping under the peaks has a price. `fast-oscillating` fills the link for half of each second, so nothing moves until that
 ends, and the ratio is 1.975 where the old night's was 0.87.
 
+## A new leader with no counters
+
+It took half of the budget, which once was 116% of the room. Now the log keeps each link's capacity and others' load by the
+latest counters, and such a leader acts as its predecessor would have when those went stale. The logged room itself would not
+do: it is 0 while a leader waits for its first reading, and each blind leader would halve it again.
+
 ## What failed
 
 - I expected that yielding a full link whole was harmless. On one hall with heavy steps of chatter, twelve seeds of the

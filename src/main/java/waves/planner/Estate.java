@@ -79,6 +79,11 @@ public interface Estate {
   /** The chatter that a leader last logged while VMs were left to move, or 0. */
   double loggedChatterBytesPerS();
 
+  /** The link by the last counters in the log, with chatter among its tenants; null if none. */
+  default @Nullable LinkState loggedState(String link) {
+    return null;
+  }
+
   /** Runs slow, self-contained work elsewhere, and hands back its result between other events. */
   <T> void background(Supplier<T> work, Consumer<T> then);
 

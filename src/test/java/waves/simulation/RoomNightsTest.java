@@ -136,6 +136,23 @@ class RoomNightsTest {
     assertThat(plan.timeS()).isCloseTo(drill.evacuate().finish().timeS(), withinPercentage(6));
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 32", "10, 4", "0, 0"})
+  void newLeadersWithNoCountersKeepUnderTheLastRoomInTheLog(double gbps, double tenantGbps) {
+    var later = new LinkLoad(gbps * GBPS, tenantGbps * GBPS);
+    var link = new Steps<>(load(0), List.of(new Steps.Change<>(5, later)));
+    boolean[] deaf = {false};
+    Tap tap = (method, _, passOn) -> deaf[0] && method.equals("counted") ? null : passOn.get();
+    var drill = new Drill(world(48, link, 0), Spoilt.dispatchers(() -> tap)).evacuate().pass(20);
+    deaf[0] = true;
+    for (int leaders = 0; leaders < 3; leaders++) {
+      drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(20);
+      assertThat(status(drill).links().getFirst().roomBytesPerS())
+          .isCloseTo((gbps - tenantGbps) / 2 * GBPS, within(0.01 * GBPS));
+    }
+    assertThat(drill.judge().promises()).containsEntry("tenants", Verdict.HELD);
+  }
+
   @Test
   void theCheckAllowsForTenantsAndForTheMarginOfCachedCounters() {
     World world = world(24, steady(30), 3);

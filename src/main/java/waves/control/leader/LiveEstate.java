@@ -12,6 +12,7 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
+import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
 import waves.planner.Controls;
@@ -19,6 +20,7 @@ import waves.planner.CostModel;
 import waves.planner.Estate;
 import waves.planner.Goal;
 import waves.planner.Impediments;
+import waves.planner.LinkState;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -163,6 +165,14 @@ final class LiveEstate implements Estate {
         : points.getLast().getLinksList().stream()
             .mapToDouble(LinkUsage::getChatterBytesPerS)
             .sum();
+  }
+
+  @Override
+  public @Nullable LinkState loggedState(String link) {
+    CountedLoad last = UsageRecorder.lastCounted(ledger, link);
+    return last == null
+        ? null
+        : new LinkState(last.getCapacityBytesPerS(), last.getOthersBytesPerS(), true);
   }
 
   @Override

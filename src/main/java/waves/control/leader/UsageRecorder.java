@@ -1,8 +1,12 @@
 package waves.control.leader;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger;
+import waves.control.proto.CountedLoad;
 import waves.control.proto.Entry;
 import waves.control.proto.LinkUsage;
 import waves.control.proto.Usage;
@@ -52,11 +56,35 @@ final class UsageRecorder {
           link.setTenantBytesPerS(seen.tenantBytesPerS())
               .setChatterBytesPerS(seen.chatterBytesPerS())
               .setRoomBytesPerS(seen.roomBytesPerS());
+          Optional.ofNullable(counted(seen)).ifPresent(link::setCounted);
         }
       }
       usage.addLinks(link);
     }
     recordedAtS = nowS;
     outbox.submit(Entry.newBuilder().setUsage(usage), Outbox.Then.NOTHING);
+  }
+
+  /** A leader with no counters of its own hands on what it was left. */
+  private @Nullable CountedLoad counted(Outlook.LinkOutlook seen) {
+    if (!Double.isFinite(seen.countersAgeS())) {
+      return lastCounted(ledger, seen.link());
+    }
+    return CountedLoad.newBuilder()
+        .setCapacityBytesPerS(seen.state().capacityBytesPerS())
+        .setOthersBytesPerS(seen.state().tenantBytesPerS() + seen.chatterBytesPerS())
+        .build();
+  }
+
+  /** What the latest point of the log says of the link's counters, if anything. */
+  static @Nullable CountedLoad lastCounted(Ledger ledger, String link) {
+    List<Usage> points = ledger.history().usage();
+    return points.isEmpty()
+        ? null
+        : points.getLast().getLinksList().stream()
+            .filter(usage -> usage.getLink().equals(link) && usage.hasCounted())
+            .map(LinkUsage::getCounted)
+            .findAny()
+            .orElse(null);
   }
 }

@@ -12,6 +12,7 @@ final class LinkRoom {
   private static final double AWAITED_S = 2;
 
   private final OtherTraffic others = new OtherTraffic();
+  private final @Nullable LinkState inherited;
   private Link link;
   private double share;
   private double budgetBytesPerS;
@@ -22,8 +23,10 @@ final class LinkRoom {
   /** Until then a first rate is waited for, and there is no room. */
   private double awaitedUntilS = Double.NaN;
 
-  LinkRoom(Link link) {
+  /** Until its own counters give a rate, it goes by what an earlier leader's last gave, if any. */
+  LinkRoom(Link link, @Nullable LinkState inherited) {
     this.link = link;
+    this.inherited = inherited;
   }
 
   /** Takes the inventory's and the operator's settings. */
@@ -32,7 +35,7 @@ final class LinkRoom {
     this.share = share;
     this.budgetBytesPerS = budgetBytesPerS;
     if (load() == null) {
-      capacityBytesPerS = link.bytesPerS();
+      capacityBytesPerS = inherited == null ? link.bytesPerS() : inherited.capacityBytesPerS();
     }
   }
 
@@ -82,12 +85,18 @@ final class LinkRoom {
 
   /** What is left to tenants and chatter. */
   double otherBytesPerS() {
-    return Math.min(capacityBytesPerS, others.reservedBytesPerS());
+    return othersLoad(others.reservedBytesPerS());
   }
 
   /** What they were seen to take at their recent peak, without any margin. */
   double seenBytesPerS() {
-    return Math.min(capacityBytesPerS, others.peakBytesPerS());
+    return othersLoad(others.peakBytesPerS());
+  }
+
+  private double othersLoad(double countedBytesPerS) {
+    return Math.min(
+        capacityBytesPerS,
+        load() == null && inherited != null ? inherited.tenantBytesPerS() : countedBytesPerS);
   }
 
   /** How much more the others can take before it costs migration any room. */
@@ -108,7 +117,7 @@ final class LinkRoom {
     } else if (isStale(nowS)) {
       return ("%s has no fresh counters, so it gets half its %s: check the schedulers' --counters"
               + " or --prometheus")
-          .formatted(name, load() != null ? "last known room" : "budget");
+          .formatted(name, load() != null || inherited != null ? "last known room" : "budget");
     } else if (capacityBytesPerS <= 0) {
       return name + " is down; it is used again as soon as it is up";
     } else if (budgetBytesPerS <= 0) {

@@ -29,7 +29,8 @@ public final class Rooms {
       Site site = estate.inventory();
       Map<String, LinkRoom> next = new LinkedHashMap<>();
       for (Link link : site.crossings()) {
-        LinkRoom room = links.getOrDefault(link.name(), new LinkRoom(link));
+        LinkRoom room = links.get(link.name());
+        room = room != null ? room : new LinkRoom(link, estate.loggedState(link.name()));
         room.configure(
             link, site.limits().migrationShare(), estate.controls().budgetBytesPerS(site, link));
         next.put(link.name(), room);
@@ -120,16 +121,15 @@ public final class Rooms {
 
   /**
    * What tenants and chatter leave of the links, whatever the budgets. A link with no counters has
-   * its part of the given chatter, and no tenants.
+   * at least its part of the given chatter.
    */
   double freeBytesPerS(double chatterBytesPerS) {
     double capacity = capacityBytesPerS();
     double free = 0;
     for (LinkRoom link : links().values()) {
-      free +=
-          link.load() != null
-              ? link.capacityBytesPerS() - link.otherBytesPerS()
-              : link.capacityBytesPerS() * Math.max(0, 1 - chatterBytesPerS / capacity);
+      double assumed = link.load() == null && capacity > 0 ? chatterBytesPerS / capacity : 0;
+      double others = Math.max(link.otherBytesPerS(), assumed * link.capacityBytesPerS());
+      free += Math.max(0, link.capacityBytesPerS() - others);
     }
     return free;
   }
