@@ -65,6 +65,24 @@ Ten thousand fault seeds and the forecast's halls found three faults.
 - A member that needed 92% of its host lost the port for a second in every ten, and was each time waited for afresh, so its mates never
   started. The wait is no longer renewed: that hall takes 878 s, not 1,719. Its plan says 670.
 
+## Verdicts that came and went
+
+Three of 2,300 troubled halls ended with VMs neither moved nor blocked (seeds 61390, 62495 and 64337). Each had the right verdict most of the time,
+and lost it whenever nothing renewed it: a stop for chatter lapsed in every surge, and a group's block in every calm between its busy spells.
+A verdict now stands until something disproves it. Links with no room for five minutes block every VM too. Two of the halls end `blocked`, and one is emptied.
+
+## Guests that barely keep up in a dip
+
+A hundred quiet guests wait behind busy ones, and tenants leave little room for 250 s. The table counts the quiet ones that cross meanwhile.
+
+| in the dip | before | after | why |
+| --- | ---: | ---: | --- |
+| one guest writes 400 MB/s, with room for 300 | 1 | 28 | it was parked, but the chatter guard went on waiting for its commit |
+| a group writes 400 MB/s, with room for 450 | 0 | 37 | it converged by the model, so it had first call on the links |
+
+A group now yields once a dip has halved the headway that its bytes make, for a minute. Yielding at once made 1,000 troubled halls, whose dips
+last 45 s at most, 0.4% slower on average and one 84%.
+
 ## What it does not cure
 
 Of 150 random sites with harsher dips, flaps and spells, ten were not emptied. Each has a declared group that cannot commit at once within

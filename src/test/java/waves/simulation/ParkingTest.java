@@ -116,6 +116,56 @@ class ParkingTest {
     assertThat(drill.finish().aborts()).isZero();
   }
 
+  /** The first cannot converge in the dip, and the second barely can. */
+  @ParameterizedTest
+  @CsvSource({"1, 400, 300, 3", "8, 50, 450, 10"})
+  void guestsThatBarelyKeepUpInALongDipLeaveItsRoomToOthers(
+      int busy, double writes, double roomMbS, double atS) {
+    World hall =
+        Drill.hall(
+            60,
+            vm ->
+                Integer.parseInt(vm.name().substring(2)) < busy
+                    ? Drill.inGroup(vm).withMemory(8L << 30).withLimits(0.3, 0)
+                    : vm.withMemory(2L << 30));
+    var dip = new LinkLoad(40 * GBPS, 40 * GBPS - roomMbS * MB);
+    var link = new Steps<>(CALM, List.of(new Change<>(atS, dip), new Change<>(atS + 250, CALM)));
+    World calm = with(hall, Steps.constant(load(2, 1)), link);
+    Map<String, Steps<GuestLoad>> guests = new HashMap<>(calm.guests());
+    List<Vm> first = hall.site().vms().subList(0, busy);
+    first.forEach(vm -> guests.put(vm.name(), Steps.constant(load(writes, 8))));
+    var drill = new Drill(new World(hall.site(), guests, calm.links(), List.of(), List.of()));
+    drill.evacuate();
+    int left = drill.pass(atS + 90).ledger().fleet().vmsLeft();
+    assertThat(left - drill.pass(150).ledger().fleet().vmsLeft()).isGreaterThan(17);
+    assertThat(drill.finish().aborts()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 40, tenants", "0, 0, is down"})
+  void linksThatStayWithoutRoomBlockEveryVmUntilTheyHaveSome(
+      double gbps, double tenantGbps, String reason) {
+    var shut = new LinkLoad(gbps * GBPS, tenantGbps * GBPS);
+    var link = new Steps<>(CALM, List.of(new Change<>(2, shut), new Change<>(400, CALM)));
+    Drill drill = new Drill(with(Drill.hall(8), Steps.constant(load(20, 1)), link)).evacuate();
+    assertThat(drill.pass(250).status())
+        .noneMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    assertThat(drill.pass(100).status())
+        .allMatch(read -> read.standing() == Event.Standing.BLOCKED)
+        .allMatch(read -> read.reason().contains(reason));
+    assertThat(drill.finish().moved()).isEqualTo(8);
+  }
+
+  @Test
+  void aGuestThatSpellsKeepInterruptingStaysBlockedBetweenThem() {
+    var spells = recurring(load(20, 30), 10, load(2000, 30), 40);
+    World world = with(Drill.hall(1, ParkingTest::largeAndStrict), spells, Steps.constant(CALM));
+    Drill drill = new Drill(world).evacuate().pass(100);
+    for (int look = 0; look < 20; look++) {
+      assertThat(drill.pass(5).status().getFirst().standing()).isEqualTo(Event.Standing.BLOCKED);
+    }
+  }
+
   @Test
   void aBudgetThatTheOperatorLowersIsNoDip() {
     World hall = Drill.hall(8, vm -> vm.withMemory(1L << 30).withLimits(0.3, 0));

@@ -206,6 +206,21 @@ class RoomNightsTest {
   }
 
   @Test
+  void aNightThatChatterHasStoppedStaysBlockedThroughASurge() {
+    World calm = talking(false, List.of(), 0);
+    var surge =
+        new Steps<>(
+            load(4), List.of(new Steps.Change<>(900, load(40)), new Steps.Change<>(940, load(4))));
+    var world = new World(calm.site(), Map.of(), Map.of("link", surge), meshes(1), List.of());
+    var drill = new Drill(world).evacuate().pass(890);
+    for (int look = 0; look < 20; look++) {
+      assertThat(drill.pass(3).status())
+          .extracting(Event.StatusRead::standing)
+          .containsOnly(Event.Standing.MOVED, Event.Standing.BLOCKED);
+    }
+  }
+
+  @Test
   void aNightThatChatterHasStoppedKeepsEveryPromiseUnderNewLeadersToo() {
     var drill = new Drill(talking(false, List.of(), 0)).evacuate().pass(600);
     for (int leaders = 0; leaders < 3; leaders++) {

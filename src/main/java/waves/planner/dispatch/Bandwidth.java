@@ -36,6 +36,7 @@ final class Bandwidth {
   private CostModel costs;
   private double budgetBytesPerS = Double.POSITIVE_INFINITY;
   private boolean linksWereIdle;
+  private double shutSinceS = Double.POSITIVE_INFINITY;
 
   Bandwidth(CostModel costs) {
     this.costs = costs;
@@ -90,6 +91,23 @@ final class Bandwidth {
       peaks.removeFirst();
     }
     allocator.limit(Resource.LINKS, room.bytesPerS());
+    shutSinceS = room.bytesPerS() > 0 ? Double.POSITIVE_INFINITY : Math.min(shutSinceS, nowS);
+  }
+
+  /** Whether the links have had no room at all for longer than a dip. */
+  boolean isShut(double nowS) {
+    return nowS - shutSinceS > LONGEST_DIP_S;
+  }
+
+  /**
+   * Whether a dip has halved the headway that each byte makes against these writes.
+   *
+   * @param streamsBytesPerS the most that their moves could use
+   */
+  boolean dipMakesDear(double writesBytesPerS, double streamsBytesPerS) {
+    double now = Math.min(streamsBytesPerS, usableBytesPerS());
+    double usual = Math.min(streamsBytesPerS, usual().bytesPerS());
+    return now < usual && 1 - writesBytesPerS / now < (1 - writesBytesPerS / usual) / 2;
   }
 
   /** Sets the sum of the links' budgets. Room that the operator has taken away is no dip. */

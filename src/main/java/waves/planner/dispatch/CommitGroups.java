@@ -37,9 +37,9 @@ final class CommitGroups {
     return all;
   }
 
-  /** How many are not blocked. */
+  /** How many are not parked. */
   int underWay() {
-    return (int) all.stream().filter(group -> group.convergence().blocked() == null).count();
+    return (int) all.stream().filter(group -> !group.convergence().isParked()).count();
   }
 
   /** How many VMs they hold. */

@@ -51,6 +51,9 @@ final class Convergence {
 
   private static final double LEAST_KEPT_S = 300;
 
+  /** In a shorter dip, a group loses more by giving up its rate than others gain by it. */
+  private static final double BRIEF_DIP_S = 60;
+
   /** No attempt sends more than this many times its memory, and that of its group once. */
   private static final double MOST_COPIES = 10;
 
@@ -60,6 +63,7 @@ final class Convergence {
   private static final String NO_CONVERGENCE = "it did not converge within its limits";
 
   private static final String UNDONE = "dips in the links' room undo its copy";
+  private static final String SPELLS = "busy spells keep interrupting its copy";
 
   /**
    * Why a group is given up.
@@ -98,6 +102,13 @@ final class Convergence {
   private Hindrance hindrance = Hindrance.NONE;
   private double hinderedSinceS;
   private @Nullable Obstacle blocked;
+
+  /** The same, once busy spells have blocked it twice. It still tries between them. */
+  private @Nullable Obstacle recurring;
+
+  private double dearSinceS = Double.POSITIVE_INFINITY;
+  private boolean wasBlocked;
+  private double busyAtS;
 
   /** Why it cannot converge on what dips leave it. It still tries between them. */
   private @Nullable Obstacle undone;
@@ -162,9 +173,14 @@ final class Convergence {
     return hindrance != Hindrance.NONE;
   }
 
+  /** Whether it has long spent most of what a dip leaves on keeping up with its own writes. */
+  boolean yields(double nowS) {
+    return nowS - dearSinceS > BRIEF_DIP_S && !group.isUrgent();
+  }
+
   /** Why it cannot move as things stand, once that has lasted. */
   @Nullable Obstacle blocked() {
-    return blocked != null ? blocked : undone;
+    return blocked != null ? blocked : undone != null ? undone : recurring;
   }
 
   /** What it has got over dips and calms together, if dips have undone its work. */
@@ -205,6 +221,9 @@ final class Convergence {
       return failure;
     }
     countStrike(nowS);
+    double writes = group.members().stream().mapToDouble(Migration::holdBytesPerS).sum();
+    boolean dear = bandwidth.dipMakesDear(writes, streamsBytesPerS());
+    dearSinceS = dear ? Math.min(dearSinceS, nowS) : Double.POSITIVE_INFINITY;
     return judge(room, nowS);
   }
 
@@ -297,12 +316,14 @@ final class Convergence {
       }
       hinder(Hindrance.NONE, nowS);
       headway.calmFor(nowS - hinderedSinceS);
+      recurring = nowS - busyAtS > LEAST_KEPT_S ? null : recurring;
       return goOn(members, verdict, nowS);
     } else if (isUnheard() || costs.judge(members, bandwidth.usual()).converges()) {
       hinder(Hindrance.DIP, nowS);
       return null;
     }
     hinder(Hindrance.WRITES, nowS);
+    busyAtS = nowS;
     headway.forgetDips();
     undone = null;
     sampleAll(2, nowS);
@@ -320,6 +341,7 @@ final class Convergence {
     if (now != hindrance) {
       hindrance = now;
       hinderedSinceS = nowS;
+      wasBlocked |= blocked != null;
       blocked = null;
     }
   }
@@ -337,6 +359,9 @@ final class Convergence {
       return new Failure(tooFast, true);
     }
     blocked = feasibility(members, bandwidth.usual()).obstacle();
+    if (blocked != null && wasBlocked) {
+      recurring = new Obstacle(SPELLS + ": in them, " + blocked.reason(), blocked.fix());
+    }
     // Staged, or on faster hosts, it could go on now. Not knowing how long the spell is, it first
     // waits for as long as starting again would set it back.
     boolean startAgain =
@@ -348,10 +373,13 @@ final class Convergence {
     return startAgain ? new Failure(tooFast, false) : null;
   }
 
+  private double streamsBytesPerS() {
+    return group.members().stream().mapToDouble(each -> each.ports().topPerS()).sum();
+  }
+
   /** How long it would take to copy again what it has kept. */
   private double copyAgainS() {
-    double streams = group.members().stream().mapToDouble(each -> each.ports().topPerS()).sum();
-    var top = new WireRate(Math.min(streams, bandwidth.usual().bytesPerS()));
+    var top = new WireRate(Math.min(streamsBytesPerS(), bandwidth.usual().bytesPerS()));
     double keptBytes = memoryBytes() - mark(0).leftBytes();
     return keptBytes / (1 + bandwidth.costs().encoding().memory(top).bytesPerS());
   }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
 import waves.planner.Obstacle;
@@ -38,7 +39,7 @@ final class Explainer {
     this.rooms = rooms;
   }
 
-  Outlook outlook(int wave, double leftS, double nowS) {
+  Outlook outlook(Bandwidth bandwidth, int wave, double leftS, double nowS) {
     Replanner.Current current = replanner.current();
     Map<String, Obstacle> blocked = new LinkedHashMap<>();
     if (replanner.isCurrent()) {
@@ -49,8 +50,18 @@ final class Explainer {
     if (stopped != null) {
       queue.ready().forEach(e -> e.unit.vms().forEach(vm -> blocked.put(vm.name(), stopped)));
     }
+    List<String> troubles = rooms.warnings(chatter.bytesPerS(), nowS);
+    if (bandwidth.isShut(nowS) && !estate.controls().holds(estate.epochMs())) {
+      String why = troubles.isEmpty() ? "" : ": " + troubles.getFirst();
+      var shut = new Obstacle("the links have had no room for over 5 minutes" + why, null);
+      Stream.concat(
+              Stream.concat(queue.ready().stream(), queue.aside().stream())
+                  .flatMap(entry -> entry.unit.vms().stream()),
+              groups.all().stream().flatMap(group -> group.members().stream()).map(Migration::vm))
+          .forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
+    }
     List<String> warnings = new ArrayList<>(chatter.warnings(nowS));
-    warnings.addAll(rooms.warnings(chatter.bytesPerS(), nowS));
+    warnings.addAll(troubles);
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
         stopped != null ? Double.POSITIVE_INFINITY : leftS,

@@ -52,18 +52,21 @@ final class RateScheduler {
     CRITICAL,
     UNDER_WAY,
     NEW,
-    /** It cannot converge now, and does what it can on rate that no other wants. */
+    /** It cannot converge now, or barely can in a dip, and takes only rate that no other wants. */
     PARKED
   }
 
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
   private record Place(CommitGroup group, Priority priority, int criticality, double rank)
       implements Comparable<Place> {
+    private boolean isUrgent() {
+      return group.isUrgent() && priority != Priority.PARKED;
+    }
 
     @Override
     public int compareTo(Place other) {
       return ComparisonChain.start()
-          .compareTrueFirst(group.isUrgent(), other.group.isUrgent())
+          .compareTrueFirst(isUrgent(), other.isUrgent())
           .compare(priority, other.priority)
           .compare(other.criticality, criticality)
           .compare(rank, other.rank)
@@ -132,12 +135,14 @@ final class RateScheduler {
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     boolean first = true;
+    idleBytesPerS = bandwidth.linksBytesPerS();
     for (Place place : line) {
-      place.group.convergence().served(serve(place.group) || first);
+      boolean yields = place.priority == Priority.PARKED;
+      place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
       publish(place.group, paces, nowS);
+      idleBytesPerS = yields ? idleBytesPerS : bandwidth.linksBytesPerS();
     }
-    idleBytesPerS = bandwidth.linksBytesPerS();
     // The next moves may stand ready for the ports of those that are about to end.
     ending.forEach(member -> allocator.release(member.ports(), member.bytesPerS()));
     line.forEach(place -> standBy(place.group));
@@ -177,6 +182,9 @@ final class RateScheduler {
   }
 
   private Place place(CommitGroup group, double nowS) {
+    if (group.convergence().yields(nowS)) {
+      return new Place(group, Priority.PARKED, 1, 0);
+    }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
     if (converging || group.convergence().strikes() > 0) {
       return new Place(group, Priority.FINISHING, 0, finishingSinceS.getOrDefault(group, nowS));

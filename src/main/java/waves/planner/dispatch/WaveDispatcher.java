@@ -286,7 +286,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public Outlook outlook(double nowS) {
-    return explainer.outlook(launcher.wave(), criticalPath.leftS(), nowS);
+    return explainer.outlook(bandwidth, launcher.wave(), criticalPath.leftS(), nowS);
   }
 
   @Override

@@ -65,6 +65,7 @@ public final class ChatterGuard {
 
   private double heldSinceS = Double.POSITIVE_INFINITY;
   private double heldAtS = Double.NEGATIVE_INFINITY;
+  private long heldRevision;
 
   /** {@code underWay} gives the VMs whose moves have been started and have not ended. */
   public ChatterGuard(Estate estate, Rooms rooms, Supplier<List<Vm>> underWay) {
@@ -148,6 +149,7 @@ public final class ChatterGuard {
     }
     double rise = change + underWayBytesPerS + meter.doubtBytesPerS(commits + 1);
     if (change + meter.doubtBytesPerS(1) < 0 || fits(unit, rise, freeBytesPerS)) {
+      heldSinceS = Double.POSITIVE_INFINITY;
       return true;
     }
     if (commits > 0 || !meter.hasSeenAll()) {
@@ -167,9 +169,15 @@ public final class ChatterGuard {
 
   private void held(double nowS) {
     if (mostSpare.value() > LEAST_SPARE_SHARE * rooms.capacityBytesPerS()) {
-      heldSinceS = heldAtS > nowS - STOPPED_S ? Math.min(heldSinceS, nowS) : nowS;
+      heldSinceS = isHeld(nowS) ? Math.min(heldSinceS, nowS) : nowS;
       heldAtS = nowS;
+      heldRevision = estate.revision();
     }
+  }
+
+  /** No unit is judged while a surge leaves no room, so the last verdict stands through one. */
+  private boolean isHeld(double nowS) {
+    return heldAtS > nowS - SURGE_S && heldRevision == estate.revision();
   }
 
   /**
@@ -218,7 +226,7 @@ public final class ChatterGuard {
 
   /** Why no unit can start and what that needs, once chatter has stopped the night. */
   public @Nullable Obstacle obstacle(double nowS) {
-    if (heldAtS < nowS - STOPPED_S || heldSinceS > nowS - STOPPED_S) {
+    if (!isHeld(nowS) || heldSinceS > nowS - STOPPED_S) {
       return null;
     }
     String load =
