@@ -189,7 +189,8 @@ public final class SiteReader {
         hotBytes == null ? null : Math.min(Math.round(hotBytes), Math.max(0, memoryBytes)),
         words(row, "ips"),
         row.text("cold_move_reason"),
-        new Compression(row.parsed("compress", Settings::truth, true), row.optional("packed", 1)),
+        new CompressionPolicy(
+            row.parsed("compress", Settings::truth, true), row.optional("packed", 1)),
         new VmRules(
             words(row, "needs"),
             row.parsed("spread_by", SiteReader::byRack, false),

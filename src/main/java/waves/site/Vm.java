@@ -26,7 +26,7 @@ public record Vm(
     @Nullable Long hotBytes,
     List<String> ips,
     @Nullable String coldMoveReason,
-    Compression compression,
+    CompressionPolicy compression,
     VmRules rules) {
 
   /** One with no rules of its own, that may be compressed and is not known to need a cold move. */
@@ -57,7 +57,7 @@ public record Vm(
         hotBytes,
         ips,
         null,
-        Compression.UNSTATED,
+        CompressionPolicy.UNSTATED,
         VmRules.NONE);
   }
 
@@ -89,7 +89,7 @@ public record Vm(
     return with(ips, reason, compression, rules);
   }
 
-  public Vm withCompression(Compression stated) {
+  public Vm withCompression(CompressionPolicy stated) {
     return with(ips, coldMoveReason, stated, rules);
   }
 
@@ -123,7 +123,7 @@ public record Vm(
   }
 
   private Vm with(
-      List<String> addresses, @Nullable String reason, Compression stated, VmRules own) {
+      List<String> addresses, @Nullable String reason, CompressionPolicy stated, VmRules own) {
     return new Vm(
         name,
         host,

@@ -126,7 +126,7 @@ class SiteReaderTest {
     assertThat(site.hosts().getLast().labels()).containsExactly("avx512", "gpu");
     assertThat(site.vms())
         .extracting(Vm::compression)
-        .containsExactly(new Compression(false, 0.4), Compression.UNSTATED);
+        .containsExactly(new CompressionPolicy(false, 0.4), CompressionPolicy.UNSTATED);
     assertThat(site.vms())
         .extracting(Vm::rules)
         .containsExactly(

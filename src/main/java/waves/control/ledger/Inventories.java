@@ -12,7 +12,7 @@ import waves.control.proto.LimitsSpec;
 import waves.control.proto.LinkSpec;
 import waves.control.proto.MomentSpec;
 import waves.control.proto.VmSpec;
-import waves.site.Compression;
+import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
@@ -199,7 +199,7 @@ public final class Inventories {
         in.hasHotBytes() ? in.getHotBytes() : null,
         List.copyOf(in.getIpsList()),
         in.getColdMoveReason(),
-        new Compression(!in.getNoCompression(), in.hasPacked() ? in.getPacked() : null),
+        new CompressionPolicy(!in.getNoCompression(), in.hasPacked() ? in.getPacked() : null),
         new VmRules(
             List.copyOf(in.getNeedsList()),
             in.getSpreadByRack(),

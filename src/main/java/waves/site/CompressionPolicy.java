@@ -7,6 +7,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param packed a guess at the share of the bytes that compressing leaves
  */
-public record Compression(boolean allowed, @Nullable Double packed) {
-  public static final Compression UNSTATED = new Compression(true, null);
+public record CompressionPolicy(boolean allowed, @Nullable Double packed) {
+  public static final CompressionPolicy UNSTATED = new CompressionPolicy(true, null);
 }
