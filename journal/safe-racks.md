@@ -72,3 +72,6 @@ The audit's checker was run on b743286 with one rule taken out at a time, over s
 
 The random faults last a minute, and a group turns back only after several, so the seeds do not reach the last two rules.
 `SafeRacksTest` scripts both.
+
+The checker first judged only the next guest to arrive after a read, so one that was asked for, or that a tenant booted, hid all
+that followed it. It now judges each. A group that turns back is excused only while its host holds another guest.

@@ -55,6 +55,9 @@ public final class GuestHistory {
 
     double toS = Double.POSITIVE_INFINITY;
 
+    /** Whether it ended unasked, by a fault or by its tenant. */
+    boolean lost;
+
     Stay(String host, double fromS, boolean received) {
       this.host = host;
       this.fromS = fromS;
@@ -192,7 +195,7 @@ public final class GuestHistory {
       case Event.Destroyed destroyed -> {
         end(destroyed.host(), event);
         copies.remove(destroyed.host());
-        leave(destroyed.host(), event.atS());
+        leave(destroyed.host(), event.atS(), false);
       }
       case Event.Crashed crashed -> lose(crashed.host(), event);
       case Event.Deleted deleted -> lose(deleted.host(), event);
@@ -246,15 +249,16 @@ public final class GuestHistory {
     }
   }
 
-  private void leave(String host, double atS) {
+  private void leave(String host, double atS, boolean lost) {
     Stay stay = openStays.remove(host);
     if (stay != null) {
       stay.toS = atS;
+      stay.lost = lost;
     }
   }
 
   private void lose(String host, Event event) {
-    leave(host, event.atS());
+    leave(host, event.atS(), true);
     end(host, event);
     Run copy = copies.remove(host);
     if (copy != null) {

@@ -52,30 +52,40 @@ final class SafeRacksCheck {
     return check.findings;
   }
 
-  /** The answer stands until the next guest comes, so only that one is held against it. */
   private void checkAnswer(RacksRead read, String rack) {
-    boolean inUse = false;
-    for (Copy copy : copies.get(new Rack(read.hall(), rack))) {
+    List<Copy> all = copies.get(new Rack(read.hall(), rack));
+    for (Copy copy : all) {
       Stay stay = copy.stay;
       if (stay.toS < read.atS()) {
         // The answer may be of any moment until it was given.
         continue;
       } else if (stay.fromS > read.sentS()) {
-        if (!inUse && stay.received && !mayBeAskedLater(read, copy) && reported.add(copy)) {
+        if (stay.received
+            && !mayBeAskedLater(read, copy)
+            && !mayTurnBackToHostInUse(copy, all)
+            && reported.add(copy)) {
           findings.lack(
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
         }
-        return;
-      } else {
-        if (!isNew(read, copy) && !isDisowned(read, stay) && reported.add(copy)) {
-          findings.lack(
-              "at %.3f s %s was called safe, while %s held %s",
-              night.since(read.sentS()), rack, stay.host, name(copy));
-        }
-        inUse |= isNew(read, copy);
+      } else if (!isNew(read, copy) && !isDisowned(read, stay) && reported.add(copy)) {
+        findings.lack(
+            "at %.3f s %s was called safe, while %s held %s",
+            night.since(read.sentS()), rack, stay.host, name(copy));
       }
     }
+  }
+
+  /** A group may turn back to a host that holds another guest, or did too lately to be noticed. */
+  private static boolean mayTurnBackToHostInUse(Copy copy, List<Copy> inRack) {
+    Stay stay = copy.stay;
+    return !copy.guest.vm().affinityGroup().isEmpty()
+        && inRack.stream()
+            .map(Copy::stay)
+            .anyMatch(other ->
+                other.host.equals(stay.host)
+                    && other.fromS < stay.fromS
+                    && other.toS > stay.fromS - (other.lost ? GuestHistory.FOUND_WITHIN_S : 0));
   }
 
   /** Whether a tenant booted it too lately for its agent to have listed it. */

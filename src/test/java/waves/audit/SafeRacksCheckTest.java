@@ -48,6 +48,32 @@ class SafeRacksCheckTest {
   }
 
   @Test
+  void aGuestThatWasAskedForExcusesNoneThatFollowsIt() {
+    History night = History.clean().racks(30, "a1").ask(31, Action.MOVE_BACK, 0, "web");
+    night.add(new Event.Receiving(35, "web", "a1"));
+    assertThat(verdict(night)).isEqualTo(HELD);
+    assertThat(verdict(night.add(new Event.Receiving(40, "solo", "a1")))).isEqualTo(BROKEN);
+  }
+
+  @Test
+  void norDoesATenantsNewGuest() {
+    for (double bootedS : List.of(25.0, 35.0)) {
+      History night =
+          entered()
+              .add(new Event.Created(bootedS, "new", "a1", 1, 1, 0))
+              .add(new Event.Running(bootedS, "new", "a1", 0, 0));
+      assertThat(verdict(night)).isEqualTo(BROKEN);
+    }
+  }
+
+  @Test
+  void aGroupMayTurnBackToAHostOnlyWhileThatHoldsAGuest() {
+    History night = entered().ask(31, Action.MOVE_BACK, 0, "solo");
+    assertThat(verdict(night.add(new Event.Receiving(50, "web", "a1")))).isEqualTo(HELD);
+    assertThat(verdict(night.add(new Event.Destroyed(45, "solo", "a1")))).isEqualTo(BROKEN);
+  }
+
+  @Test
   void aCopyThatCameAndWentBeforeASlowAnswerIsNotHeldAgainstIt() {
     for (double answeredS : List.of(44.0, 46.0)) {
       History night =
