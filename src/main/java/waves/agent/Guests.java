@@ -58,10 +58,15 @@ final class Guests {
         resume ? "kept" : "released",
         () -> {
           try {
-            hypervisor.cancel(vm);
-            if (resume) {
-              hypervisor.resume(vm);
-            }
+            machinery.turn(
+                vm,
+                attempt.getId(),
+                () -> {
+                  hypervisor.cancel(vm);
+                  if (resume) {
+                    hypervisor.resume(vm);
+                  }
+                });
           } catch (IOException e) {
             if (stateOf(vm) != GuestState.ABSENT) {
               throw e;

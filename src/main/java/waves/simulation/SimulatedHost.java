@@ -237,6 +237,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     Stream stream = outgoing(attempt);
     command(() -> {
       if (stream != null && stream.stop()) {
+        turned(attempt);
         halls.reached(Fault.Step.STOPPED, attempt);
         if (scene.has(MISMATCHED, attempt.getVm())) {
           requireNonNull(halls.hosts.get(attempt.getDestination())).failToLoad(attempt);
@@ -268,7 +269,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
         stream.close();
       }
       boolean absent = hypervisor.condition(attempt.getVm()) == GuestState.ABSENT;
-      carriedOut(attempt, !resume || absent || hypervisor.resume(attempt.getVm()));
+      carriedOut(attempt, !resume || absent || resumed(attempt));
     });
   }
 
@@ -304,7 +305,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
       halls.reached(Fault.Step.RESUME, attempt);
       // The command of an agent that dies just now may or may not have left it.
       if (life == node.life()) {
-        node.run(() -> carriedOut(attempt, hypervisor.resume(attempt.getVm())));
+        node.run(() -> carriedOut(attempt, resumed(attempt)));
       } else if (scene.random.nextBoolean()) {
         hypervisor.resume(attempt.getVm());
       }
@@ -318,6 +319,21 @@ final class SimulatedHost implements HostEffects, Node.Program {
       hypervisor.destroy(attempt.getVm());
       carriedOut(attempt, true);
     });
+  }
+
+  /** Returns whether the guest now runs. */
+  private boolean resumed(Attempt attempt) {
+    if (hypervisor.condition(attempt.getVm()) == GuestState.PAUSED) {
+      turned(attempt);
+    }
+    return hypervisor.resume(attempt.getVm());
+  }
+
+  /** The hypervisor dates each stop and resume, as QEMU's events do. */
+  private void turned(Attempt attempt) {
+    if (agent != null) {
+      agent.turned(attempt.getId(), node.nowS());
+    }
   }
 
   private Stream stream(Attempt attempt) {

@@ -77,6 +77,15 @@ class CostRecordTest {
     assertThat(check(drill).getPauseS()).isCloseTo(3, within(0.05));
   }
 
+  @Test
+  void thoughTheSourceLeapsInAPauseThatOutlastsBothTheLeaderAndTheDestination() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Action.PAUSE, "a0", 3));
+    drill.evacuate().untilSeen(Event.FaultBegan.class).fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill.fault(Action.KILL, "b0", 1), "a0", 1500);
+    assertThat(check(drill).getPauseS()).isCloseTo(3, within(0.05));
+  }
+
   @ParameterizedTest
   @CsvSource({"0.5, false", "1500, false", "0.5, true", "1500, true"})
   void thoughTheSourceLeapsInAThrottle(double leapS, boolean nobodyLeads) {

@@ -252,7 +252,7 @@ public final class HostAgent {
   public void turned(long attempt, double atS) {
     Side side = sides.get(attempt);
     if (side != null) {
-      side.turnedAtS = atS;
+      side.turned(atS);
     }
   }
 

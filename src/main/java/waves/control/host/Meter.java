@@ -3,6 +3,7 @@ package waves.control.host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.ListIterator;
 import waves.control.Timing;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Clocks;
@@ -30,12 +31,23 @@ final class Meter {
    * When this clock read {@code ownS}, that of the term's leader read {@code leaderS} or more.
    *
    * @param peerAheadS the destination's clock less that leader's, or NaN
+   * @param wallAheadS likewise for that leader's time of day
    */
-  private record Mark(long term, double ownS, double leaderS, double peerAheadS) {}
+  private record Mark(
+      long term, double ownS, double leaderS, double peerAheadS, double wallAheadS) {
+    /**
+     * The same moment on a later leader's clock. The destination's clock carries it over, or else
+     * the time of day, which the two leaders need not agree on.
+     */
+    double laterLeaderS(double laterPeerAheadS, double laterWallAheadS) {
+      double byPeerS = peerAheadS - laterPeerAheadS;
+      return leaderS + (Double.isNaN(byPeerS) ? wallAheadS - laterWallAheadS : byPeerS);
+    }
+  }
 
   private final long attempt;
   private final List<Stretch> unsure = new ArrayList<>();
-  private Mark mark = new Mark(-1, Double.NEGATIVE_INFINITY, Double.NaN, Double.NaN);
+  private Mark mark = new Mark(-1, Double.NEGATIVE_INFINITY, Double.NaN, Double.NaN, Double.NaN);
   private double readAtS = Double.NaN;
   private double throttle;
   private boolean stopped;
@@ -58,6 +70,20 @@ final class Meter {
   void setStopped(boolean isStopped, double nowS) {
     advance(nowS);
     stopped = isStopped;
+  }
+
+  /** The guest has run again since this time, which may be some way back. */
+  void resumed(double atS, double nowS) {
+    setStopped(false, nowS);
+    for (ListIterator<Stretch> each = unsure.listIterator(); each.hasNext(); ) {
+      Stretch stretch = each.next();
+      if (stretch.stopped() && stretch.untilS() > atS) {
+        double fromS = Math.max(atS, stretch.fromS());
+        stoppedS -= stretch.untilS() - fromS;
+        each.set(new Stretch(stretch.fromS(), fromS, stretch.throttle(), true));
+        each.add(new Stretch(fromS, stretch.untilS(), stretch.throttle(), false));
+      }
+    }
   }
 
   private void advance(double nowS) {
@@ -84,8 +110,11 @@ final class Meter {
     boolean sameLeader = grant.getTerm() == mark.term();
     double peerAheadS =
         clocks.getPeerAheadSOrDefault(attempt, sameLeader ? mark.peerAheadS() : Double.NaN);
-    // The destination's clock carries the mark over to a new leader's.
-    double markS = mark.leaderS() + (sameLeader ? 0 : mark.peerAheadS() - peerAheadS);
+    double wallAheadS =
+        clocks.hasWallAheadS()
+            ? clocks.getWallAheadS()
+            : sameLeader ? mark.wallAheadS() : Double.NaN;
+    double markS = sameLeader ? mark.leaderS() : mark.laterLeaderS(peerAheadS, wallAheadS);
     double spanS = ownS - mark.ownS();
     double mostS = Math.max(0, clocks.getReportArrivedAtS() - markS);
     if (spanS > (1 + DRIFT) * mostS) {
@@ -99,7 +128,7 @@ final class Meter {
     if (spanS <= (1 + DRIFT) * mostS && sameLeader) {
       leaderS = Math.max(leaderS, markS + (1 - DRIFT) * spanS);
     }
-    mark = new Mark(grant.getTerm(), ownS, leaderS, peerAheadS);
+    mark = new Mark(grant.getTerm(), ownS, leaderS, peerAheadS, wallAheadS);
     return unsure.size() < before;
   }
 

@@ -96,6 +96,10 @@ abstract sealed class Side permits Source, Destination {
 
   abstract void carriedOut(boolean ok, double nowS);
 
+  void turned(double atS) {
+    turnedAtS = atS;
+  }
+
   void inspected(GuestState state, double nowS) {}
 
   /** Whether its guest stands still until this host hears the outcome. */

@@ -36,6 +36,7 @@ final class Source extends Side {
   private boolean overran;
   private double stoppedAtS = NEVER;
   private double readyAtS = NEVER;
+  private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
 
   final Meter meter;
@@ -218,6 +219,17 @@ final class Source extends Side {
   }
 
   @Override
+  void turned(double atS) {
+    if (busy) {
+      // Of two answers that follow the order to release, the first was for the stop.
+      turnedAtS = Math.min(turnedAtS, resumedAtS);
+      resumedAtS = atS;
+    } else {
+      super.turned(atS);
+    }
+  }
+
+  @Override
   void carriedOut(boolean ok, double nowS) {
     busy = false;
     if (!ok) {
@@ -226,7 +238,7 @@ final class Source extends Side {
       step = Step.DONE;
     } else {
       released = true;
-      meter.setStopped(false, nowS);
+      meter.resumed(Math.min(resumedAtS, nowS), nowS);
       advance(nowS);
     }
   }

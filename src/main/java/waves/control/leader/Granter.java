@@ -63,12 +63,15 @@ final class Granter {
     effects.send(session.host, envelope.setGrant(grant.build()).build());
   }
 
-  private static void stateClocks(Session session, Grant.Builder grant, double nowS) {
+  private void stateClocks(Session session, Grant.Builder grant, double nowS) {
     Clocks.Builder clocks =
         Clocks.newBuilder()
             .setReportSentAtS(session.latest.sentAtS())
             .setReportArrivedAtS(session.latest.arrivedAtS())
             .setGrantSentAtS(nowS);
+    if (!session.metered.isEmpty()) {
+      clocks.setWallAheadS(effects.epochMs() / 1000.0 - nowS);
+    }
     for (Flight flight : session.metered) {
       Session peer = flight.receiver;
       if (peer.incarnation != flight.attempt.getDestinationIncarnation()) {

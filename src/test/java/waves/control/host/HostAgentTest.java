@@ -138,6 +138,18 @@ class HostAgentTest {
   }
 
   @Test
+  void aSourceDatesItsResumeByItsHypervisor() {
+    stopped();
+    agent.turned(ID, 1);
+    agent.failed(ID, "the stream broke", 1.125);
+    agent.turned(ID, 1.25);
+    agent.wake(5);
+    agent.carriedOut(ID, true, 5);
+    agent.wake(6);
+    assertThat(did.report.getAttempts(0).getStoppedForS()).isEqualTo(0.25);
+  }
+
+  @Test
   void aDestinationDatesItsResumeByItsHypervisor() {
     committedHere();
     agent.inspected(ID, GuestState.PAUSED, 1);
