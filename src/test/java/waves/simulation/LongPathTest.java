@@ -133,6 +133,17 @@ class LongPathTest {
     assertThat(drill.finish().aborts()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 3})
+  void hostsThatAreAllSlowForAMomentAreNeverNamed(double forS) {
+    Drill drill = apart(ofLargeGuests(12), 2).pass(5);
+    drill.simulation.scene.world.site().hosts().forEach(host -> slow(drill, host.name(), forS));
+    for (int second = 0; second < 20; second++) {
+      assertThat(status(drill.pass(1)).hosts().slow()).isEmpty();
+    }
+    assertThat(carriedShare(drill, 5)).isGreaterThan(0.97);
+  }
+
   @Test
   void whatACutHeldForADeadAgentIsGoneOnceItsAllowanceIsFreed() {
     Drill drill = apart(ofLargeGuests(1), 50).pass(5);

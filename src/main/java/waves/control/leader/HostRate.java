@@ -5,6 +5,9 @@ import java.util.function.DoubleSupplier;
 /**
  * What one host is found to carry, over all its streams. It is limited to that once it has fallen
  * short twice in a row, and the limit is raised again, in growing steps, while it keeps up.
+ *
+ * <p>A limit is quickly set and cheap to get wrong. Calling the host slow is neither, so that takes
+ * further steps up that fail at the same rate.
  */
 final class HostRate {
   /** Whatever uses less of its leases than this falls short. */
@@ -31,6 +34,12 @@ final class HostRate {
    */
   private static final int MOST_CUTS = 3;
 
+  /** So many steps up must fail before it is called slow. */
+  private static final int FAILED_STEPS = 2;
+
+  /** Two rates within this factor are taken for the same. */
+  private static final double SAME_RATE = 1.2;
+
   private static final double UNLIMITED_FOR_S = 10;
   private static final double NONE = Double.POSITIVE_INFINITY;
 
@@ -43,6 +52,12 @@ final class HostRate {
   private double unlimitedUntilS = Session.LONG_AGO;
   private int cuts;
   private double heardAtS;
+  private int failedSteps;
+
+  /** What it carried at the last cut, and the lease that it fell short of at the first. */
+  private double cutToBytesPerS;
+
+  private double failedLeaseBytesPerS;
 
   private double gatheringSinceS = Flight.NEVER;
   private double leasedBytes;
@@ -63,6 +78,15 @@ final class HostRate {
     return limitBytesPerS;
   }
 
+  boolean isSlow() {
+    return failedSteps >= FAILED_STEPS;
+  }
+
+  /** Whether it falls short or has a limit, and has yet to be found slow. */
+  boolean isSuspect() {
+    return !isSlow() && (fallsShort() || limitBytesPerS < NONE);
+  }
+
   double heardAtS() {
     return heardAtS;
   }
@@ -79,8 +103,12 @@ final class HostRate {
     forgoneBytes += forgone;
   }
 
-  /** Judges what has been gathered, and returns whether that changed its limit. */
-  boolean review(boolean mayCut, double nowS) {
+  /**
+   * Judges what has been gathered, and returns whether that changed its limit or its being slow.
+   *
+   * @param standsOut most other hosts keep up, so a shortfall is this host's own
+   */
+  boolean review(boolean mayCut, boolean standsOut, double nowS) {
     if (nowS - gatheringSinceS < GATHERING_S) {
       return false;
     }
@@ -90,20 +118,37 @@ final class HostRate {
     forgoneBytes = 0;
 
     double before = limitBytesPerS;
+    boolean wasSlow = isSlow();
+    double leased = leasedBytesPerS.getAsDouble();
     boolean probing = limitBytesPerS < NONE && cuts == 0;
     if (share >= (probing ? KEEPING_UP_SHARE : SHORT_SHARE)) {
       shortBytesPerS = Double.NaN;
-      raise(nowS);
+      keptUp(share * leased, nowS);
     } else if (fallsShort() && mayCut && nowS >= unlimitedUntilS) {
-      cut(Math.max(shortBytesPerS, share * leasedBytesPerS.getAsDouble()), nowS);
+      double carried = Math.max(shortBytesPerS, share * leased);
+      boolean same =
+          Math.max(carried, cutToBytesPerS) <= SAME_RATE * Math.min(carried, cutToBytesPerS);
+      failedSteps += probing && same && standsOut ? 1 : 0;
+      failedLeaseBytesPerS = limitBytesPerS == NONE ? leased : failedLeaseBytesPerS;
+      cut(carried, nowS);
     } else {
-      shortBytesPerS = share * leasedBytesPerS.getAsDouble();
+      shortBytesPerS = share * leased;
     }
-    return limitBytesPerS != before;
+    return limitBytesPerS != before || isSlow() != wasSlow;
+  }
+
+  private void keptUp(double carriedBytesPerS, double nowS) {
+    if (carriedBytesPerS >= KEEPING_UP_SHARE * failedLeaseBytesPerS) {
+      limit(NONE);
+    } else if (carriedBytesPerS > SAME_RATE * cutToBytesPerS) {
+      failedSteps = 0;
+    }
+    raise(nowS);
   }
 
   private void cut(double bytesPerS, double nowS) {
     shortBytesPerS = Double.NaN;
+    cutToBytesPerS = bytesPerS;
     if (++cuts > MOST_CUTS) {
       unlimitedUntilS = nowS + UNLIMITED_FOR_S;
       limit(NONE);
@@ -135,6 +180,9 @@ final class HostRate {
 
   private void limit(double bytesPerS) {
     limitBytesPerS = bytesPerS < listedBytesPerS ? bytesPerS : NONE;
-    cuts = limitBytesPerS == NONE ? 0 : cuts;
+    if (limitBytesPerS == NONE) {
+      cuts = 0;
+      failedSteps = 0;
+    }
   }
 }

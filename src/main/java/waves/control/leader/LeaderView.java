@@ -133,7 +133,7 @@ public final class LeaderView {
 
   /** By host, the rate of those that carry less than the inventory says. */
   public Map<String, Double> slowHosts() {
-    return leases.slowHosts();
+    return leases.slowHosts().confirmed();
   }
 
   public List<LinkLeases> links() {

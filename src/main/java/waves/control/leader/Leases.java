@@ -75,9 +75,8 @@ final class Leases {
     router = new Router(crossings, tuning.leastAllowanceBytes());
   }
 
-  /** By host, what those that are slower than their inventory says have been carrying. */
-  Map<String, Double> slowHosts() {
-    return slowHosts.rates();
+  SlowHosts slowHosts() {
+    return slowHosts;
   }
 
   /** Between the halls, over the longest link that has been measured for a while. */

@@ -106,7 +106,7 @@ final class LiveEstate implements Estate {
 
   @Override
   public Map<String, Double> slowHosts() {
-    return leases.slowHosts();
+    return leases.slowHosts().rates();
   }
 
   @Override

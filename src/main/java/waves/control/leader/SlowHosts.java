@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +22,9 @@ final class SlowHosts {
   /** Once nothing has been copied for this long, it costs nothing to try every host afresh. */
   private static final double IDLE_S = 5;
 
+  /** Among fewer busy hosts than this, no shortfall can be called common. */
+  private static final int LEAST_CROWD = 4;
+
   private final Collection<Flight> flights;
   private final Window window;
   private final Map<String, HostRate> hosts = new LinkedHashMap<>();
@@ -36,6 +40,12 @@ final class SlowHosts {
   /** By host. It is the same map for as long as nothing changes. */
   Map<String, Double> rates() {
     return rates;
+  }
+
+  /** The rates of those whose limits have been borne out, so that an operator should hear. */
+  Map<String, Double> confirmed() {
+    return Map.copyOf(
+        Maps.filterKeys(rates, host -> hosts.get(host) instanceof HostRate rate && rate.isSlow()));
   }
 
   boolean limits(Flight flight) {
@@ -67,8 +77,9 @@ final class SlowHosts {
     if (hosts.isEmpty() || flights.stream().anyMatch(flight -> flight.lease.wantedBytesPerS > 0)) {
       busyAtS = nowS;
     }
-    Set<String> excused =
-        hosts.values().stream().anyMatch(HostRate::fallsShort) ? waitingForMargin() : Set.of();
+    boolean someShort = hosts.values().stream().anyMatch(HostRate::fallsShort);
+    Set<String> excused = someShort ? waitingForMargin() : Set.of();
+    boolean standsOut = someShort && !isShortfallCommon();
     boolean changed = false;
     for (var each = hosts.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<String, HostRate> host = each.next();
@@ -77,7 +88,7 @@ final class SlowHosts {
           || nowS - host.getValue().heardAtS() > (limited ? LIMIT_MEMORY_S : IDLE_S)) {
         each.remove();
         changed |= limited;
-      } else if (host.getValue().review(!excused.contains(host.getKey()), nowS)) {
+      } else if (host.getValue().review(!excused.contains(host.getKey()), standsOut, nowS)) {
         // What follows is judged on the new leases alone.
         flightsOf(host.getKey()).forEach(flight -> flight.throughput.interrupt());
         changed = true;
@@ -89,6 +100,21 @@ final class SlowHosts {
       next.values().removeIf(bytesPerS -> bytesPerS.isInfinite());
       rates = Collections.unmodifiableMap(next);
     }
+  }
+
+  /** Whether most busy hosts seem slow, as when they share a path or a machine that is. */
+  private boolean isShortfallCommon() {
+    List<String> busy =
+        flights.stream()
+            .filter(flight -> flight.lease.wantedBytesPerS > 0)
+            .flatMap(flight -> Stream.of(flight.sender.host, flight.receiver.host))
+            .distinct()
+            .toList();
+    long suspects =
+        busy.stream()
+            .filter(host -> hosts.get(host) instanceof HostRate rate && rate.isSuspect())
+            .count();
+    return busy.size() >= LEAST_CROWD && 2 * suspects > busy.size();
   }
 
   /** The destinations, if most of them seem slow at once and a wider margin has yet to be tried. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,6 +15,7 @@ class HostRateTest {
 
   private double leased;
   private double nowS;
+  private boolean standsOut = true;
   private final HostRate host = new HostRate(LISTED, STREAM, () -> leased);
 
   /** Leases it whole streams up to its limit, and returns the least that it was leased. */
@@ -23,7 +25,7 @@ class HostRateTest {
       leased = STREAM * Math.clamp(Math.floor(host.limitBytesPerS() / STREAM), 1, 10);
       least = Math.min(least, leased);
       host.note(leased, leased - carriedOf.applyAsDouble(leased), nowS);
-      host.review(true, nowS + 0.2);
+      host.review(true, standsOut, nowS + 0.2);
     }
     return least;
   }
@@ -47,5 +49,30 @@ class HostRateTest {
       sum += run(1, offered -> offered * (share + random.nextDouble(-0.07, 0.07)));
     }
     assertThat(sum / 300).isGreaterThan(7 * STREAM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 3})
+  void aBadSpellNamesNoHostAndLeavesNoLimit(double spellS) {
+    run(spellS, offered -> Math.min(offered, 450));
+    assertThat(host.isSlow()).isFalse();
+    run(10, offered -> offered);
+    assertThat(host.limitBytesPerS()).isInfinite();
+  }
+
+  @Test
+  void aHostIsSlowOnceItsStepsUpFailAndUntilItCarriesMore() {
+    run(20, offered -> Math.min(offered, 450));
+    assertThat(host.isSlow()).isTrue();
+    run(10, offered -> Math.min(offered, 850));
+    assertThat(host.isSlow()).isFalse();
+  }
+
+  @Test
+  void aShortfallThatMostHostsShareNamesNone() {
+    standsOut = false;
+    run(60, offered -> Math.min(offered, 450));
+    assertThat(host.limitBytesPerS()).isLessThan(700);
+    assertThat(host.isSlow()).isFalse();
   }
 }
