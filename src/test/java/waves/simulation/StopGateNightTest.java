@@ -12,6 +12,7 @@ import waves.audit.evidence.Event;
 import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
+import waves.site.Vm;
 import waves.world.World;
 
 /** Guests are left running while a switchover would overstay its pause. */
@@ -63,6 +64,37 @@ class StopGateNightTest {
     List<Integer> stopped = stoppedTogether();
     assertThat(stopped).startsWith(1, 0);
     assertThat(Collections.max(stopped)).isBetween(2, 8);
+  }
+
+  @Test
+  void aLargeGroupHasItsHostsToItselfWhileItIsStopped() {
+    World world = Drill.hall(20, Drill::inGroup);
+    Site site = world.site();
+    List<Vm> vms = new ArrayList<>(site.vms());
+    vms.add(largeGuest("neighbour", "a0"));
+    var slow = new Limits(0.7, 100 * Units.GBPS, Units.GBPS, 0.3, 0.99, 600, 4, false);
+    var drill =
+        new Drill(
+            World.asGuessed(
+                new Site(site.links(), slow, site.evacuation(), site.hosts(), vms, List.of())));
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(0.002);
+    assertThat(rateOf(drill, "neighbour")).isZero();
+
+    drill.until(() -> drill.runs("vm0").size() == 2).pass(0.15);
+    assertThat(rateOf(drill, "neighbour")).isGreaterThan(0.9 * Units.GBPS);
+    assertThat(drill.finish().aborts()).isZero();
+  }
+
+  private static Vm largeGuest(String name, String host) {
+    return new Vm(name, host, 16L << 30, 2, "", "", "", 0.3, 0.99, Units.MB, null, List.of());
+  }
+
+  private static double rateOf(Drill drill, String vm) {
+    return drill.simulation.halls.streams.stream()
+        .filter(stream -> stream.attempt.getVm().equals(vm))
+        .findAny()
+        .orElseThrow()
+        .offeredBytesPerS();
   }
 
   /** The count of stopped guests after each change, in a hall whose moves all end together. */

@@ -99,6 +99,11 @@ final class Flight implements Move {
         : attempt.getOutcome() == Outcome.COMMITTED && reports.destinationStep() != Step.DONE;
   }
 
+  /** As {@link #isSwitching}, and after an abort until its source has resumed the guest. */
+  boolean keepsGuestStopped() {
+    return isSwitching() || (attempt.getOutcome() == Outcome.ABORTED && reports.stopped());
+  }
+
   /** Whether grants still carry an order for it. */
   boolean streaming() {
     return undecided() && !reports.source().getStreamClosed();

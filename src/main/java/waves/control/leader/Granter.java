@@ -88,7 +88,7 @@ final class Granter {
 
   private Order order(Flight flight, double nowS) {
     double stopForS = flight.switchover.stopForS(nowS);
-    boolean copy = flight.leasedBytesPerS() > 0;
+    boolean copy = flight.leasedBytesPerS() > 0 && !flight.lease.isYielding();
     double throttle = flight.grantedThrottle();
     Order last = flight.lease.order;
     if (stateLanes(flight)
@@ -129,8 +129,9 @@ final class Granter {
       }
       count++;
       Lane last = lane.stated;
+      double bytesPerS = flight.lease.isYielding() ? 0 : (double) lane.grantedBytesPerS;
       if (last == null
-          || last.getBytesPerS() != (double) lane.grantedBytesPerS
+          || last.getBytesPerS() != bytesPerS
           || last.getAllowanceBytes() != lane.grantedAllowanceBytes
           || last.getBudgetBytesPerS() != lane.raisedUnderBytesPerS
           || last.getMtu() != lane.account.link.mtu()) {
@@ -139,7 +140,7 @@ final class Granter {
             Lane.newBuilder()
                 .setLink(lane.account.name)
                 .setAddress(last == null ? address(flight, lane) : last.getAddress())
-                .setBytesPerS((double) lane.grantedBytesPerS)
+                .setBytesPerS(bytesPerS)
                 .setAllowanceBytes(lane.grantedAllowanceBytes)
                 .setMtu(lane.account.link.mtu())
                 .setBudgetBytesPerS(lane.raisedUnderBytesPerS)

@@ -75,6 +75,7 @@ public final class Leader {
   private final Prover prover;
   private final Granter granter;
   private final StopGate gate;
+  private final RightOfWay rightOfWay;
   private final Switchovers switchovers;
   private final Steering steering;
   private final Resolutions resolutions;
@@ -110,7 +111,8 @@ public final class Leader {
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
     gate = flights.gate();
-    switchovers = new Switchovers(ledger, outbox, leases, gate, toGrant, nowS);
+    rightOfWay = new RightOfWay(flights.undecided(), toGrant);
+    switchovers = new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, nowS);
     steering = new Steering(ledger, outbox, roll, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(roll, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
@@ -369,6 +371,7 @@ public final class Leader {
     if (!steeringWaits) {
       dueAtS = Math.min(dueAtS, switchovers.order(flights.undecided(), nowS));
     }
+    rightOfWay.review(nowS);
     if (needsLog) {
       prover.hurry(nowS);
     }
@@ -433,7 +436,7 @@ public final class Leader {
       return null;
     }
     double usableBytesPerS = leases.review(link -> rooms.getOrDefault(link, 0.0), nowS);
-    boolean mayAdmit = steering.mayAdmit() && !gate.isLargeGroupStopped(nowS);
+    boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken();
     return planner.ask(
         dispatcher -> dispatcher.steer(flights.undecided(), usableBytesPerS, mayAdmit, nowS));
   }

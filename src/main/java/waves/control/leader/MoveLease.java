@@ -28,6 +28,23 @@ final class MoveLease {
 
   double endsAtS = Session.LONG_AGO;
 
+  private boolean yielding;
+
+  /** Whether grants leave its rates out for now, though the book still holds them for it. */
+  boolean isYielding() {
+    return yielding;
+  }
+
+  /** Returns whether that is a change. */
+  boolean setYielding(boolean yields, double nowS) {
+    if (yields == yielding) {
+      return false;
+    }
+    yielding = yields;
+    lanes.forEach(lane -> lane.steadySinceS = nowS);
+    return true;
+  }
+
   @Nullable LaneLease lane(String link) {
     for (LaneLease lane : lanes) {
       if (lane.account.name.equals(link)) {

@@ -87,6 +87,7 @@ final class Receipts {
 
   private static boolean hasPlenty(Flight flight) {
     return flight.stage() == Stage.COPYING
+        && !flight.lease.isYielding()
         && flight.remainingBytes() > BUSY_S * flight.leasedBytesPerS();
   }
 

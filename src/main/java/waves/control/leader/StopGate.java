@@ -29,9 +29,6 @@ final class StopGate {
   /** A switchover that has taken this long is waiting for a failed node, and holds up nothing. */
   static final double STUCK_S = 0.5;
 
-  /** A switchover of this many VMs waits for the slowest of many hosts. */
-  private static final int LARGE_GROUP = 16;
-
   /** From a decision to a running guest. Anything slower was a fault, and says little. */
   private static final double SLOWEST_LANDING_S = 0.2;
 
@@ -63,7 +60,7 @@ final class StopGate {
     }
   }
 
-  private record Turn(double atS, double limitS, double copyS, int members, boolean filled) {}
+  private record Turn(double atS, double limitS, double copyS, boolean filled) {}
 
   private final Collection<Flight> undecided;
   private final LogSpeed log;
@@ -86,7 +83,7 @@ final class StopGate {
     if (!holds.isEmpty() || turns.size() >= window || isLogSlow(limitS, nowS)) {
       return false;
     }
-    var turn = new Turn(nowS, limitS, copyS, unit.size(), turns.size() + unit.size() >= window);
+    var turn = new Turn(nowS, limitS, copyS, turns.size() + unit.size() >= window);
     unit.forEach(flight -> turns.put(flight, turn));
     return true;
   }
@@ -140,19 +137,6 @@ final class StopGate {
   /** As {@link PauseBudget#copyS}, or shorter in step with {@link #giveUpS}. */
   double copyS(double limitS, double nowS) {
     return PauseBudget.copyS(limitS) * (giveUpS(limitS, nowS) / PauseBudget.giveUpS(limitS));
-  }
-
-  /**
-   * Whether a large group is stopped. Its hosts should not be given new moves to begin just then,
-   * since their handshakes would compete with its final copies and resumes.
-   */
-  boolean isLargeGroupStopped(double nowS) {
-    for (Map.Entry<Flight, Turn> turn : turns.entrySet()) {
-      if (turn.getValue().members >= LARGE_GROUP && !isOver(turn.getKey(), turn.getValue(), nowS)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether a guest has just been stopped, and its outcome is not yet in the log. */

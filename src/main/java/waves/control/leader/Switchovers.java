@@ -53,6 +53,7 @@ final class Switchovers {
   private final Outbox outbox;
   private final Leases leases;
   private final StopGate gate;
+  private final RightOfWay rightOfWay;
   private final Set<Session> toGrant;
   private final double rollCallEndsAtS;
   private @Nullable Encoding encoding;
@@ -63,12 +64,14 @@ final class Switchovers {
       Outbox outbox,
       Leases leases,
       StopGate gate,
+      RightOfWay rightOfWay,
       Set<Session> toGrant,
       double electedAtS) {
     this.ledger = ledger;
     this.outbox = outbox;
     this.leases = leases;
     this.gate = gate;
+    this.rightOfWay = rightOfWay;
     this.toGrant = toGrant;
     rollCallEndsAtS = electedAtS + ROLL_CALL_S;
   }
@@ -217,6 +220,7 @@ final class Switchovers {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
       toGrant.add(flight.sender);
     }
+    rightOfWay.stopping(unit, nowS);
     return nowS + allowedS;
   }
 
@@ -257,6 +261,7 @@ final class Switchovers {
               + Math.max(0, flight.dirtyBytesPerS() - bytesPerS) * ageS;
       if (flight.stage() != Stage.COPYING
           || !flight.able()
+          || flight.lease.isYielding()
           || !flight.near()
           || bytesPerS <= 0
           || leftBytes > bytesPerS * copyS
