@@ -19,6 +19,9 @@ public final class Directives {
   /** Samples to take. Either the order or its answer may be lost. */
   public final List<Sampling> samples = new ArrayList<>();
 
+  /** VMs of which a few pages are to be compressed. Not every hypervisor can answer. */
+  public final List<String> compressionSamples = new ArrayList<>();
+
   /** Split groups that should move back. */
   public final List<String> retreats = new ArrayList<>();
 

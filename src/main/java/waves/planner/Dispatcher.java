@@ -20,6 +20,8 @@ public interface Dispatcher {
 
   void sampled(String vm, double windowS, double dirtyBytes, double nowS);
 
+  default void sampledCompression(String vm, Compression compression, double nowS) {}
+
   void counted(LinkReading reading, double nowS);
 
   /** What migration may put on a link now. Asked before each {@link #steer}. */
@@ -48,6 +50,11 @@ public interface Dispatcher {
 
   /** What has been measured of a guest's writes, for another thread to gather. */
   Supplier<Map<String, Writes>> measured();
+
+  /** Likewise, how their memory compresses. */
+  default Supplier<Map<String, Compression>> measuredCompression() {
+    return Map::of;
+  }
 
   /** The share of guests' memory that first rounds have found empty. */
   default double emptyShare() {

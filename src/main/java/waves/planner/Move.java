@@ -1,5 +1,6 @@
 package waves.planner;
 
+import org.jspecify.annotations.Nullable;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -52,6 +53,18 @@ public interface Move {
 
   /** The rate that it is leased now, over all links. */
   double leasedBytesPerS();
+
+  /** Whether the site, the VM, both hosts and both agents allow compression. */
+  boolean mayCompress();
+
+  /** What its stream measured in the last second or so in which it compressed, if it ever has. */
+  @Nullable Compression compression();
+
+  /** The memory that has gone through its compressor so far. */
+  double compressorBytes();
+
+  /** Whether it carries less than its lease because its source's cores are busy. */
+  boolean shortOfCores();
 
   /** Whether a host or the path has gone quiet, so that a rate would be wasted on it. */
   boolean stalled();

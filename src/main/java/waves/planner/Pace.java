@@ -10,12 +10,26 @@ package waves.planner;
  *     group stops once that is true of every member, and each one's lease covers its final copy
  *     within {@link PauseBudget#copyS} of the tightest limit.
  * @param expectsThrottle a throttle is foreseen, which QEMU must know before the copy begins
+ * @param compress the source compresses what it sends, if {@link Move#mayCompress}. It may change
+ *     until the guest is told to stop.
  */
 public record Pace(
-    double bytesPerS, double throttle, double stopBelowBytes, boolean expectsThrottle) {
+    double bytesPerS,
+    double throttle,
+    double stopBelowBytes,
+    boolean expectsThrottle,
+    boolean compress) {
   public static final Pace PARKED = new Pace(0, 0, 0);
 
   public Pace(double bytesPerS, double throttle, double stopBelowBytes) {
     this(bytesPerS, throttle, stopBelowBytes, throttle > 0);
+  }
+
+  public Pace(double bytesPerS, double throttle, double stopBelowBytes, boolean expectsThrottle) {
+    this(bytesPerS, throttle, stopBelowBytes, expectsThrottle, false);
+  }
+
+  public Pace compressed(boolean wanted) {
+    return new Pace(bytesPerS, throttle, stopBelowBytes, expectsThrottle, wanted);
   }
 }

@@ -1,6 +1,7 @@
 package waves.world;
 
 import com.google.common.collect.Maps;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
 import waves.site.Evacuation;
@@ -30,7 +31,9 @@ record Shrink(int factor, long nowMs) {
         world.traffic(),
         world.faults().stream().map(fault -> fault.at(fault.atS() / factor)).toList(),
         world.counterRefreshS(),
-        world.defects().shrink(factor));
+        world.defects().shrink(factor),
+        Map.copyOf(
+            Maps.transformValues(world.memories(), steps -> steps.shrink(factor, same -> same))));
   }
 
   private Site of(Site site) {

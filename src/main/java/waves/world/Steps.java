@@ -33,6 +33,11 @@ public record Steps<T>(T initial, List<Change<T>> changes) {
     return passed < changes.size() ? changes.get(passed).atS() : Double.POSITIVE_INFINITY;
   }
 
+  /** The same, but what holds at time 0 has always held. */
+  Steps<T> heldFromTheStart() {
+    return new Steps<>(at(0), changes.subList(passed(0), changes.size()));
+  }
+
   Steps<T> shrink(int factor, UnaryOperator<T> smaller) {
     return new Steps<>(
         smaller.apply(initial),

@@ -20,6 +20,7 @@ import waves.site.Vm;
  * @param traffic what really flows between VMs
  * @param faults put in time order
  * @param counterRefreshS by link, how often its switch refreshes its counters; the others are live
+ * @param memories by VM, how its memory compresses; that of one that is left out does not
  */
 public record World(
     Site site,
@@ -28,8 +29,12 @@ public record World(
     List<Flow> traffic,
     List<Fault> faults,
     Map<String, Double> counterRefreshS,
-    Defects defects) {
-  /** With sound guests and hosts. */
+    Defects defects,
+    Map<String, Steps<GuestMemory>> memories) {
+  private static final Steps<GuestMemory> INCOMPRESSIBLE =
+      Steps.constant(GuestMemory.INCOMPRESSIBLE);
+
+  /** With sound guests and hosts, and memory that does not compress. */
   public World(
       Site site,
       Map<String, Steps<GuestLoad>> guests,
@@ -37,7 +42,7 @@ public record World(
       List<Flow> traffic,
       List<Fault> faults,
       Map<String, Double> counterRefreshS) {
-    this(site, guests, links, traffic, faults, counterRefreshS, Defects.NONE);
+    this(site, guests, links, traffic, faults, counterRefreshS, Defects.NONE, Map.of());
   }
 
   public World {
@@ -76,20 +81,32 @@ public record World(
     return requireNonNull(guests.get(vm), vm);
   }
 
+  public Steps<GuestMemory> memory(String vm) {
+    return memories.getOrDefault(vm, INCOMPRESSIBLE);
+  }
+
+  public GuestMemory memory(String vm, double atS) {
+    return memory(vm).at(atS);
+  }
+
   public Steps<LinkLoad> link(String name) {
     return requireNonNull(links.get(name), name);
   }
 
   public World withSite(Site other) {
-    return new World(other, guests, links, traffic, faults, counterRefreshS, defects);
+    return new World(other, guests, links, traffic, faults, counterRefreshS, defects, memories);
   }
 
   public World withFaults(List<Fault> others) {
-    return new World(site, guests, links, traffic, others, counterRefreshS, defects);
+    return new World(site, guests, links, traffic, others, counterRefreshS, defects, memories);
   }
 
   public World withDefects(Defects others) {
-    return new World(site, guests, links, traffic, faults, counterRefreshS, others);
+    return new World(site, guests, links, traffic, faults, counterRefreshS, others, memories);
+  }
+
+  public World withMemories(Map<String, Steps<GuestMemory>> others) {
+    return new World(site, guests, links, traffic, faults, counterRefreshS, defects, others);
   }
 
   /** The chatter on each link between the two halls: the total, spread by capacity. */

@@ -30,9 +30,11 @@ import waves.world.Steps.Change;
 public final class WorldReader {
   static final Table GUESTS =
       new Table(List.of("vm", "at_s", "dirty_mb_s"), List.of("hot_gib", "tail_mb_s"));
+  static final Table MEMORY = new Table(List.of("vm", "packed", "core_mb_s"), List.of("at_s"));
   static final Table LINKS = new Table(List.of("link", "at_s", "gbps", "tenant_gbps"), List.of());
   static final Table COUNTERS = new Table(List.of("link", "refresh_s"), List.of());
 
+  private static final double LEAST_PACKED = 0.001;
   private static final double LEAST_REFRESH_S = 0.01;
   private static final double MOST_REFRESH_S = 3600;
 
@@ -57,6 +59,16 @@ public final class WorldReader {
             Maps.uniqueIndex(site.vms(), Vm::name),
             GuestLoad::guessed,
             this::guestLoad);
+    Map<String, Steps<GuestMemory>> memories =
+        new HashMap<>(
+            steps(
+                MEMORY,
+                lab.resolve("memory.csv"),
+                Maps.uniqueIndex(site.vms(), Vm::name),
+                _ -> GuestMemory.INCOMPRESSIBLE,
+                (row, _) -> guestMemory(row)));
+    memories.values().removeIf(steps -> steps.changes().isEmpty());
+    memories.replaceAll((_, steps) -> steps.heldFromTheStart());
     var links =
         steps(
             LINKS,
@@ -77,7 +89,7 @@ public final class WorldReader {
     Defects defects =
         Files.exists(defectFile) ? Defects.read(defectFile, site, problems) : Defects.NONE;
     problems.throwIfAny();
-    return new World(site, guests, links, traffic, faults, refreshS, defects);
+    return new World(site, guests, links, traffic, faults, refreshS, defects, memories);
   }
 
   private Map<String, Double> counters(Path file, Set<String> links) throws IOException {
@@ -121,9 +133,13 @@ public final class WorldReader {
             if (owner == null) {
               problems.unknown(row.place(), column, name, owners.keySet());
             } else {
+              double atS =
+                  table.required().contains("at_s") || !row.text("at_s").isEmpty()
+                      ? row.number("at_s")
+                      : 0;
               changes
                   .computeIfAbsent(name, _ -> new ArrayList<>())
-                  .add(new Change<>(row.number("at_s"), parser.apply(row, owner)));
+                  .add(new Change<>(atS, parser.apply(row, owner)));
             }
           });
     }
@@ -138,6 +154,18 @@ public final class WorldReader {
     double tail = row.text("tail_mb_s").isEmpty() ? 0 : amount(row, "tail_mb_s");
     return new GuestLoad(
         amount(row, "dirty_mb_s") * MB, Math.min(hotBytes, vm.memoryBytes()), tail * MB);
+  }
+
+  private GuestMemory guestMemory(Row row) {
+    double packed = row.number("packed");
+    double coreMbS = row.number("core_mb_s");
+    if (packed < LEAST_PACKED || packed > 1) {
+      problems.add(row.place(), "packed must be from 0.001 to 1");
+    }
+    if (coreMbS < 1 || coreMbS > 1e6) {
+      problems.add(row.place(), "core_mb_s must be from 1 to 1000000");
+    }
+    return new GuestMemory(packed, coreMbS * MB);
   }
 
   private LinkLoad linkLoad(Row row) {

@@ -38,6 +38,15 @@ public final class WorldWriter {
         lab.resolve("links.csv"),
         world.links(),
         load -> List.of(load.bytesPerS() / GBPS, load.tenantBytesPerS() / GBPS));
+    if (world.memories().isEmpty()) {
+      Files.deleteIfExists(lab.resolve("memory.csv"));
+    } else {
+      write(
+          WorldReader.MEMORY,
+          lab.resolve("memory.csv"),
+          new TreeMap<>(world.memories()),
+          memory -> List.of(memory.packed(), memory.coreBytesPerS() / MB));
+    }
     if (world.traffic().equals(world.site().traffic())) {
       Files.deleteIfExists(lab.resolve("traffic.csv"));
     } else {
@@ -73,8 +82,9 @@ public final class WorldWriter {
         changes.addFirst(new Change<>(0, steps.initial()));
       }
       for (Change<T> change : changes) {
-        List<Object> row = new ArrayList<>(List.of(name, change.atS()));
+        List<Object> row = new ArrayList<>(List.of(name));
         row.addAll(figures.apply(change.value()));
+        row.add(table.required().contains("at_s") ? 1 : row.size(), change.atS());
         rows.add(row);
       }
     });

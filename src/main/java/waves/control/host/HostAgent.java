@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
+import waves.control.proto.Compressibility;
+import waves.control.proto.CompressionSampled;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -32,6 +34,7 @@ public final class HostAgent {
   private final Sides sides;
   private final Map<String, String> samplers = new HashMap<>();
   private Join join;
+  private double migrationCores = Double.NaN;
   private double joinAtS = Side.NEVER;
   private double wakeAtS = Side.NEVER;
   private @Nullable Member member;
@@ -110,6 +113,11 @@ public final class HostAgent {
         sample(scheduler, message.getSample());
         return;
       }
+      case SAMPLE_COMPRESSION -> {
+        samplers.put(message.getSampleCompression().getVm(), scheduler);
+        effects.sampleCompression(message.getSampleCompression().getVm());
+        return;
+      }
       case BODY_NOT_SET -> {}
     }
     advance(nowS);
@@ -170,6 +178,10 @@ public final class HostAgent {
       effects.refusedGrant(scheduler, why);
     } else if (self.reporter().accept(scheduler, grant, nowS)) {
       self.census().granted(grant, nowS);
+      if (grant.hasMigrationCores() && grant.getMigrationCores() != migrationCores) {
+        migrationCores = grant.getMigrationCores();
+        effects.migrationCores(migrationCores);
+      }
       for (Side side : sides.all()) {
         if (side instanceof Source source
             && source.meter.hear(grant, nowS)
@@ -201,6 +213,19 @@ public final class HostAgent {
       Sampled.Builder sampled =
           Sampled.newBuilder().setVm(vm).setWindowS(windowS).setDirtyBytes(dirtyBytes);
       effects.send(scheduler, ToScheduler.newBuilder().setSampled(sampled).build());
+    }
+  }
+
+  /** Of the pages sampled, this share was left, and one core compressed this much a second. */
+  public void sampledCompression(String vm, double packed, double coreBytesPerS) {
+    String scheduler = samplers.get(vm);
+    if (scheduler != null) {
+      CompressionSampled.Builder sampled =
+          CompressionSampled.newBuilder()
+              .setVm(vm)
+              .setCompressibility(
+                  Compressibility.newBuilder().setPacked(packed).setCoreBytesPerS(coreBytesPerS));
+      effects.send(scheduler, ToScheduler.newBuilder().setCompressionSampled(sampled).build());
     }
   }
 

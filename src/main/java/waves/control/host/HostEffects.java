@@ -36,6 +36,15 @@ public interface HostEffects {
   /** Answered by {@link HostAgent#sampled}, or not at all. It does not hold up other commands. */
   void sample(String vm, double windowS);
 
+  /** Compresses a few pages. Answered by {@link HostAgent#sampledCompression}, or not at all. */
+  default void sampleCompression(String vm) {}
+
+  /** The cores that all streams to and from this host may spend on compression from now on. */
+  default void migrationCores(double cores) {}
+
+  /** Whether a source compresses what it sends from now on. It starts raw. */
+  default void compress(Attempt attempt, boolean compress) {}
+
   /**
    * Replaces a source's lanes, opening and closing connections to match. By the time that it
    * returns, no byte is sent on the old terms. At {@code untilS} the lanes stop by themselves.

@@ -86,7 +86,8 @@ abstract sealed class Side permits Source, Destination {
         .setAttempt(attempt.getId())
         .setStep(step)
         .setOutcome(outcome)
-        .setFailure(failure);
+        .setFailure(failure)
+        .setCanCompress(true);
   }
 
   /** Gives the next command that the step and the outcome call for, if there is one. */

@@ -41,6 +41,9 @@ final class Source extends Side {
 
   final Meter meter;
 
+  private final CompressionMeter compression = new CompressionMeter();
+  private boolean compressing;
+
   private Progress progress = Progress.getDefaultInstance();
   private double progressAtS = Double.NEGATIVE_INFINITY;
   private Grant progressGrant = Grant.getDefaultInstance();
@@ -81,6 +84,10 @@ final class Source extends Side {
     owedUntilS = effects.lease(attempt, lanes, leaseUntilS);
     if (nowS >= leaseUntilS) {
       return changed;
+    }
+    if (order.getCompress() != compressing && step != Step.STOPPED) {
+      compressing = order.getCompress();
+      effects.compress(attempt, compressing);
     }
     if (step == Step.ASSIGNED && order.getCopy()) {
       step = Step.COPYING;
@@ -141,6 +148,7 @@ final class Source extends Side {
     progress = news;
     progressAtS = nowS;
     progressGrant = polledGrant;
+    compression.hear(news, nowS);
     if (streaming() && nowS >= leaseUntilS) {
       closeStalledLanes();
     }
@@ -311,7 +319,8 @@ final class Source extends Side {
     if (left <= nearBytes) {
       return URGENT_REPORT_S;
     }
-    return Math.clamp((left - NEAR_AIM * nearBytes) / bytesPerS, leastPollS, Timing.REPORT_S);
+    double memoryBytesPerS = compressing ? bytesPerS / compression.packed() : bytesPerS;
+    return Math.clamp((left - NEAR_AIM * nearBytes) / memoryBytesPerS, leastPollS, Timing.REPORT_S);
   }
 
   @Override
@@ -320,6 +329,7 @@ final class Source extends Side {
         super.report(nowS)
             .setStreamClosed(streamClosed)
             .setOverran(overran)
+            .setCompressing(compressing)
             .setOwesRate(nowS < owedUntilS);
     meter.report(report, outcome != Outcome.LANDED, nowS);
     if (progressAtS > Double.NEGATIVE_INFINITY) {
@@ -328,6 +338,9 @@ final class Source extends Side {
           .setProgressAgeS(nowS - progressAtS)
           .setProgressTerm(progressGrant.getTerm())
           .setProgressGrantSeq(progressGrant.getSeq());
+    }
+    if (compression.hasMeasured()) {
+      report.setCompressibility(compression.figures());
     }
     if (stoppedAtS < NEVER) {
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);

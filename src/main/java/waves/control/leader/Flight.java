@@ -1,11 +1,13 @@
 package waves.control.leader;
 
+import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
+import waves.planner.Compression;
 import waves.planner.Move;
 import waves.planner.Pace;
 import waves.planner.PauseBudget;
@@ -36,6 +38,9 @@ final class Flight implements Move {
   final Throughput throughput = new Throughput();
 
   Pace pace = Pace.PARKED;
+
+  /** The inventory allows its memory to be compressed, and gives both hosts cores for that. */
+  boolean compressionAllowed = true;
 
   /** The operator has paused it. */
   boolean held;
@@ -127,9 +132,27 @@ final class Flight implements Move {
     return throughput.likelyBytesPerS(leasedBytesPerS());
   }
 
+  /** Whether its source is told to compress. */
+  boolean compresses() {
+    return pace.compress() && mayCompress();
+  }
+
+  /**
+   * The memory that so many bytes a second carry. Compression counts only once it has been
+   * measured, and for no more than the hypervisor can hand over.
+   */
+  double memoryBytesPerS(double bytesPerS) {
+    return compresses()
+            && reports.source().getCompressing()
+            && compression() instanceof Compression measured
+        ? Math.min(bytesPerS / measured.packed(), lease.streamLimitBytesPerS())
+        : bytesPerS;
+  }
+
   /** By how much what is left shrinks while a report travels here, and the order to stop back. */
   double leadBytes() {
-    return Math.max(0, likelyBytesPerS() - dirtyBytesPerS()) * sender.roundTrip.seconds();
+    return Math.max(0, memoryBytesPerS(likelyBytesPerS()) - dirtyBytesPerS())
+        * sender.roundTrip.seconds();
   }
 
   Distances distances() {
@@ -147,7 +170,8 @@ final class Flight implements Move {
   double markBytes() {
     double bytes =
         sweepS() > 0 && commitsAlone()
-            ? Math.min(pace.stopBelowBytes(), PauseBudget.EARLY_COPY_S * pace.bytesPerS())
+            ? Math.min(
+                pace.stopBelowBytes(), PauseBudget.EARLY_COPY_S * memoryBytesPerS(pace.bytesPerS()))
             : pace.stopBelowBytes();
     return bytes > 0 ? bytes + leadBytes() : 0;
   }
@@ -262,6 +286,26 @@ final class Flight implements Move {
   @Override
   public double leasedBytesPerS() {
     return lease.bytesPerS();
+  }
+
+  @Override
+  public boolean mayCompress() {
+    return compressionAllowed && reports.bothCanCompress();
+  }
+
+  @Override
+  public @Nullable Compression compression() {
+    return reports.compression();
+  }
+
+  @Override
+  public double compressorBytes() {
+    return reports.progress().getCompressorInBytes();
+  }
+
+  @Override
+  public boolean shortOfCores() {
+    return reports.progress().getShortOfCores();
   }
 
   @Override

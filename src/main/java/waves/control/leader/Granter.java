@@ -94,6 +94,7 @@ final class Granter {
     if (stateLanes(flight)
         || last.getAttempt() != flight.attempt()
         || last.getCopy() != copy
+        || last.getCompress() != flight.compresses()
         || last.getThrottle() != throttle
         || last.getExpectsThrottle() != flight.pace.expectsThrottle()
         || last.getNearBytes() != flight.markBytes()
@@ -102,6 +103,7 @@ final class Granter {
           Order.newBuilder()
               .setAttempt(flight.attempt())
               .setCopy(copy)
+              .setCompress(flight.compresses())
               .setThrottle(throttle)
               .setExpectsThrottle(flight.pace.expectsThrottle())
               .setNearBytes(flight.markBytes())

@@ -22,12 +22,14 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.CompressionSampled;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.control.proto.Report;
 import waves.control.proto.Sampled;
 import waves.control.proto.ToScheduler;
+import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.Dispatcher.Ending;
@@ -234,6 +236,7 @@ public final class Leader {
       case REPORT -> reported(roll.session(host), message.getReport(), nowS);
       case LISTING -> roll.listed(host, message.getListing());
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
+      case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case BODY_NOT_SET -> {}
     }
   }
@@ -252,11 +255,22 @@ public final class Leader {
   }
 
   private void sampled(String host, Sampled sampled, double nowS) {
-    Tracked vm = ledger.hasInventory() ? ledger.fleet().find(sampled.getVm()) : null;
-    if (vm != null && vm.present() && vm.host().name().equals(host)) {
+    if (owns(host, sampled.getVm())) {
       planner.tell(dispatcher ->
           dispatcher.sampled(sampled.getVm(), sampled.getWindowS(), sampled.getDirtyBytes(), nowS));
     }
+  }
+
+  private void sampled(String host, CompressionSampled sampled, double nowS) {
+    if (owns(host, sampled.getVm())
+        && Reports.compression(sampled.getCompressibility()) instanceof Compression measured) {
+      planner.tell(dispatcher -> dispatcher.sampledCompression(sampled.getVm(), measured, nowS));
+    }
+  }
+
+  private boolean owns(String host, String vm) {
+    Tracked tracked = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
+    return tracked != null && tracked.present() && tracked.host().name().equals(host);
   }
 
   public void counted(LinkReading reading, double nowS) {

@@ -45,6 +45,11 @@ final class MoveLease {
     return true;
   }
 
+  /** The most memory that a hypervisor hands over for one guest. */
+  double streamLimitBytesPerS() {
+    return (double) gauges.getFirst().limitBytesPerS;
+  }
+
   @Nullable LaneLease lane(String link) {
     for (LaneLease lane : lanes) {
       if (lane.account.name.equals(link)) {

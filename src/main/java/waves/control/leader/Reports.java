@@ -1,8 +1,11 @@
 package waves.control.leader;
 
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Compressibility;
 import waves.control.proto.Progress;
 import waves.control.proto.Step;
+import waves.planner.Compression;
 
 /** The latest that an attempt's two hosts have said of it to this leader. */
 final class Reports {
@@ -15,6 +18,7 @@ final class Reports {
   private Step destinationStep = Step.ASSIGNED;
   private int round;
   private double remainingBytes;
+  private @Nullable Compression compression;
 
   Reports(double nowS) {
     measuredAtS = nowS;
@@ -24,11 +28,21 @@ final class Reports {
     return step == Step.STOPPED || step == Step.READY;
   }
 
+  /** An agent's figures, or null if they are missing or cannot be true. */
+  static @Nullable Compression compression(Compressibility figures) {
+    double packed = figures.getPacked();
+    double coreBytesPerS = figures.getCoreBytesPerS();
+    return packed > 0 && coreBytesPerS > 0 && Double.isFinite(packed + coreBytesPerS)
+        ? new Compression(packed, coreBytesPerS)
+        : null;
+  }
+
   void hearSource(AttemptReport report, double nowS) {
     source = report;
     sourceStep = report.getStep();
     round = report.getProgress().getRound();
     remainingBytes = report.getProgress().getRemainingBytes();
+    compression = compression(report.getCompressibility());
     measuredAtS = nowS - report.getProgressAgeS();
   }
 
@@ -84,5 +98,13 @@ final class Reports {
 
   double remainingBytes() {
     return remainingBytes;
+  }
+
+  @Nullable Compression compression() {
+    return compression;
+  }
+
+  boolean bothCanCompress() {
+    return source.getCanCompress() && destination.getCanCompress();
   }
 }

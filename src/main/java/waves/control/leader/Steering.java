@@ -10,6 +10,7 @@ import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Entry;
 import waves.control.proto.Sample;
+import waves.control.proto.SampleCompression;
 import waves.control.proto.ToAgent;
 import waves.planner.Directives;
 import waves.planner.Pace;
@@ -63,6 +64,7 @@ final class Steering {
     abortHeldBack();
     admit(directives.admissions, holding);
     directives.samples.forEach(this::sample);
+    directives.compressionSamples.forEach(this::sampleCompression);
     for (String group : directives.retreats) {
       if (retreating.add(group)) {
         outbox.submit(Entry.newBuilder().setRetreat(group), (_, _) -> retreating.remove(group));
@@ -89,8 +91,10 @@ final class Steering {
       return;
     }
     Pace before = flight.pace;
-    flight.pace = pace;
+    // The order to stop was reckoned with the encoding then in force.
+    flight.pace = flight.isSwitching() ? pace.compressed(before.compress()) : pace;
     if (pace.throttle() != before.throttle()
+        || flight.pace.compress() != before.compress()
         || pace.stopBelowBytes() > 2 * before.stopBelowBytes()) {
       toGrant.add(flight.sender);
     }
@@ -125,6 +129,15 @@ final class Steering {
       Sample.Builder sample =
           Sample.newBuilder().setVm(sampling.vm()).setWindowS(sampling.windowS());
       effects.send(tracked.host().name(), ToAgent.newBuilder().setSample(sample).build());
+    }
+  }
+
+  private void sampleCompression(String vm) {
+    Tracked tracked = ledger.fleet().find(vm);
+    if (tracked != null) {
+      SampleCompression.Builder sample = SampleCompression.newBuilder().setVm(vm);
+      effects.send(
+          tracked.host().name(), ToAgent.newBuilder().setSampleCompression(sample).build());
     }
   }
 }

@@ -235,7 +235,8 @@ final class Switchovers {
       Site site = ledger.fleet().site();
       encoding = Encoding.of(ledger.assumesMtu() ? site.withAssumedMtu() : site);
     }
-    return encoding.memory(new WireRate(flight.likelyBytesPerS())).bytesPerS();
+    return flight.memoryBytesPerS(
+        encoding.memory(new WireRate(flight.likelyBytesPerS())).bytesPerS());
   }
 
   private void defer(List<Flight> unit, boolean logIsSlow, double nowS) {
