@@ -6,6 +6,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
 
@@ -37,6 +38,7 @@ final class Figures {
     double floorS = night.world.floorS();
     boolean hasFloor = Double.isFinite(floorS) && floorS > 0;
     double endS = night.endS;
+    double linkBytes = linkBytes();
     long startMs =
         Math.round(
             Math.max(night.startS, night.steering.startS().most(night.startS, night.startS))
@@ -57,6 +59,8 @@ final class Figures {
         moved > 0 && timeS > deadlineS,
         moved == 0 ? null : round(sentBytes / movedBytes, 4),
         round(sentBytes / 1e9, 2),
+        moved == 0 ? null : round(linkBytes / movedBytes, 4),
+        round(linkBytes / 1e9, 2),
         pauseMs(50),
         pauseMs(99),
         pauseMs(100),
@@ -112,6 +116,13 @@ final class Figures {
     return pausesMs.isEmpty()
         ? 0
         : round(Quantiles.percentiles().index(percentile).compute(pausesMs), 1);
+  }
+
+  private double linkBytes() {
+    return night.links.stream()
+        .flatMap(link -> Stream.of(link.forth(), link.back()))
+        .mapToDouble(traffic -> traffic.bytes(night.startS, night.endS))
+        .sum();
   }
 
   private double chatterBytes() {

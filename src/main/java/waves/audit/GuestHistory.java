@@ -65,6 +65,9 @@ public final class GuestHistory {
     }
   }
 
+  /** One attempt's copy out of a host, which gave out this much memory. */
+  record Transfer(double fromS, double toS, String host, double bytes) {}
+
   record Throttle(double fromS, double toS, double throttle) {}
 
   /** The time that a cluster has to notice a new guest. Agents list theirs every 20 s. */
@@ -75,6 +78,7 @@ public final class GuestHistory {
   private final Map<String, Stay> openStays = new HashMap<>();
   private Event.@Nullable Throttled throttled;
   private @Nullable Double firstSentS;
+  private double sendingSinceS = Double.NEGATIVE_INFINITY;
   private int life;
 
   /** In the order of cause. */
@@ -87,6 +91,7 @@ public final class GuestHistory {
 
   final List<Pause> pauses = new ArrayList<>();
   final List<Throttle> throttles = new ArrayList<>();
+  final List<Transfer> transfers = new ArrayList<>();
   final List<Event.Receiving> receivings = new ArrayList<>();
   final List<Event.StatusRead> reads = new ArrayList<>();
   double sentBytes;
@@ -211,9 +216,11 @@ public final class GuestHistory {
       case Event.Sending _ -> {
         firstSentS = attempts == 0 ? Double.valueOf(event.atS()) : firstSentS;
         attempts++;
+        sendingSinceS = event.atS();
       }
       case Event.Sent sent -> {
         sentBytes += sent.bytes();
+        transfers.add(new Transfer(sendingSinceS, sent.atS(), sent.host(), sent.bytes()));
         endThrottle(event.atS());
       }
       case Event.StatusRead read -> {

@@ -41,6 +41,10 @@ public final class Night {
   final Map<String, List<GuestHistory>> groups = new LinkedHashMap<>();
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
+
+  /** By the host that was dialled. */
+  final ListMultimap<String, Event.Relayed> connections = ArrayListMultimap.create();
+
   final List<Event.Request> requests;
   final boolean acknowledged;
 
@@ -211,6 +215,7 @@ public final class Night {
       case Event.Arrived e -> linkEvents.put(e.link(), e);
       case Event.Flowing e -> linkEvents.put(e.link(), e);
       case Event.LinkLoad e -> linkEvents.put(e.link(), e);
+      case Event.Relayed e -> connections.put(e.to(), e);
       case Event.Request request when request.action() == Action.HALLS -> {}
       case Event.Run _, Event.Request _ -> interventions.add(event);
       case Event.FaultBegan fault -> {

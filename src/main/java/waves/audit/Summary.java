@@ -13,7 +13,8 @@ import waves.site.Json;
  * @param blocked every VM that is still in the hall
  * @param floorS none where the links can never carry the hall
  * @param late whether the last switchover came after the deadline
- * @param bytesRatio none where nothing moved
+ * @param bytesRatio memory sent over memory moved; none where nothing moved
+ * @param linkRatio likewise for the bytes on the links
  * @param longPauses pauses past their limit, whether or not a fault explains them
  * @param bytesPerRealByte the lab's scale, or 0 in a simulation
  * @param findings the grounds for each verdict other than held
@@ -28,6 +29,8 @@ public record Summary(
     boolean late,
     @Nullable Double bytesRatio,
     double sentGb,
+    @Nullable Double linkRatio,
+    double linkGb,
     double p50PauseMs,
     double p99PauseMs,
     double longestPauseMs,

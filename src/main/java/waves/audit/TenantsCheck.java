@@ -2,7 +2,10 @@ package waves.audit;
 
 import waves.site.Units;
 
-/** Migration stays within each link's room, and no guest is throttled past its limit. */
+/**
+ * Migration stays within each link's room, and no guest is throttled past its limit, or compressed
+ * where that is forbidden.
+ */
 final class TenantsCheck {
   private static final double STEP_S = 0.25;
 
@@ -24,6 +27,7 @@ final class TenantsCheck {
       }
     }
     night.guests().forEach(guest -> checkThrottles(night, guest, findings));
+    night.guests().forEach(guest -> CompressionCheck.check(night, guest, findings));
     return findings;
   }
 

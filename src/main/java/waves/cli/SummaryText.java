@@ -29,7 +29,8 @@ final class SummaryText {
     String sent =
         s.bytesRatio() == null
             ? "%,.1f GB, and nothing landed".formatted(s.sentGb())
-            : "%.3f times their memory".formatted(s.bytesRatio());
+            : "%.3f times their memory, as %.3f on the links"
+                .formatted(s.bytesRatio(), s.linkRatio());
     out.printf(
         "  sent     %s; at most %d moves at once; %d aborted%n", sent, s.peakMoves(), s.aborts());
     out.printf(

@@ -54,6 +54,12 @@ public interface Move {
   /** The rate that it is leased now, over all links. */
   double leasedBytesPerS();
 
+  /** The memory that its lease is enough for, as far as its compression has been measured. */
+  double memoryBytesPerS();
+
+  /** What it has put on the links so far. */
+  double wireBytes();
+
   /** Whether the site, the VM, both hosts and both agents allow compression. */
   boolean mayCompress();
 

@@ -7,13 +7,11 @@ import java.util.List;
 /** Holds a slow host's streams to a share of what it could send and take, alone and together. */
 final class Brake {
   private final double hostBytesPerS;
-  private final double streamBytesPerS;
   private final List<Double> shares = new ArrayList<>();
   private final List<Stream> streams = new ArrayList<>();
 
-  Brake(double hostBytesPerS, double streamBytesPerS) {
+  Brake(double hostBytesPerS) {
     this.hostBytesPerS = hostBytesPerS;
-    this.streamBytesPerS = streamBytesPerS;
   }
 
   void apply(double share) {
@@ -43,11 +41,14 @@ final class Brake {
       return Double.POSITIVE_INFINITY;
     }
     double share = Collections.min(shares);
-    double alone = share * streamBytesPerS;
     double all = 0;
     for (Stream each : streams) {
-      all += Math.min(alone, each.offeredBytesPerS());
+      all += aloneBytesPerS(each, share);
     }
-    return Math.min(alone, stream.offeredBytesPerS()) * Math.min(1, share * hostBytesPerS / all);
+    return aloneBytesPerS(stream, share) * Math.min(1, share * hostBytesPerS / all);
+  }
+
+  private static double aloneBytesPerS(Stream stream, double share) {
+    return Math.min(share * stream.topBytesPerS(), stream.offeredBytesPerS());
   }
 }

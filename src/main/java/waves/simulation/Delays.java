@@ -19,6 +19,9 @@ final class Delays {
   /** A command to a hypervisor, or its answer. */
   static final double COMMAND_S = 0.0005;
 
+  /** Reading a few pages of a guest, and compressing them. */
+  static final double COMPRESSION_SAMPLE_S = 0.02;
+
   /** A lane's connection and TLS handshake, besides the wait for its tokens. */
   static final double LANE_OPENING_S = 0.02;
 

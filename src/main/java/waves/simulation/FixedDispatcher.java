@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.Compression;
 import waves.planner.Destinations;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
@@ -30,11 +31,13 @@ import waves.planner.room.Rooms;
 import waves.site.Host;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.world.GuestMemory;
 
 /**
  * The baseline: a fixed number of moves at once, two from a host at most, which share the room
- * evenly and throttle as QEMU's auto-converge does. It knows no groups, so each VM commits alone.
- * It has the same placement, counters, leases and protocol as the real policy.
+ * evenly and throttle as QEMU's auto-converge does. It compresses all that may be. It knows no
+ * groups, so each VM commits alone. It has the same placement, counters, leases and protocol as the
+ * real policy.
  */
 final class FixedDispatcher implements Dispatcher {
   private static final int MOST_FROM_A_HOST = 2;
@@ -158,9 +161,10 @@ final class FixedDispatcher implements Dispatcher {
           Math.clamp(leftBytesPerS / (active.size() - i), 0, active.get(i).mostBytesPerS());
       leftBytesPerS -= rate;
       AutoConverge copy = copies.computeIfAbsent(vm.name(), _ -> new AutoConverge(nowS));
-      double stopBelowBytes = move.leasedBytesPerS() * PauseBudget.copyS(vm.maxDowntimeS());
+      double stopBelowBytes = move.memoryBytesPerS() * PauseBudget.copyS(vm.maxDowntimeS());
       directives.paces.put(
-          move.attempt(), new Pace(rate, copy.throttle(move, nowS), stopBelowBytes));
+          move.attempt(),
+          new Pace(rate, copy.throttle(move, nowS), stopBelowBytes).compressed(true));
       if (nowS - copy.beganS > GIVE_UP_S_PER_GIB * Math.max(1, vm.memoryBytes() / Units.GIB)) {
         directives.aborts.put(move.attempt(), GAVE_UP);
       }
@@ -169,10 +173,21 @@ final class FixedDispatcher implements Dispatcher {
 
   private double mostBytesPerS(Move move, Map<String, Integer> perHost) {
     double most = estate.inventory().limits().streamBytesPerS();
+    if (move.mayCompress() && move.compression() instanceof Compression measured) {
+      double cores =
+          Math.min(
+              coresEach(move.source(), perHost),
+              GuestMemory.DECOMPRESSION_SPEEDUP * coresEach(move.destination(), perHost));
+      most = measured.packed() * Math.min(most, cores * measured.coreBytesPerS());
+    }
     for (Host host : List.of(move.source(), move.destination())) {
       most = Math.min(most, host.migrationBytesPerS() / perHost.getOrDefault(host.name(), 1));
     }
     return most;
+  }
+
+  private static double coresEach(Host host, Map<String, Integer> perHost) {
+    return host.migrationCores() / perHost.getOrDefault(host.name(), 1);
   }
 
   @Override
@@ -225,7 +240,7 @@ final class FixedDispatcher implements Dispatcher {
       if (move.round() > judgedRound && nowS - judgedS >= LEAST_PERIOD_S) {
         judgedRound = move.round();
         judgedS = nowS;
-        if (move.dirtyBytesPerS() > TRIGGER * move.leasedBytesPerS() && ++strikes % 2 == 0) {
+        if (move.dirtyBytesPerS() > TRIGGER * move.memoryBytesPerS() && ++strikes % 2 == 0) {
           throttle = throttle == 0 ? FIRST_THROTTLE : throttle + THROTTLE_STEP;
         }
       }

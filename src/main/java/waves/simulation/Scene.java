@@ -42,7 +42,12 @@ final class Scene {
 
   /** Runs the work once {@link #nightS} has reached the given time. */
   void atNight(double nightS, Runnable work) {
-    agenda.at(Math.nextUp(zeroS + nightS), work);
+    agenda.at(whenNightIs(nightS), work);
+  }
+
+  /** The time by which {@link #nightS} has reached this one. */
+  double whenNightIs(double nightS) {
+    return Math.nextUp(zeroS + nightS);
   }
 
   boolean has(Defects.Kind defect, String target) {

@@ -32,6 +32,10 @@ final class Schedule {
     row(vm, "rate", "", link, decimal(bytesPerS / Units.MB, 4), "");
   }
 
+  void compress(String vm, boolean compress) {
+    row(vm, compress ? "compress" : "raw", "", "", "", "");
+  }
+
   void throttle(String vm, double throttle) {
     row(vm, "throttle", "", "", "", Double.toString(throttle * 100));
   }

@@ -22,15 +22,20 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.site.Host;
 import waves.world.Fault;
+import waves.world.GuestMemory;
 
 /** A host: the production agent, and its effects on a modelled hypervisor and modelled streams. */
 final class SimulatedHost implements HostEffects, Node.Program {
   /** The standard error of a hypervisor's sample of dirty pages. */
   private static final double SAMPLE_ERROR = 0.02;
 
+  /** The same for how a few pages compress, since they stand for all of a guest's memory. */
+  private static final double COMPRESSION_SAMPLE_ERROR = 0.05;
+
   final Node node;
   final Hypervisor hypervisor;
   final Brake brake;
+  final Cores cores;
 
   final List<Line> lines = new ArrayList<>();
 
@@ -46,7 +51,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
     this.halls = halls;
     scene = halls.scene;
     hypervisor = new Hypervisor(halls, host, this::rouse);
-    brake = new Brake(host.migrationBytesPerS(), scene.world.site().limits().streamBytesPerS());
+    brake = new Brake(host.migrationBytesPerS());
+    cores = new Cores(this, host.migrationCores());
     node = new Node(host.name(), host.hall(), scene, this);
   }
 
@@ -192,6 +198,26 @@ final class SimulatedHost implements HostEffects, Node.Program {
             tell(agent -> agent.sampled(vm, windowS, bytes, node.nowS()));
           }
         });
+  }
+
+  @Override
+  public void sampleCompression(String vm) {
+    tell(
+        Delays.COMPRESSION_SAMPLE_S,
+        agent -> {
+          if (hypervisor.condition(vm) == GuestState.RUNNING) {
+            GuestMemory memory = scene.world.memory(vm, scene.nightS());
+            // Where nothing compresses, no choice of pages says otherwise.
+            double error = scene.random.nextGaussian(0, COMPRESSION_SAMPLE_ERROR);
+            double packed = memory.packed() * (1 + error * (1 - memory.packed()));
+            agent.sampledCompression(vm, packed, memory.coreBytesPerS() * (1 - error));
+          }
+        });
+  }
+
+  @Override
+  public void compress(Attempt attempt, boolean compress) {
+    stream(attempt).compress(compress);
   }
 
   @Override

@@ -18,6 +18,7 @@ final class SimulatedLane {
   final Stream stream;
   final Wire wire;
   final String link;
+  final double madeAtS;
 
   /** TCP, TLS, and the answer to its opening. */
   private static final int OPENING_ROUND_TRIPS = 3;
@@ -51,7 +52,9 @@ final class SimulatedLane {
   /** The rate that the schedule last gave. */
   double shownBytesPerS;
 
-  SimulatedLane(Stream stream, Wire wire, String link, int scale, double earlierLanesBytes) {
+  SimulatedLane(
+      Stream stream, Wire wire, String link, int scale, double earlierLanesBytes, double nowS) {
+    madeAtS = nowS;
     this.earlierLanesBytes = earlierLanesBytes;
     this.stream = stream;
     this.wire = wire;

@@ -12,6 +12,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
 import waves.control.proto.Progress;
 import waves.world.Fault;
+import waves.world.GuestMemory;
 
 /** One attempt's stream: its lanes, the copy that flows through them, and the confirmation. */
 final class Stream {
@@ -36,6 +37,7 @@ final class Stream {
   private final Halls halls;
   private final Scene scene;
   private final Alarm alarm;
+  private final Compressor compressor;
   private final List<SimulatedLane> lanes = new ArrayList<>();
   private final Map<String, Double> closedLanesBytes = new HashMap<>();
   private double closedLanesLeasedBytes;
@@ -44,7 +46,7 @@ final class Stream {
   private @Nullable MemoryCopy copy;
   private Hypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
-  private double payloadBytesPerS;
+  private double memoryBytesPerS;
 
   /** The part of its rate that the copy has bytes for. */
   private double use;
@@ -67,6 +69,7 @@ final class Stream {
     scene = halls.scene;
     destination = halls.host(attempt.getDestination());
     alarm = new Alarm(scene.agenda, this::refresh);
+    compressor = new Compressor(scene.world.memory(attempt.getVm()));
     id = attempt.getId();
     halls.streams.add(this);
     source.brake.add(this);
@@ -85,6 +88,32 @@ final class Stream {
 
   double throttle() {
     return copy == null ? 0 : copy.throttle();
+  }
+
+  boolean guestStopped() {
+    return copy != null && copy.stopped();
+  }
+
+  void compress(boolean compress) {
+    if (phase != Phase.CLOSED && compress != compressor.isOn()) {
+      pass();
+      turnCompressor(compress);
+      if (copy != null) {
+        halls.schedule.compress(attempt.getVm(), compress);
+      }
+      refresh();
+    }
+  }
+
+  private void turnCompressor(boolean compress) {
+    compressor.turn(compress);
+    for (Cores cores : List.of(source.cores, destination.cores)) {
+      if (compress) {
+        cores.add(this);
+      } else {
+        cores.remove(this);
+      }
+    }
   }
 
   void lease(List<Lane> next, double untilClockS) {
@@ -121,6 +150,9 @@ final class Stream {
       phase = Phase.COPYING;
       scene.record(new Event.Sending(scene.nowS(), vm, attempt.getSource()));
       halls.schedule.start(vm, attempt.getDestination());
+      if (compressor.isOn()) {
+        halls.schedule.compress(vm, true);
+      }
       refresh();
     }
   }
@@ -153,7 +185,7 @@ final class Stream {
   Progress progress() {
     pass();
     // Every other cause of a change refreshes the stream when it happens.
-    if (copy != null && (copy.stopped() || copy.use(payloadBytesPerS) != use)) {
+    if (copy != null && (copy.stopped() || copy.use(memoryBytesPerS) != use)) {
       refresh();
     }
     var progress = halls.progress.clear().setPeerSilentS(scene.nowS() - heardAtS + roundTripS());
@@ -166,9 +198,11 @@ final class Stream {
     }
     double leasedBytes = closedLanesLeasedBytes;
     double carriedBytes = closedLanesCarriedBytes;
-    boolean backedUp =
-        destination.brake.mostBytesPerS(this)
-            < Math.min(offeredBytesPerS(), source.brake.mostBytesPerS(this));
+    boolean backedUp = mostBytesPerS(destination) < mostBytesPerS(source);
+    if (compressor.isOn()) {
+      progress.setShortOfCores(use == 1 && source.cores.share(this) < 1);
+    }
+    compressor.report(progress);
     for (SimulatedLane lane : lanes) {
       progress.addLanes(lane.use(scene.nowS()));
       leasedBytes += lane.leasedBytes();
@@ -201,6 +235,7 @@ final class Stream {
     }
     copy = null;
     phase = Phase.CLOSED;
+    turnCompressor(false);
     leasedUntilClockS = Double.NEGATIVE_INFINITY;
     refresh();
   }
@@ -209,6 +244,7 @@ final class Stream {
   void refresh() {
     pass();
     double nowS = scene.nowS();
+    compressor.follow(scene.nightS());
     if (copy != null && phase == Phase.COPYING && copy.stopped() && copy.remainingBytes() < 1) {
       phase = Phase.SENT;
       destination.node.after(Delays.FULL_STATE_CHECK_S + roundTripS() / 2, this::check);
@@ -238,10 +274,26 @@ final class Stream {
     }
     alarm.set(nextChangeS());
     for (Stream other : Iterables.concat(source.brake.held(), destination.brake.held())) {
-      other.pass();
-      other.flow();
-      other.alarm.set(other.nextChangeS());
+      other.adjust();
     }
+    repace(source.cores.streams());
+    repace(destination.cores.streams());
+  }
+
+  /** Adjusts those whose share of the cores has changed. */
+  private void repace(List<Stream> neighbours) {
+    for (int i = 0; i < neighbours.size(); i++) {
+      Stream other = neighbours.get(i);
+      if (!other.equals(this) && other.paceNow() != other.pace) {
+        other.adjust();
+      }
+    }
+  }
+
+  private void adjust() {
+    pass();
+    flow();
+    alarm.set(nextChangeS());
   }
 
   /** What is added between its hosts. */
@@ -263,22 +315,40 @@ final class Stream {
     return pace;
   }
 
-  private void flow() {
+  /** The rate on the wire at which its hypervisor hands over memory as fast as it can. */
+  double topBytesPerS() {
+    return compressor.packed() * scene.world.site().limits().streamBytesPerS();
+  }
+
+  /** The cores that it would use on one of its hosts, if they were free. */
+  double coresNeededAt(SimulatedHost host) {
+    double cores = compressor.cores(Math.min(offeredBytesPerS(), topBytesPerS()));
+    return host.equals(source) ? cores : cores / GuestMemory.DECOMPRESSION_SPEEDUP;
+  }
+
+  /** What one of its hosts gets through of what its lanes offer. */
+  private double mostBytesPerS(SimulatedHost host) {
     double offered = offeredBytesPerS();
-    pace =
-        offered == 0
-            ? 1
-            : Math.min(
-                    offered,
-                    Math.min(
-                        source.brake.mostBytesPerS(this), destination.brake.mostBytesPerS(this)))
-                / offered;
-    payloadBytesPerS = 0;
+    if (compressor.isOn()) {
+      offered = Math.min(offered, topBytesPerS()) * host.cores.share(this);
+    }
+    return Math.min(offered, host.brake.mostBytesPerS(this));
+  }
+
+  private double paceNow() {
+    double offered = offeredBytesPerS();
+    return offered == 0 ? 1 : Math.min(mostBytesPerS(source), mostBytesPerS(destination)) / offered;
+  }
+
+  private void flow() {
+    pace = paceNow();
+    double payloadBytesPerS = 0;
     for (SimulatedLane lane : lanes) {
       payloadBytesPerS += lane.payloadBytesPerS();
       show(lane);
     }
-    use = copy == null ? 0 : copy.use(payloadBytesPerS);
+    memoryBytesPerS = payloadBytesPerS / compressor.packed();
+    use = copy == null ? 0 : copy.use(memoryBytesPerS);
     boolean pathClear = halls.network.passes(source.node, destination.node);
     for (SimulatedLane lane : lanes) {
       lane.flow(scene.nowS(), use, pathClear);
@@ -290,10 +360,10 @@ final class Stream {
     for (SimulatedLane lane : lanes) {
       nextS = Math.min(nextS, lane.nextChangeS(scene.nowS()));
     }
-    if (copy != null && copy.stopped() && payloadBytesPerS > 0) {
-      nextS = Math.min(nextS, scene.nowS() + copy.remainingBytes() / payloadBytesPerS + 1e-6);
+    if (copy != null && copy.stopped() && memoryBytesPerS > 0) {
+      nextS = Math.min(nextS, scene.nowS() + copy.remainingBytes() / memoryBytesPerS + 1e-6);
     }
-    return nextS;
+    return Math.min(nextS, scene.whenNightIs(compressor.nextChangeS(scene.nightS())));
   }
 
   private void check() {
@@ -317,7 +387,9 @@ final class Stream {
         lane.pass(spanS);
       }
       if (copy != null) {
-        copy.advance(scene.nightS(), payloadBytesPerS);
+        double beforeBytes = copy.sentBytes;
+        copy.advance(scene.nightS(), memoryBytesPerS);
+        compressor.sent(copy.sentBytes - beforeBytes);
       }
     }
   }
@@ -331,7 +403,8 @@ final class Stream {
     boolean back = !source.node.hall.equals(scene.world.site().evacuation().from());
     Wire wire = halls.links.wire(link, back);
     lanes.add(
-        new SimulatedLane(this, wire, link, halls.scale, closedLanesBytes.getOrDefault(link, 0.0)));
+        new SimulatedLane(
+            this, wire, link, halls.scale, closedLanesBytes.getOrDefault(link, 0.0), scene.nowS()));
     return lanes.getLast();
   }
 
@@ -341,6 +414,15 @@ final class Stream {
       lane.close(scene.nowS());
       closedLanesLeasedBytes += lane.leasedBytes();
       closedLanesCarriedBytes += lane.carriedBytes();
+      if (lane.carriedBytes() > 0) {
+        scene.record(
+            new Event.Relayed(
+                scene.nowS(),
+                lane.madeAtS,
+                source.node.name,
+                destination.node.name,
+                lane.carriedBytes()));
+      }
       closedLanesBytes.merge(lane.link, lane.carriedBytes(), Double::sum);
       show(lane);
     }

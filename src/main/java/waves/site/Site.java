@@ -89,4 +89,9 @@ public record Site(
   public Site withVms(List<Vm> others) {
     return new Site(links, limits, evacuation, hosts, others, traffic);
   }
+
+  /** Whether both the site and the VM allow its memory to be compressed. */
+  public boolean mayCompress(Vm vm) {
+    return limits.compression() && vm.compression().allowed();
+  }
 }

@@ -2,9 +2,11 @@ package waves.simulation;
 
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import waves.audit.Audit;
 import waves.audit.Night;
@@ -22,6 +24,7 @@ import waves.world.GuestLoad;
 import waves.world.Steps;
 import waves.world.World;
 import waves.world.generate.Generator;
+import waves.world.generate.Trait;
 
 /**
  * One seed's trial: a small hall under faults, storms and a restless operator, then left in peace.
@@ -58,7 +61,7 @@ final class Ordeal {
 
   Ordeal(long seed, Parts parts) {
     random = new SplittableRandom(seed);
-    World hall = Generator.small(seed);
+    World hall = compressible(seed);
     hall = random.nextInt(3) == 0 ? withGroupsToStage(hall) : hall;
     double gapS = MEAN_FAULT_GAPS_S.get(random.nextInt(MEAN_FAULT_GAPS_S.size()));
     world = hall.withFaults(FaultDraw.draw(hall.site(), seed, TROUBLE_S, gapS));
@@ -66,6 +69,17 @@ final class Ordeal {
         new Setup(seed, random.nextBoolean() ? 3 : 5, 1, random.nextInt(4) == 0 ? 256 : 1, parts);
     simulation = new Simulation(world, setup.apart(roundTripS(seed)), Writer.nullWriter());
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
+  }
+
+  /** Memory compresses in every hall. One hall in ten forbids making use of that. */
+  private static World compressible(long seed) {
+    var dice = new SplittableRandom(-seed).split();
+    Set<Trait> traits = EnumSet.of(Trait.UNLIKE_CORES, Trait.STOPS_COMPRESSING);
+    traits.removeIf(_ -> dice.nextBoolean());
+    traits.add(Trait.COMPRESSIBLE);
+    World hall = Generator.small(seed, traits);
+    Site site = hall.site();
+    return hall.withSite(site.withLimits(site.limits().withCompression(dice.nextInt(10) > 0)));
   }
 
   /** Half of the halls stand side by side. */
@@ -137,6 +151,7 @@ final class Ordeal {
         guests.put(vm.name(), Steps.constant(new GuestLoad(400 * Units.MB, vm.memoryBytes())));
       }
     }
-    return new World(site.withVms(vms), guests, hall.links(), hall.traffic(), List.of());
+    return new World(site.withVms(vms), guests, hall.links(), hall.traffic(), List.of())
+        .withMemories(hall.memories());
   }
 }

@@ -29,6 +29,7 @@ import java.util.List;
   @Type(Event.Sent.class),
   @Type(Event.Arrived.class),
   @Type(Event.Flowing.class),
+  @Type(Event.Relayed.class),
   @Type(Event.LinkLoad.class),
   @Type(Event.Request.class),
   @Type(Event.Unwitnessed.class),
@@ -120,6 +121,14 @@ public sealed interface Event {
    * from now until its next such event. Packet headers are included.
    */
   record Flowing(double atS, String link, boolean back, double burstBytes, double bytesPerS)
+      implements Event {}
+
+  /**
+   * A connection across a link has closed, after this many bytes from the host that opened it.
+   *
+   * @param from empty if the link cannot tell
+   */
+  record Relayed(double atS, double openedS, String from, String to, double bytes)
       implements Event {}
 
   /** A link's capacity from now on, and what else flows in the migration's direction. */

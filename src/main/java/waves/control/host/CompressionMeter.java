@@ -13,20 +13,29 @@ final class CompressionMeter {
 
   private Progress last = Progress.getDefaultInstance();
   private double lastAtS = Double.NEGATIVE_INFINITY;
+  private double heardAtS;
   private double inBytes;
   private double outBytes;
   private double coreS;
+  private double spanS;
+
+  /** Compression begins, or begins again. */
+  void start(double nowS) {
+    heardAtS = nowS;
+  }
 
   void hear(Progress progress, double nowS) {
     double newBytes = progress.getCompressorInBytes() - last.getCompressorInBytes();
     if (newBytes > 0) {
       double kept = Math.exp((lastAtS - nowS) / MEMORY_S);
+      spanS = kept * spanS + nowS - heardAtS;
       inBytes = kept * inBytes + newBytes;
       outBytes = kept * outBytes + progress.getCompressorOutBytes() - last.getCompressorOutBytes();
       coreS = kept * coreS + progress.getCoreS() - last.getCoreS();
       last = progress;
       lastAtS = nowS;
     }
+    heardAtS = nowS;
   }
 
   boolean hasMeasured() {
@@ -36,6 +45,11 @@ final class CompressionMeter {
   /** The share of memory that is left, or 1 until something has been measured. */
   double packed() {
     return hasMeasured() ? outBytes / inBytes : 1;
+  }
+
+  /** The memory that went through the compressor, over the time in which any did. */
+  double bytesPerS() {
+    return spanS > 0 ? inBytes / spanS : 0;
   }
 
   Compressibility figures() {

@@ -87,6 +87,7 @@ final class Source extends Side {
     }
     if (order.getCompress() != compressing && step != Step.STOPPED) {
       compressing = order.getCompress();
+      compression.start(nowS);
       effects.compress(attempt, compressing);
     }
     if (step == Step.ASSIGNED && order.getCopy()) {
@@ -340,7 +341,9 @@ final class Source extends Side {
           .setProgressGrantSeq(progressGrant.getSeq());
     }
     if (compression.hasMeasured()) {
-      report.setCompressibility(compression.figures());
+      report
+          .setCompressibility(compression.figures())
+          .setCompressorBytesPerS(compression.bytesPerS());
     }
     if (stoppedAtS < NEVER) {
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);

@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
+import waves.control.ledger.Fleet;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
@@ -23,6 +24,9 @@ final class Flight implements Move {
   private static final double SOURCE_QUIET_S = 4 * Timing.REPORT_S;
   private static final double DESTINATION_QUIET_S = 2.5 * Timing.QUIET_REPORT_S;
 
+  /** A lease may pass what its stream can fill by this factor, for headers and for error. */
+  private static final double OVER_LEASED = 1.1;
+
   final Session sender;
   final Session receiver;
   final double seenAtS;
@@ -39,14 +43,14 @@ final class Flight implements Move {
 
   Pace pace = Pace.PARKED;
 
-  /** The inventory allows its memory to be compressed, and gives both hosts cores for that. */
-  boolean compressionAllowed = true;
-
   /** The operator has paused it. */
   boolean held;
 
   /** The router has no link left to try for it. */
   boolean pathless;
+
+  /** Its source's cores for compression, or 0 where the inventory does not let it compress. */
+  private double cores;
 
   private boolean quiet;
   boolean sourceSettling;
@@ -68,6 +72,15 @@ final class Flight implements Move {
     this.receiver = receiver;
     seenAtS = nowS;
     reports = new Reports(nowS);
+  }
+
+  /** Takes the VM's limits and its hosts' cores as they now stand. */
+  void follow(Fleet fleet) {
+    vm = fleet.get(vm.name()).vm();
+    cores =
+        fleet.site().mayCompress(vm) && fleet.migrationCores(destination.name()) > 0
+            ? fleet.migrationCores(source.name())
+            : 0;
   }
 
   void hearSource(AttemptReport report, double nowS) {
@@ -139,14 +152,34 @@ final class Flight implements Move {
 
   /**
    * The memory that so many bytes a second carry. Compression counts only once it has been
-   * measured, and for no more than the hypervisor can hand over.
+   * measured, and for no more than the hypervisor can hand over and the cores can compress.
    */
   double memoryBytesPerS(double bytesPerS) {
-    return compresses()
-            && reports.source().getCompressing()
-            && compression() instanceof Compression measured
-        ? Math.min(bytesPerS / measured.packed(), lease.streamLimitBytesPerS())
-        : bytesPerS;
+    if (!(compressionInForce() instanceof Compression measured)) {
+      return bytesPerS;
+    }
+    // Memory for which no core is free goes as it is, if it goes at all.
+    double coresBytesPerS =
+        shortOfCores()
+            ? Math.max(reports.source().getCompressorBytesPerS(), bytesPerS)
+            : cores * measured.coreBytesPerS();
+    return Math.min(
+        bytesPerS / measured.packed(), Math.min(coresBytesPerS, lease.streamLimitBytesPerS()));
+  }
+
+  private @Nullable Compression compressionInForce() {
+    return compresses() && reports.source().getCompressing() ? compression() : null;
+  }
+
+  /** Whether its lease is more than compression can fill, which is no fault of a host or a path. */
+  boolean outrunsCompression() {
+    if (!(compressionInForce() instanceof Compression measured)) {
+      return false;
+    }
+    double fullBytesPerS = measured.packed() * lease.streamLimitBytesPerS();
+    return shortOfCores()
+        || (leasedBytesPerS() > OVER_LEASED * fullBytesPerS
+            && likelyBytesPerS() > HostRate.SHORT_SHARE * fullBytesPerS);
   }
 
   /** By how much what is left shrinks while a report travels here, and the order to stop back. */
@@ -289,8 +322,18 @@ final class Flight implements Move {
   }
 
   @Override
+  public double memoryBytesPerS() {
+    return memoryBytesPerS(leasedBytesPerS());
+  }
+
+  @Override
+  public double wireBytes() {
+    return reports.progress().getCarriedBytes();
+  }
+
+  @Override
   public boolean mayCompress() {
-    return compressionAllowed && reports.bothCanCompress();
+    return cores > 0 && reports.bothCanCompress();
   }
 
   @Override

@@ -114,6 +114,7 @@ final class Flights {
             roll.session(attempt.getSource()),
             roll.session(attempt.getDestination()),
             nowS);
+    flight.follow(fleet);
     all.put(attempt.getId(), flight);
     undecided.add(flight);
     leases.open(flight, fleet, ledger.attempts().allowances(attempt.getId()));

@@ -57,6 +57,9 @@ final class Granter {
         }
       }
     }
+    if (ledger.hasInventory()) {
+      grant.setMigrationCores(ledger.fleet().migrationCores(session.host));
+    }
     if (session.heard()) {
       stateClocks(session, grant, nowS);
     }

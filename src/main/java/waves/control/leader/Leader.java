@@ -172,7 +172,7 @@ public final class Leader {
     revision = ledger.revision();
     Fleet fleet = ledger.fleet();
     leases.configure(fleet, ledger.controls());
-    flights.undecided().forEach(flight -> flight.vm = fleet.get(flight.vm.name()).vm());
+    flights.undecided().forEach(flight -> flight.follow(fleet));
     roll.checkAll();
     planner.start();
   }

@@ -79,8 +79,9 @@ final class Receipts {
     if (!flowing) {
       flight.throughput.interrupt();
     } else if (flight.throughput.hear(
-            progress, flight.measuredAtS(), flight.leasedBytesPerS(), marginBytes)
-        instanceof Throughput.Span span) {
+                progress, flight.measuredAtS(), flight.leasedBytesPerS(), marginBytes)
+            instanceof Throughput.Span span
+        && !flight.outrunsCompression()) {
       slowHosts.measured(flight, span, nowS);
     }
   }
@@ -88,7 +89,7 @@ final class Receipts {
   private static boolean hasPlenty(Flight flight) {
     return flight.stage() == Stage.COPYING
         && !flight.lease.isYielding()
-        && flight.remainingBytes() > BUSY_S * flight.leasedBytesPerS();
+        && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS();
   }
 
   private void hearUse(Flight flight, LaneLease lane, long progressSeq, double nowS) {
@@ -146,6 +147,7 @@ final class Receipts {
         && use.getStalledS() < BUSY_S + use.getRoundTripS()
         && hasPlenty(flight)
         && !slowHosts.limits(flight)
+        && !flight.outrunsCompression()
         && !flight.throughput.isStarved();
   }
 

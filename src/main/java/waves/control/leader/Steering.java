@@ -134,7 +134,7 @@ final class Steering {
 
   private void sampleCompression(String vm) {
     Tracked tracked = ledger.fleet().find(vm);
-    if (tracked != null) {
+    if (tracked != null && ledger.fleet().site().mayCompress(tracked.vm())) {
       SampleCompression.Builder sample = SampleCompression.newBuilder().setVm(vm);
       effects.send(
           tracked.host().name(), ToAgent.newBuilder().setSampleCompression(sample).build());

@@ -386,4 +386,9 @@ public final class Fleet {
     splits.computeIfPresent(
         group, (_, split) -> split.toBuilder().setRetreating(retreating).build());
   }
+
+  /** What a host may spend on compression: nothing, if the inventory lacks it. */
+  public double migrationCores(String host) {
+    return findHost(host) instanceof Host known ? known.migrationCores() : 0;
+  }
 }

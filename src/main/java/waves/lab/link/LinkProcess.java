@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import waves.audit.evidence.EvidenceWriter;
 import waves.lab.relay.Cut;
+import waves.lab.relay.Meter;
 import waves.lab.relay.Relay;
 import waves.site.Json;
 import waves.site.Link;
@@ -21,7 +22,7 @@ import waves.world.World;
 import waves.world.WorldReader;
 
 /** The process of one stand-in link. Its arguments are the run's folder and a {@link LinkSetup}. */
-public final class LinkProcess {
+public final class LinkProcess implements Meter {
   public static final String COUNTERS_PATH = "/metrics";
   private static final long FOLLOW_MS = 10;
   private static final long RECORD_MS = 200;
@@ -43,10 +44,7 @@ public final class LinkProcess {
             .orElseThrow();
     evidence = new EvidenceWriter(runDir, setup.witness());
     link = new StandInLink(world, named, setup.scale(), nowS());
-    relay =
-        new Relay(
-            setup.wiring(),
-            (back, bytes, sinceNanos) -> link.pass(back, bytes, secondsAt(sinceNanos), nowS()));
+    relay = new Relay(setup.wiring(), this);
   }
 
   public static void main(String[] args) throws IOException {
@@ -63,6 +61,16 @@ public final class LinkProcess {
     timer.scheduleWithFixedDelay(process::follow, 0, FOLLOW_MS, MILLISECONDS);
     timer.scheduleWithFixedDelay(process::record, 0, RECORD_MS, MILLISECONDS);
     http.start();
+  }
+
+  @Override
+  public int pass(boolean back, int bytes, long sinceNanos) {
+    return link.pass(back, bytes, secondsAt(sinceNanos), nowS());
+  }
+
+  @Override
+  public void closed(String caller, String callee, long openedNanos, long bytes) {
+    link.closed(caller, callee, bytes, secondsAt(openedNanos), nowS());
   }
 
   private void follow() {

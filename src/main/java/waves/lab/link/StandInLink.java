@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
+import waves.net.Identity;
 import waves.site.Host;
 import waves.site.Link;
 import waves.world.Chatter;
@@ -27,6 +30,8 @@ final class StandInLink {
   private final Link link;
   private final Chatter chatter;
   private final Set<String> hostsBehind;
+  private final Map<String, String> hostByAgent = new HashMap<>();
+  private final double scale;
   private final Wire forward;
   private final Wire back;
   private final List<Event> unwritten = new ArrayList<>();
@@ -38,7 +43,11 @@ final class StandInLink {
   StandInLink(World world, Link link, double scale, double nowS) {
     this.world = world;
     this.link = link;
+    this.scale = scale;
     chatter = new Chatter(world);
+    for (Host host : world.site().hosts()) {
+      hostByAgent.put(Identity.agent(host.name()).toString(), host.name());
+    }
     hostsBehind =
         world.site().hosts().stream()
             .filter(host -> host.hall().equals(world.site().evacuation().from()))
@@ -89,6 +98,20 @@ final class StandInLink {
 
   synchronized int pass(boolean backwards, int realBytes, double sinceS, double nowS) {
     return (backwards ? back : forward).pass(realBytes, sinceS, nowS);
+  }
+
+  /** A connection between two agents has closed. */
+  synchronized void closed(
+      String caller, String callee, long realBytes, double openedS, double nowS) {
+    if (realBytes > 0) {
+      unwritten.add(
+          new Event.Relayed(
+              nowS,
+              openedS,
+              hostByAgent.getOrDefault(caller, ""),
+              hostByAgent.getOrDefault(callee, ""),
+              scale * (double) realBytes));
+    }
   }
 
   /** What it has seen since the last call. */

@@ -19,6 +19,7 @@ final class Circuit {
   private final SelectionKey far;
   private final Pipe outward;
   private final Pipe homeward;
+  private final long openedNanos = System.nanoTime();
   private boolean closed;
 
   /**
@@ -87,6 +88,10 @@ final class Circuit {
 
   boolean closed() {
     return closed;
+  }
+
+  void account(Meter meter) {
+    meter.closed(caller, route.callee(), openedNanos, outward.passedBytes());
   }
 
   /** Whether it holds bytes that only the meter or a slow reader keeps back. */

@@ -11,4 +11,7 @@ public interface Meter {
    * @param sinceNanos the bytes came no earlier than this
    */
   int pass(boolean back, int bytes, long sinceNanos);
+
+  /** A connection has closed, after so many of its caller's bytes got through. */
+  default void closed(String caller, String callee, long openedNanos, long bytes) {}
 }

@@ -29,6 +29,7 @@ final class Pipe {
   /** How many of the held bytes have been through the meter, and wait only for their reader. */
   private int metered;
 
+  private long passedBytes;
   private boolean severed;
   private boolean ended;
   private boolean reset;
@@ -42,6 +43,10 @@ final class Pipe {
 
   void sever(boolean cut) {
     severed = cut;
+  }
+
+  long passedBytes() {
+    return passedBytes;
   }
 
   boolean severed() {
@@ -110,7 +115,9 @@ final class Pipe {
   private void forward(ByteBuffer bytes, Pass pass) {
     int end = bytes.limit();
     if (end > metered) {
-      metered += pass.meter.pass(back, end - metered, pass.sinceNanos);
+      int passed = pass.meter.pass(back, end - metered, pass.sinceNanos);
+      metered += passed;
+      passedBytes += passed;
     }
     try {
       if (metered > 0) {

@@ -94,6 +94,7 @@ public final class Relay implements AutoCloseable {
       while (!closing) {
         turn();
       }
+      circuits.forEach(circuit -> circuit.account(pass.meter));
       closeChannels();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -173,8 +174,8 @@ public final class Relay implements AutoCloseable {
 
   private void serve(Circuit circuit, @Nullable SelectionKey ready) {
     circuit.serve(ready, pass);
-    if (circuit.closed()) {
-      circuits.remove(circuit);
+    if (circuit.closed() && circuits.remove(circuit)) {
+      circuit.account(pass.meter);
     }
     if (circuit.backlogged()) {
       backlogged.add(circuit);

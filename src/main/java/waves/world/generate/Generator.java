@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static waves.site.Units.GBPS;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import waves.site.Evacuation;
 import waves.site.Flow;
@@ -52,7 +54,8 @@ public final class Generator {
 
   public static World generate(Recipe recipe) {
     var generator = new Generator(recipe);
-    return Troubles.added(recipe, generator.world(), generator.dice.fork());
+    World troubled = Troubles.added(recipe, generator.world(), generator.dice.fork());
+    return Memories.added(recipe, troubled, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */
@@ -62,7 +65,13 @@ public final class Generator {
 
   /** From 6 to 30 VMs of 1 to 16 GiB, which cross in about a minute: a hall to throw faults at. */
   public static World small(long seed) {
-    return hall(6 + new Dice(seed).below(25), seed).shrink(4);
+    return small(seed, Set.of());
+  }
+
+  /** The same, with these traits too. */
+  public static World small(long seed, Set<Trait> more) {
+    Recipe drawn = Recipe.drawn(6 + new Dice(seed).below(25), seed);
+    return generate(new Recipe(drawn.vms(), seed, Sets.union(drawn.traits(), more))).shrink(4);
   }
 
   private World world() {

@@ -34,6 +34,12 @@ public enum Trait {
   RESIDENTS,
   /** Guests write to a small hot set, and to a tail that goes on growing. */
   WRITE_TAILS,
+  /** Memory compresses as that of measured Linux guests, in a mix that the seed picks. */
+  COMPRESSIBLE,
+  /** Hosts spare from 1 to 8 cores for compression, and a few spare none. */
+  UNLIKE_CORES,
+  /** As {@link #COMPRESSIBLE}, but some guests' memory stops compressing in recurring spells. */
+  STOPS_COMPRESSING,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */
