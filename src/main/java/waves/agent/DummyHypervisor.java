@@ -6,17 +6,20 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
 
-/** Both ends of the {@link WarmUp}'s move: a guest whose stream is filler until it is stopped. */
+/** Both ends of the {@link WarmUp}'s move: a guest whose stream is filler, to the end of a short final copy. */
 final class DummyHypervisor implements Hypervisor {
   static final String VM = "(warm-up)";
 
-  private final AtomicLong sentBytes = new AtomicLong();
-  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private static final int FINAL_BYTES = 10_000;
+
+  private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+  private long sentBytes;
+  private long receivedBytes;
+  private long allBytes = Long.MAX_VALUE;
 
   @Override
   public List<Guest> guests() {
@@ -34,16 +37,16 @@ final class DummyHypervisor implements Hypervisor {
   }
 
   @Override
-  public Progress progress(String vm) {
-    return new Progress(sentBytes.get(), 0, 1, 0);
+  public synchronized Progress progress(String vm) {
+    return new Progress(sentBytes, 0, 1, 0);
   }
 
   @Override
   public void throttle(String vm, double percent) {}
 
   @Override
-  public void stopAndFinish(String vm) {
-    close();
+  public synchronized void stopAndFinish(String vm) {
+    allBytes = sentBytes + FINAL_BYTES;
   }
 
   @Override
@@ -56,7 +59,7 @@ final class DummyHypervisor implements Hypervisor {
 
   @Override
   public void awaitFullState(String vm) {
-    stopped.join();
+    arrived.join();
   }
 
   @Override
@@ -67,24 +70,35 @@ final class DummyHypervisor implements Hypervisor {
 
   @Override
   public void close() {
-    stopped.complete(true);
+    arrived.complete(true);
+  }
+
+  private synchronized int send(ByteBuffer into) {
+    int bytes = (int) Math.min(into.remaining(), allBytes - sentBytes);
+    into.position(into.position() + bytes);
+    sentBytes += bytes;
+    return bytes == 0 ? -1 : bytes;
+  }
+
+  private synchronized int receive(ByteBuffer from) {
+    int bytes = from.remaining();
+    from.position(from.limit());
+    receivedBytes += bytes;
+    if (receivedBytes == allBytes) {
+      arrived.complete(true);
+    }
+    return bytes;
   }
 
   private final class Filler implements ByteChannel {
     @Override
     public int read(ByteBuffer into) {
-      if (stopped.isDone()) {
-        return -1;
-      }
-      sentBytes.addAndGet(into.remaining());
-      return write(into);
+      return send(into);
     }
 
     @Override
     public int write(ByteBuffer from) {
-      int bytes = from.remaining();
-      from.position(from.limit());
-      return bytes;
+      return receive(from);
     }
 
     @Override

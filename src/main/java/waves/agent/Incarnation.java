@@ -94,6 +94,7 @@ final class Incarnation implements HostEffects, Closeable {
     if (nowS >= collectAtS) {
       collectAtS = core.idle() ? Double.POSITIVE_INFINITY : nowS + COLLECT_AFTER_S;
       if (core.idle()) {
+        settings.compression().buffers().dropSpares();
         System.gc();
       }
     }
@@ -153,6 +154,22 @@ final class Incarnation implements HostEffects, Closeable {
   @Override
   public void sample(String vm, double windowS) {
     guests.sample(vm, windowS);
+  }
+
+  @Override
+  public void sampleCompression(String vm) {
+    guests.sampleCompression(vm, settings.compression());
+    collectAtS = clock.nowS() + COLLECT_AFTER_S;
+  }
+
+  @Override
+  public void migrationCores(double cores) {
+    settings.compression().cores().limit(cores);
+  }
+
+  @Override
+  public void compress(Attempt attempt, boolean compress) {
+    sending(attempt).compress(compress);
   }
 
   @Override

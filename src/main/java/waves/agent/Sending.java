@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.Lease;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.Route;
@@ -59,9 +60,14 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void start() {
     started = true;
     inOrder(() -> {
-      stream.start(host.hypervisor().startSending(id.vm(), id.attempt()));
+      Hypervisor hypervisor = host.hypervisor();
+      stream.start(hypervisor.startSending(id.vm(), id.attempt()), hypervisor.codecs(id.vm()));
       LOG.info("sending {} destination={}", id, destination);
     });
+  }
+
+  void compress(boolean on) {
+    stream.compress(on);
   }
 
   void expectThrottle() {
@@ -119,7 +125,12 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
           .post((_, _) -> {
             StreamStatus status = stream.status();
             double usedShare = status.carriedBytes() / Math.max(1, status.leasedBytes());
-            LOG.info("closed {} lease_used_pct={}", id, Math.round(1000 * usedShare) / 10.0);
+            LOG.info(
+                "closed {} lease_used_pct={} compressed_bytes={} left_bytes={}",
+                id,
+                Math.round(1000 * usedShare) / 10.0,
+                Math.round(status.compressed().inBytes()),
+                Math.round(status.compressed().outBytes()));
           });
     }
   }
@@ -134,7 +145,11 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
               .setLeasedBytes(status.leasedBytes())
               .setCarriedBytes(status.carriedBytes())
               .setStalledBytes(status.stalledBytes())
-              .setBackedUp(status.backedUp());
+              .setBackedUp(status.backedUp())
+              .setShortOfCores(status.shortOfCores())
+              .setCompressorInBytes(status.compressed().inBytes())
+              .setCompressorOutBytes(status.compressed().outBytes())
+              .setCoreS(status.compressed().coreS());
           for (StreamStatus.LaneStatus lane : status.lanes()) {
             progress.addLanes(
                 LaneUse.newBuilder()

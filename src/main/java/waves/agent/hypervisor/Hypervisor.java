@@ -7,6 +7,9 @@ import java.nio.channels.WritableByteChannel;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import waves.agent.compression.Codec;
+import waves.agent.compression.ZstdCodec;
 
 /**
  * One host's hypervisor. It fences nothing: told to, it runs two copies of a VM.
@@ -39,6 +42,11 @@ public interface Hypervisor extends Closeable {
    */
   default Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
     return Optional.empty();
+  }
+
+  /** Makes what compresses the VM's stream. Only a stand-in has a reason to change it. */
+  default Supplier<Codec> codecs(String vm) {
+    return ZstdCodec::new;
   }
 
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */

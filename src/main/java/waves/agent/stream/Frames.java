@@ -11,8 +11,12 @@ import waves.site.Framing;
 
 /**
  * A lane's format. The source sends one {@link Opening}, then frames: an eight-byte header with a
- * bulk flag, a stream offset and a length, and that many bytes. An empty frame is a ping. The
- * destination sends replies, each a kind byte and its fields.
+ * bulk flag, a compressed flag, a stream offset and a length, and that many bytes. An empty frame
+ * is a ping. The destination sends replies, each a kind byte and its fields.
+ *
+ * <p>The stream is the hypervisor's own bytes, but for its compressed spans, whose frames say so.
+ * Those hold whole batches: each a four-byte header with an urgent flag and a length, and a zstd
+ * frame.
  */
 final class Frames {
   static final int HEADER_BYTES = Framing.FRAME_HEADER_BYTES;
@@ -30,10 +34,14 @@ final class Frames {
   /** The destination holds the full state. Each connection repeats it. */
   static final int CONFIRMED = 2;
 
+  static final int BATCH_HEADER_BYTES = Integer.BYTES;
+
   private static final int VERSION = 2;
   private static final int LENGTH_BITS = 16;
 
-  static final long MAX_STREAM_BYTES = 1L << (Long.SIZE - 1 - LENGTH_BITS);
+  private static final long COMPRESSED = 1L << (Long.SIZE - 2);
+
+  static final long MAX_STREAM_BYTES = COMPRESSED >> LENGTH_BITS;
 
   private Frames() {}
 
@@ -42,20 +50,41 @@ final class Frames {
    *
    * @param bulk much more follows, so the destination may keep this until it has a batch
    */
-  static long header(long offset, int length, boolean bulk) {
-    return (bulk ? Long.MIN_VALUE : 0) | offset << LENGTH_BITS | length;
+  static long header(long offset, int length, boolean bulk, boolean compressed) {
+    return (bulk ? Long.MIN_VALUE : 0) | (compressed ? COMPRESSED : 0) | offset << LENGTH_BITS | length;
   }
 
   static boolean isBulk(long header) {
     return header < 0;
   }
 
+  static boolean isCompressed(long header) {
+    return (header & COMPRESSED) != 0;
+  }
+
   static long offset(long header) {
-    return (header & Long.MAX_VALUE) >>> LENGTH_BITS;
+    return (header & (COMPRESSED - 1)) >>> LENGTH_BITS;
   }
 
   static int length(long header) {
     return (int) (header & ((1 << LENGTH_BITS) - 1));
+  }
+
+  /**
+   * A batch's header.
+   *
+   * @param urgent the guest is stopped
+   */
+  static int batchHeader(int length, boolean urgent) {
+    return (urgent ? Integer.MIN_VALUE : 0) | length;
+  }
+
+  static boolean isUrgent(int batchHeader) {
+    return batchHeader < 0;
+  }
+
+  static int batchLength(int batchHeader) {
+    return batchHeader & Integer.MAX_VALUE;
   }
 
   /** Adds to a field that may span TLS records, and returns whether it is now whole. */

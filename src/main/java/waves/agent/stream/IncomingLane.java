@@ -131,6 +131,9 @@ final class IncomingLane implements Pump.Client {
     }
     offset = Frames.offset(fields);
     frameEnd = offset + Frames.length(fields);
+    if (Frames.isCompressed(fields)) {
+      stream.reassembly.markCompressed(offset, frameEnd);
+    }
     if (!Frames.isBulk(fields)) {
       urgentUpTo = Math.max(urgentUpTo, frameEnd);
     }

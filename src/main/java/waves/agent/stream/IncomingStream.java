@@ -9,6 +9,9 @@ import java.nio.channels.WritableByteChannel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import waves.agent.compression.Codec;
+import waves.agent.compression.Codecs;
 import waves.net.Identity;
 import waves.net.SecureSocket;
 
@@ -34,6 +37,7 @@ public final class IncomingStream implements Closeable {
       StreamSettings settings,
       Identity source,
       WritableByteChannel hypervisor,
+      Supplier<Codec> codecs,
       Consumer<IOException> onFailure,
       Runnable onClose) {
     this.source = source;
@@ -42,7 +46,7 @@ public final class IncomingStream implements Closeable {
     this.onClose = onClose;
     this.settings = settings;
     reassembly = new Reassembly(settings.windowBytes(), settings.mostWindowBytes());
-    Thread.ofPlatform().daemon().name("stream-writer").start(this::writeHypervisor);
+    Thread.ofPlatform().daemon().name("stream-writer").start(() -> writeHypervisor(codecs));
   }
 
   /** Tells the source, on every lane that it has or opens later, that the full state is here. */
@@ -92,10 +96,12 @@ public final class IncomingStream implements Closeable {
     return confirmed;
   }
 
-  private void writeHypervisor() {
-    try {
+  private void writeHypervisor(Supplier<Codec> codecs) {
+    try (var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs))) {
       for (ByteBuffer next = reassembly.next(); next != null; next = reassembly.next()) {
-        if (reassembly.written(hypervisor.write(next))) {
+        batches.beginArrived();
+        int bytes = next.hasRemaining() ? hypervisor.write(next) : batches.writeNext(hypervisor);
+        if (reassembly.written(bytes) || batches.hasBegun()) {
           lanes.values().forEach(IncomingLane::poke);
         }
       }

@@ -231,8 +231,10 @@ final class LaneConnection implements Pump.Client {
     Piece piece = length == 0 ? NOTHING : stream.take(length, parts, nowS);
     // A ping's offset has the destination write all that it has.
     long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
-    parts.getFirst().putLong(0, Frames.header(offset, length, length > 0 && stream.bulk()));
-    unanswered.spend(lane.cost.ofFrame(length));
+    boolean bulk = length > 0 && stream.bulk();
+    boolean compressed = length > 0 && stream.outbox.isCompressed(offset);
+    parts.getFirst().putLong(0, Frames.header(offset, piece.length(), bulk, compressed));
+    unanswered.spend(lane.cost.ofFrame(piece.length()));
     unanswered.sent(piece, nowS);
     lane.wakeIfCaughtUpWith();
     stream.wantMore();

@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
@@ -9,20 +10,22 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import waves.agent.compression.Codec;
+import waves.agent.compression.Codecs;
 import waves.agent.stream.StreamStatus.LaneStatus;
 import waves.net.Identity;
 import waves.net.SecureSocket;
 
 /**
- * The source's end of a stream. One thread reads the hypervisor, just ahead of what the leases let
- * the lanes send, and each lane takes the earliest bytes that need sending when it has the tokens.
+ * The source's end of a stream. One thread runs its {@link Intake}, which fills the
+ * outbox, and each lane takes the earliest bytes that need sending when it has the tokens.
  * With no lease or no lane the stream waits, for as long as it takes.
  *
- * <p>One lock guards the stream, its outbox and its lanes. No I/O is done while it is held.
+ * <p>One lock guards the stream, its intake, its outbox and its lanes. No I/O is done while it is held.
  */
 public final class OutgoingStream implements Closeable {
   /** Called on the stream's own threads. */
@@ -37,17 +40,6 @@ public final class OutgoingStream implements Closeable {
     void failed(IOException cause);
   }
 
-  private static final double READ_AHEAD_S = 0.002;
-
-  /** More would have left the processor's cache by the time that it is sent. */
-  private static final int MOST_READ_AHEAD_BYTES = 2_500_000;
-
-  /** Far from its end a stream is read further ahead, in batches: by the least of these three. */
-  private static final double BULK_S = 0.5;
-
-  private static final int BULK_BYTES = 192 << 10;
-  private static final double BULK_SHARE_OF_REST = 0.25;
-
   final ReentrantLock lock = new BriefLock();
   final StreamId id;
   final StreamSettings settings;
@@ -55,7 +47,7 @@ public final class OutgoingStream implements Closeable {
   final Outbox outbox;
   final Listener listener;
 
-  private final Condition wanted = lock.newCondition();
+  private final Intake intake;
   private final Map<Route, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, Double> closedLanesBytes = new HashMap<>();
   private double closedLanesGivenBytes;
@@ -64,13 +56,7 @@ public final class OutgoingStream implements Closeable {
   private double heardAtS = Double.NEGATIVE_INFINITY;
   private volatile @Nullable ReadableByteChannel hypervisor;
   private double takenAtS = Double.NEGATIVE_INFINITY;
-  private long expectedBytes;
-  private long aheadBytes;
-
-  /** The reader sleeps until there is room for more than this. */
-  private long worthBytes;
-
-  private boolean hurried;
+  private volatile boolean hurried;
   private boolean ended;
   private volatile boolean closed;
 
@@ -82,15 +68,16 @@ public final class OutgoingStream implements Closeable {
     this.context = settings.credentials().context(Identity.agent(destinationHost)::equals);
     this.listener = listener;
     this.outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes());
+    this.intake = new Intake(this);
   }
 
   /** Starts sending what a hypervisor gives. The stream owns the channel, even if it is closed. */
-  public void start(ReadableByteChannel channel) {
+  public void start(ReadableByteChannel channel, Supplier<Codec> codecs) {
     hypervisor = channel;
     if (closed) {
       SecureSocket.closeQuietly(channel);
     } else {
-      Thread.ofPlatform().daemon().name("stream-reader").start(() -> readHypervisor(channel));
+      Thread.ofPlatform().daemon().name("stream-reader").start(() -> readHypervisor(channel, codecs));
     }
   }
 
@@ -137,24 +124,17 @@ public final class OutgoingStream implements Closeable {
 
   /** Says how many more modelled bytes the hypervisor has, at least. It is only a hint. */
   public void expect(long remainingBytes) {
-    lock.lock();
-    try {
-      expectedBytes = outbox.filledBytes() + remainingBytes / settings.scale();
-      planReading();
-    } finally {
-      lock.unlock();
-    }
+    change(() -> intake.expect(remainingBytes / settings.scale()));
+  }
+
+  /** Says whether to compress what it reads from now on. At first it does not. */
+  public void compress(boolean on) {
+    change(() -> intake.compress(on));
   }
 
   /** The guest is being stopped, so from now on nothing is held back to make a batch. */
   public void hurry() {
-    lock.lock();
-    try {
-      hurried = true;
-      planReading();
-    } finally {
-      lock.unlock();
-    }
+    change(() -> hurried = true);
   }
 
   public StreamStatus status() {
@@ -181,8 +161,10 @@ public final class OutgoingStream implements Closeable {
                 lane.stalledS(nowS),
                 pacer.roundTrip().isFresh(nowS) ? pacer.roundTrip().seconds() : 0));
       }
+      long undeliveredBytes = outbox.undeliveredMemoryBytes() * settings.scale();
       long bufferedBytes =
-          Math.max(0, outbox.undeliveredBytes() * settings.scale() - (long) travellingBytes);
+          intake.heldBytes() * settings.scale()
+              + Math.max(0, undeliveredBytes - (long) (travellingBytes / outbox.packed()));
       return new StreamStatus(
           nowS - heardAtS,
           bufferedBytes,
@@ -190,6 +172,8 @@ public final class OutgoingStream implements Closeable {
           carriedBytes,
           stalledBytes,
           outbox.isBackedUp(),
+          intake.isShortOfCores(nowS),
+          intake.compressed(),
           open);
     } finally {
       lock.unlock();
@@ -217,7 +201,7 @@ public final class OutgoingStream implements Closeable {
 
   /** Whether more is known to come, and no stopped guest waits for any one frame. */
   boolean bulk() {
-    return expectedBytes > 0 && !hurried && !ended;
+    return intake.hasExpected() && !hurried && !ended;
   }
 
   void answered(double sentAtS) {
@@ -242,9 +226,7 @@ public final class OutgoingStream implements Closeable {
 
   /** Wakes the reader, if that is worth it. */
   void wantMore() {
-    if (closed || outbox.room(aheadBytes) > worthBytes) {
-      wanted.signal();
-    }
+    intake.wantMore();
   }
 
   void wakeLanes() {
@@ -257,51 +239,26 @@ public final class OutgoingStream implements Closeable {
     }
   }
 
-  private void readHypervisor(ReadableByteChannel channel) {
-    try {
-      int read = 0;
-      while (read >= 0) {
-        read = channel.read(awaitSpace(read));
-      }
-      lock.lock();
-      try {
-        ended = true;
-        wakeLanes();
-      } finally {
-        lock.unlock();
-      }
-      listener.ended();
-    } catch (IOException e) {
-      if (!closed) {
-        listener.failed(e);
-      }
-    } catch (RuntimeException | Error e) {
-      listener.failed(new IOException("reading the hypervisor failed: " + e, e));
+  boolean isHurried() {
+    return hurried;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void filled(int bytes) throws ProtocolException {
+    outbox.filled(bytes);
+    lanes.values().forEach(Lane::wakeIfFed);
+  }
+
+  void fail(IOException cause) {
+    if (!closed) {
+      listener.failed(cause);
     }
   }
 
-  private ByteBuffer awaitSpace(int justRead) throws IOException {
-    lock.lock();
-    try {
-      outbox.filled(justRead);
-      lanes.values().forEach(Lane::wakeIfFed);
-      while (!closed) {
-        sizeReads();
-        if (outbox.room(aheadBytes) > worthBytes) {
-          return outbox.space(aheadBytes);
-        }
-        wanted.awaitUninterruptibly();
-      }
-      throw new IOException("the stream is closed");
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /**
-   * What is read ahead counts in the pause, so near the end it is a frame and a moment's sending.
-   */
-  private void sizeReads() {
+  void sizeReads() {
     int frameBytes = 0;
     double bytesPerS = 0;
     double roundTripS = 0;
@@ -314,12 +271,31 @@ public final class OutgoingStream implements Closeable {
       }
     }
     outbox.allowFor(2 * roundTripS * bytesPerS);
-    double restBytes = hurried ? 0 : Math.max(0, expectedBytes - outbox.filledBytes());
-    long batchBytes =
-        (long) Math.min(BULK_SHARE_OF_REST * restBytes, Math.min(BULK_BYTES, bytesPerS * BULK_S));
-    long momentBytes = (long) Math.min(bytesPerS * READ_AHEAD_S, MOST_READ_AHEAD_BYTES);
-    aheadBytes = frameBytes + momentBytes + batchBytes;
-    long sipBytes = Math.min(aheadBytes - frameBytes, settings.windowBytes() / 4) / 4;
-    worthBytes = Math.max(batchBytes * 3 / 4, sipBytes);
+    intake.size(frameBytes, bytesPerS);
+  }
+
+  private void readHypervisor(ReadableByteChannel channel, Supplier<Codec> codecs) {
+    try (var codec = new Codecs(codecs)) {
+      intake.readAll(channel, codec);
+      change(() -> {
+        ended = true;
+        wakeLanes();
+      });
+      listener.ended();
+    } catch (IOException e) {
+      fail(e);
+    } catch (RuntimeException | Error e) {
+      fail(new IOException("reading the hypervisor failed: " + e, e));
+    }
+  }
+
+  private void change(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+      planReading();
+    } finally {
+      lock.unlock();
+    }
   }
 }

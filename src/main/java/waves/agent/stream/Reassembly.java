@@ -1,5 +1,8 @@
 package waves.agent.stream;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.PriorityQueue;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * the hypervisor.
  */
 final class Reassembly {
+  static final long NOWHERE = Long.MAX_VALUE;
+
   /** The writer is not woken for less than this share of the window, unless the source asks. */
   private static final int BATCHES_A_WINDOW = 16;
 
@@ -32,6 +37,11 @@ final class Reassembly {
   /** The starts of the gaps that are being filled. */
   private final PriorityQueue<Long> filling = new PriorityQueue<>();
 
+  /** The spans that hold compressed batches, until they are written. */
+  private final RangeSet<Long> compressed = TreeRangeSet.create();
+
+  private long firstCompressed = NOWHERE;
+  private long needed;
   private long whole;
   private long pushed;
   private long written;
@@ -64,11 +74,25 @@ final class Reassembly {
     bytes.position(bytes.limit());
   }
 
-  /** Where the first of these bytes go that are not known to be here. Null if all are. */
-  synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
+  /** Comes before these bytes are accepted. */
+  synchronized void markCompressed(long offset, long end) throws ProtocolException {
+    requireInWindow(end);
+    long at = Math.max(offset, whole);
+    if (at < end) {
+      compressed.add(Range.closedOpen(at, end));
+      firstCompressed = Math.min(firstCompressed, at);
+    }
+  }
+
+  private void requireInWindow(long end) throws ProtocolException {
     if (end - taken() > mostWindowBytes) {
       throw new ProtocolException("a frame is more than " + mostWindowBytes + " bytes ahead");
     }
+  }
+
+  /** Where the first of these bytes go that are not known to be here. Null if all are. */
+  synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
+    requireInWindow(end);
     long at = Math.max(offset, whole);
     if (at >= end) {
       return null;
@@ -102,17 +126,54 @@ final class Reassembly {
     return taken();
   }
 
-  /** What the source may forget: what is written, and what waits in order as in a socket. */
+  /**
+   * What the source may forget: what is written, and what waits in order as in a socket. A
+   * compressed batch may be any amount of work, so the source counts it until it is written.
+   */
   synchronized long taken() {
-    return Math.min(whole, written + 2L * batchBytes);
+    return Math.min(Math.min(whole, firstCompressed), written + 2L * batchBytes);
   }
 
-  /** Waits for bytes to write. They stay until {@link #written}. Null once it is closed. */
+  /** Waits for bytes to write. They stay until {@link #written}. They are none if a compressed batch comes first, and null once it is closed. */
   synchronized @Nullable ByteBuffer next() throws InterruptedException {
     while (!closed && !hasWork()) {
       wait();
     }
-    return closed ? null : spool.at(written, whole - written);
+    return closed ? null : spool.at(written, Math.min(whole, firstCompressed) - written);
+  }
+
+  /** The writer can do nothing until the stream is whole up to here. */
+  synchronized void need(long upTo) {
+    needed = upTo;
+  }
+
+  synchronized boolean isWholeUpTo(long offset) {
+    return whole >= offset;
+  }
+
+  /** Where the next compressed bytes are, if all before them are here: none can then come between. */
+  synchronized long nextCompressed(long offset) {
+    long next = firstCompressedFrom(offset);
+    return next < whole ? next : NOWHERE;
+  }
+
+  private long firstCompressedFrom(long offset) {
+    if (offset <= firstCompressed) {
+      return firstCompressed;
+    }
+    RangeSet<Long> later = compressed.subRangeSet(Range.atLeast(offset));
+    return later.isEmpty() ? NOWHERE : later.span().lowerEndpoint();
+  }
+
+  /** For the writer: fills a buffer with bytes that are whole and not yet written. */
+  void copy(long offset, ByteBuffer into) {
+    for (long end = offset + into.remaining(); into.hasRemaining(); ) {
+      into.put(view(end - into.remaining(), into.remaining()));
+    }
+  }
+
+  private synchronized ByteBuffer view(long offset, int mostBytes) {
+    return spool.at(offset, mostBytes);
   }
 
   /** Returns whether the source may be waiting to hear of it. */
@@ -120,6 +181,10 @@ final class Reassembly {
     long before = taken();
     written += bytes;
     spool.release(written);
+    if (written > firstCompressed) {
+      compressed.remove(Range.lessThan(written));
+      firstCompressed = firstCompressedFrom(written);
+    }
     if (!filling.isEmpty() && filling.element() < written) {
       // A repeat has overtaken a copy, which must not land on later bytes.
       spool.dropSpares();
@@ -133,6 +198,8 @@ final class Reassembly {
   }
 
   synchronized boolean hasWork() {
-    return whole > written && (pushed > written || whole - written >= batchBytes);
+    return whole > written
+        && whole >= needed
+        && (pushed > written || whole - written >= batchBytes || whole > firstCompressed);
   }
 }

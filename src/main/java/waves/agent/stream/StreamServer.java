@@ -15,9 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.compression.Codec;
 import waves.net.Address;
 import waves.net.Identity;
 import waves.net.Role;
@@ -64,10 +66,11 @@ public final class StreamServer implements Closeable {
       StreamId id,
       String sourceHost,
       WritableByteChannel hypervisor,
+      Supplier<Codec> codecs,
       Consumer<IOException> onFailure) {
     var stream =
         new IncomingStream(
-            settings, Identity.agent(sourceHost), hypervisor, onFailure, () -> forget(id));
+            settings, Identity.agent(sourceHost), hypervisor, codecs, onFailure, () -> forget(id));
     expected.put(id, stream);
     notifyAll();
     return stream;

@@ -3,12 +3,14 @@ package waves.agent.stream;
 import java.net.InetAddress;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
+import waves.agent.compression.CompressionStage;
 import waves.net.Credentials;
 
 /** What all of an agent's streams share. */
 public final class StreamSettings {
   final Pumps pumps;
 
+  private final CompressionStage compression;
   private final Credentials credentials;
   private final @Nullable InetAddress localAddress;
   private final int scale;
@@ -32,6 +34,11 @@ public final class StreamSettings {
     this.clock = clock;
     // A lane of real bytes can keep a core busy. Scaled ones are that many times lighter.
     pumps = new Pumps(scale, clock);
+    compression = new CompressionStage(scale);
+  }
+
+  public CompressionStage compression() {
+    return compression;
   }
 
   public Credentials credentials() {

@@ -6,12 +6,13 @@ import java.util.List;
  * How the source's end of a stream stands, in modelled bytes.
  *
  * @param silentS since the latest frame that the destination has answered was sent
- * @param bufferedBytes what has left one hypervisor and not reached the other, but for what is only
+ * @param bufferedBytes memory that has left one hypervisor and not reached the other, but for what is only
  *     a round trip away from that
  * @param leasedBytes all that its leases have given, used or not
  * @param carriedBytes all that it has been charged
  * @param stalledBytes all that it has forgone because answers were late
  * @param backedUp the destination's hypervisor takes less than arrives
+ * @param shortOfCores the cores have lately been too few to compress all that its leases carry
  */
 public record StreamStatus(
     double silentS,
@@ -20,7 +21,12 @@ public record StreamStatus(
     double carriedBytes,
     double stalledBytes,
     boolean backedUp,
+    boolean shortOfCores,
+    Compressed compressed,
     List<LaneStatus> lanes) {
+  /** All the memory that it has tried to compress, what that left, and the cores' time. */
+  public record Compressed(double inBytes, double outBytes, double coreS) {}
+
   /**
    * A lane that is not closed.
    *

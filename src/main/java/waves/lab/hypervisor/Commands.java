@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import waves.agent.hypervisor.Guest;
+import waves.world.GuestMemory;
 
 /** Carries out the commands of one attachment, on threads of their own where they may wait. */
 record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
@@ -14,7 +15,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       wire.send(Reply.done(0, attachment)::write);
       while (true) {
         Request request = Request.read(wire.in);
-        if (request.verb() == Request.Verb.PROGRESS) {
+        if (request.verb() == Request.Verb.PROGRESS || request.verb() == Request.Verb.MEMORY) {
           answer(request);
         } else {
           Thread.startVirtualThread(() -> answer(request));
@@ -72,6 +73,12 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
         }
         case PROGRESS -> {
           return Reply.of(request.id(), machine.copy(request.vm()).progress());
+        }
+        case MEMORY -> {
+          Copy copy = machine.copy(request.vm());
+          GuestMemory memory = copy.memory();
+          double realBytesPerS = memory.coreBytesPerS() / copy.paging.scale();
+          return Reply.done(request.id(), realBytesPerS, memory.packed(), copy.paging.realBytes());
         }
         case THROTTLE -> machine.copy(request.vm()).throttle(request.value());
         case CANCEL -> {

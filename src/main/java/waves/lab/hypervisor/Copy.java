@@ -15,6 +15,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Progress;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
+import waves.world.GuestMemory;
 
 /** One host's copy of a guest, and the evidence of what it does. Its host's lock guards it. */
 final class Copy {
@@ -56,6 +57,10 @@ final class Copy {
   Guest describe() {
     String obstacle = workloads.has(UNMIGRATABLE, vm) ? UNMIGRATABLE.words : "";
     return new Guest(vm, state, memoryBytes, 0, workloads.vcpus(vm), obstacle);
+  }
+
+  GuestMemory memory() {
+    return workloads.memory(vm);
   }
 
   boolean is(Guest.State wanted) {
@@ -135,7 +140,7 @@ final class Copy {
     }
     catchUp();
     Outgoing pages = sending().pages();
-    pages.fill(out, workloads.nowS());
+    pages.fill(out, memory().packed(), workloads.nowS());
     if (pages.complete()) {
       completed = pages.progress();
       forget(sending());

@@ -55,6 +55,7 @@ public final class HypervisorMain implements Callable<Integer> {
     var standIn = new StandIn(socket, served, scale, evidence, new Traps(HypervisorMain::tellLab));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(standIn, evidence)));
     standIn.workloads.setDefects(world.defects());
+    standIn.workloads.setMemories(world.memories());
     for (Vm vm : world.site().vms()) {
       standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
     }

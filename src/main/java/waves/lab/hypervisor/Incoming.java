@@ -4,7 +4,6 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -24,18 +23,23 @@ record Incoming(long run, long checksum) {
     Arrays.fill(versions, MISSING);
     int missing = versions.length;
     long changes = 0;
-    var rest = ByteBuffer.allocate(paging.realBytes() - Integer.BYTES);
-    for (int page = in.readInt(); page != Paging.END; page = in.readInt()) {
+    byte[] rest = new byte[paging.realBytes() - Paging.HEAD_BYTES];
+    for (long record = 0; ; record++) {
+      long head = in.readLong() ^ Paging.mask(record);
+      int page = (int) (head >> Integer.SIZE);
+      if (page == Paging.END) {
+        break;
+      }
       if (page < 0 || page >= versions.length) {
         throw new IOException("the guest has no page " + page);
       }
-      in.readFully(rest.array());
+      in.readFully(rest);
       if (versions[page] == MISSING) {
         missing--;
       } else {
         changes -= Paging.checksum(page, versions[page]);
       }
-      versions[page] = rest.getInt(0);
+      versions[page] = (int) head;
       changes += Paging.checksum(page, versions[page]);
     }
     var state = new Incoming(in.readLong(), in.readLong() + changes);

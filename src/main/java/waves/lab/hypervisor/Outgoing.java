@@ -19,7 +19,9 @@ final class Outgoing {
   private final BitSet unsent = new BitSet();
   private final BitSet dirty = new BitSet();
   private final CRC32C crc = new CRC32C();
+  private final PageBytes pageBytes = new PageBytes();
   private ByteBuffer record;
+  private long records;
   private long checksum;
   private long sentRealBytes;
   private int cursor;
@@ -63,9 +65,9 @@ final class Outgoing {
     return endWritten && !record.hasRemaining();
   }
 
-  /** Gives out as much of the stream as there is, and fits. */
-  void fill(ByteBuffer out, double nowS) {
-    while (out.hasRemaining() && (record.hasRemaining() || nextRecord(nowS))) {
+  /** Gives out as much of the stream as there is, and fits. It compresses to {@code packed}. */
+  void fill(ByteBuffer out, double packed, double nowS) {
+    while (out.hasRemaining() && (record.hasRemaining() || nextRecord(packed, nowS))) {
       int count = Math.min(out.remaining(), record.remaining());
       out.put(record.array(), record.position(), count);
       record.position(record.position() + count);
@@ -91,7 +93,7 @@ final class Outgoing {
         dirtyBytesPerS);
   }
 
-  private boolean nextRecord(double nowS) {
+  private boolean nextRecord(double packed, double nowS) {
     if (unsent.isEmpty() && !finishing && nowS - roundBeganS >= MIN_ROUND_S) {
       // An idle guest has its second round too, which shows that the first is over.
       if (round == 1 || !dirty.isEmpty()) {
@@ -103,7 +105,8 @@ final class Outgoing {
     if (!unsent.isEmpty()) {
       cursor = unsent.nextSetBit(cursor);
       unsent.clear(cursor);
-      crc.update(record.clear().putInt(0, cursor).putInt(Integer.BYTES, versions[cursor]).array());
+      pageBytes.fill(record.clear(), 0, paging.realBytes(), packed);
+      crc.update(record.putLong(0, head(cursor, versions[cursor])).array());
       return true;
     }
     if (!finishing || endWritten) {
@@ -111,10 +114,14 @@ final class Outgoing {
     }
     endWritten = true;
     record = ByteBuffer.allocate(Paging.END_BYTES);
-    record.putInt(Paging.END).putLong(run).putLong(firstChecksum).putLong(checksum);
+    record.putLong(head(Paging.END, 0)).putLong(run).putLong(firstChecksum).putLong(checksum);
     crc.update(record.array(), 0, record.position());
     record.putInt((int) crc.getValue()).flip();
     return true;
+  }
+
+  private long head(int page, int version) {
+    return ((long) page << Integer.SIZE | version) ^ Paging.mask(records++);
   }
 
   private void nextRound() {

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * How a guest's memory is cut into pages, and how they look in a stream. Pages are larger than a
  * real machine's, to be cheap, yet small beside a final copy.
  *
- * <p>A page is its index and its version, padded to {@code realBytes}. The stream ends with {@link
+ * <p>A page is a head, which is its index and its version under a {@link #mask}, and {@link PageBytes} up to {@code realBytes}. The stream ends with {@link
  * #END}, the guest's run, its checksums at the start and at the stop, and a CRC of the stream.
  *
  * @param scale modelled bytes in a real one
@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 record Paging(int pages, int realBytes, double scale) {
   static final int HEAD_BYTES = 2 * Integer.BYTES;
   static final int END = -1;
-  static final int END_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
+  static final int END_BYTES = HEAD_BYTES + Integer.BYTES + 3 * Long.BYTES;
   private static final long PAGES_WANTED = 1 << 14;
   private static final long MIN_PAGE_BYTES = 16 << 10;
   private static final long MAX_PAGE_BYTES = 128 << 10;
@@ -28,6 +28,11 @@ record Paging(int pages, int realBytes, double scale) {
 
   double pageBytes() {
     return realBytes * scale;
+  }
+
+  /** Makes the head of a stream's nth record look like noise, so that it never compresses. */
+  static long mask(long record) {
+    return HashCommon.murmurHash3(record + 1);
   }
 
   /** What a page adds to the checksum of the memory, beyond what it did when the copy began. */

@@ -18,6 +18,7 @@ record Request(long id, Verb verb, String host, String vm, double value) {
     RECEIVE,
     LIST,
     SAMPLE,
+    MEMORY,
     PROGRESS,
     THROTTLE,
     STOP,

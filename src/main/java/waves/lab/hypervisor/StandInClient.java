@@ -3,15 +3,19 @@ package waves.lab.hypervisor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import waves.agent.compression.Codec;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
@@ -45,6 +49,24 @@ final class StandInClient implements Hypervisor {
   @Override
   public long sampleDirtyBytes(String vm, double windowS) throws IOException {
     return call(Request.Verb.SAMPLE, vm, windowS).whole(0);
+  }
+
+  /** Pages are made as they are needed, so only how they compress has to cross the socket. */
+  @Override
+  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+    Reply memory = call(Request.Verb.MEMORY, vm, 0);
+    int pageBytes = (int) Math.min(memory.whole(2), mostBytes);
+    var pages = ByteBuffer.allocate(mostBytes / pageBytes * pageBytes);
+    var maker = new PageBytes();
+    for (int at = 0; at < pages.capacity(); at += pageBytes) {
+      maker.fill(pages, at, pageBytes, memory.numbers().get(1));
+    }
+    return Optional.of(pages.array());
+  }
+
+  @Override
+  public Supplier<Codec> codecs(String vm) {
+    return new ModelledCodecs(() -> call(Request.Verb.MEMORY, vm, 0).numbers().getFirst());
   }
 
   @Override

@@ -7,9 +7,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import waves.audit.evidence.EvidenceWriter;
 import waves.world.Defects;
 import waves.world.GuestLoad;
+import waves.world.GuestMemory;
 import waves.world.Steps;
 
-/** How each guest writes through the night, what is wrong with it, and when the night began. */
+/** How each guest writes and compresses through the night, what is wrong with it, and when the night began. */
 final class Workloads {
   /** Takes the stretches of time over which a guest's load is constant. */
   interface Stretches {
@@ -23,6 +24,7 @@ final class Workloads {
   private final long originNanos = System.nanoTime();
   private final AtomicLong seeds = new AtomicLong();
   private volatile Defects defects = Defects.NONE;
+  private volatile Map<String, Steps<GuestMemory>> memories = Map.of();
   private volatile double zeroS = FAR_FUTURE_S;
 
   /** A monotonic clock. */
@@ -37,6 +39,15 @@ final class Workloads {
 
   void setDefects(Defects given) {
     defects = given;
+  }
+
+  void setMemories(Map<String, Steps<GuestMemory>> given) {
+    memories = given;
+  }
+
+  GuestMemory memory(String vm) {
+    Steps<GuestMemory> memory = memories.get(vm);
+    return memory == null ? GuestMemory.INCOMPRESSIBLE : memory.at(Math.max(0, nowS() - zeroS));
   }
 
   boolean has(Defects.Kind defect, String target) {

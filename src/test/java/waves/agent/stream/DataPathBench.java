@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import javax.net.ssl.SSLSocket;
+import waves.agent.compression.ZstdCodec;
 import waves.control.Tuning;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
@@ -135,7 +136,7 @@ public final class DataPathBench implements OutgoingStream.Listener {
     var id = new StreamId("vm", 1);
     var destination = new Memory();
     try (var server = new StreamServer(settings, LOOPBACK);
-        var _ = server.expect(id, HOST.name(), destination, this::failed);
+        var _ = server.expect(id, HOST.name(), destination, ZstdCodec::new, this::failed);
         var stream = new OutgoingStream(settings, id, HOST.name(), this)) {
       Tuning tuning = Tuning.forScale(scale);
       double rate = gbps * GBPS / lanes;
@@ -148,7 +149,7 @@ public final class DataPathBench implements OutgoingStream.Listener {
       }
       stream.lease(leases);
       stream.expect(Long.MAX_VALUE / 2);
-      stream.start(new Memory());
+      stream.start(new Memory(), ZstdCodec::new);
       return measure(
           () -> (double) destination.bytes.get() * scale,
           () ->

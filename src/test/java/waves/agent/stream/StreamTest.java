@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.compression.ZstdCodec;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
@@ -56,7 +57,7 @@ class StreamTest implements OutgoingStream.Listener {
     CertificateAuthority.open(folder)
         .issue(List.of(Identity.agent("a"), Identity.agent("b"), Identity.agent("c")));
     server = new StreamServer(settings("b"), new Address("127.0.0.1", 0));
-    incoming = server.expect(ID, "a", destination, this::failed);
+    incoming = server.expect(ID, "a", destination, ZstdCodec::new, this::failed);
     outgoing = new OutgoingStream(settings("a"), ID, "b", this);
     one = new Tap(server.port());
     two = new Tap(server.port());
@@ -77,7 +78,7 @@ class StreamTest implements OutgoingStream.Listener {
     outgoing.lease(Map.of(one.route("one", 0), FAST, two.route("two", 0), FAST));
     await(() -> outgoing.status().lanes().stream().allMatch(lane -> lane.stalledS() == 0));
     await(() -> outgoing.status().silentS() < 1);
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
 
     Lease none = new Lease(0, 0, POSITIVE_INFINITY);
@@ -93,7 +94,7 @@ class StreamTest implements OutgoingStream.Listener {
   void neverSendsMoreThanItsLeaseHasGiven() {
     double startS = clock.nowS();
     outgoing.lease(Map.of(one.route("one", 1500), SLOW));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     await(() -> {
       double sent = one.sentBytes.get() * SCALE;
       assertThat(sent).isLessThanOrEqualTo((clock.nowS() - startS) * SLOW.bytesPerS());
@@ -106,7 +107,7 @@ class StreamTest implements OutgoingStream.Listener {
   void sendsNothingOnceItsLeaseHasLapsedAndGoesOnWithTheNext() {
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(SLOW.bytesPerS(), SLOW.allowanceBytes(), 1000)));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     await(() -> destination.keptBytes() > 0);
 
     jumpS = 1000;
@@ -150,7 +151,7 @@ class StreamTest implements OutgoingStream.Listener {
     outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
     await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
     one.stall();
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
 
     one.heal();
@@ -161,7 +162,7 @@ class StreamTest implements OutgoingStream.Listener {
   void worksInBatchesOnlyUntilTheGuestIsStopped() {
     outgoing.expect((long) MEMORY.length * SCALE);
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     await(() -> source.givenBytes() - destination.keptBytes() > 50_000);
 
     outgoing.hurry();
@@ -174,7 +175,7 @@ class StreamTest implements OutgoingStream.Listener {
   void deliversItsLastByteWhenItEndsSoonerThanExpected() {
     outgoing.expect(Long.MAX_VALUE / 2);
     outgoing.lease(Map.of(one.route("one", 0), FAST));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
   }
 
@@ -183,15 +184,15 @@ class StreamTest implements OutgoingStream.Listener {
     var other = new StreamId("vm-2", 8);
     Pipe full = Pipe.open();
     try (var _ = full.source();
-        var _ = server.expect(other, "a", full.sink(), this::failed);
+        var _ = server.expect(other, "a", full.sink(), ZstdCodec::new, this::failed);
         var stuck = new OutgoingStream(settings("a"), other, "b", this)) {
       var stuckSource = new MemoryChannel(MEMORY);
       stuck.lease(Map.of(two.route("two", 0), FAST));
-      stuck.start(stuckSource);
+      stuck.start(stuckSource, ZstdCodec::new);
       await(() -> stuck.status().bufferedBytes() > 300_000L * SCALE);
 
       outgoing.lease(Map.of(one.route("one", 0), FAST));
-      outgoing.start(source);
+      outgoing.start(source, ZstdCodec::new);
       awaitWholeStream();
       assertThat(stuckSource.givenBytes()).isLessThan(MEMORY.length / 2);
     }
@@ -200,7 +201,7 @@ class StreamTest implements OutgoingStream.Listener {
   @Test
   void survivesResetsAndHavingNoLaneAndConfirmsOnALaterOne() {
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     for (int reset = 0; reset < 3; reset++) {
       int kept = destination.keptBytes();
       await(() -> destination.keptBytes() > kept + 10_000);
@@ -225,7 +226,7 @@ class StreamTest implements OutgoingStream.Listener {
         var otherDestination = new OutgoingStream(settings("a"), ID, "c", this)) {
       for (OutgoingStream stream : List.of(otherHost, otherAttempt, otherDestination)) {
         try (Tap tap = new Tap(server.port())) {
-          stream.start(source);
+          stream.start(source, ZstdCodec::new);
           stream.lease(Map.of(tap.route("one", 0), FAST));
           await(() -> tap.connections.get() >= 2);
           assertThat(stream.status().silentS()).isInfinite();
@@ -240,7 +241,7 @@ class StreamTest implements OutgoingStream.Listener {
   @Test
   void aStreamOutlivesItsPumps() {
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     for (int i = 0; i < 4; i++) {
       long before = destination.keptBytes();
       await(() -> destination.keptBytes() > before + 20_000);
@@ -269,7 +270,7 @@ class StreamTest implements OutgoingStream.Listener {
   private void startIntoAStalledLinkAndSendOneAllowance() {
     one.stall();
     long before = one.sentBytes.get();
-    outgoing.start(source);
+    outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
     assertThat(outgoing.status().lanes().getFirst().carriedBytes())
         .isLessThanOrEqualTo(before * SCALE + ALLOWANCE);

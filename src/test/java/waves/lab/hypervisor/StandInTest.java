@@ -20,12 +20,17 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.agent.compression.CompressionStage;
+import waves.agent.compression.ZstdCodec;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
 import waves.world.Defects;
 import waves.world.GuestLoad;
+import waves.world.GuestMemory;
 import waves.world.Steps;
 
 class StandInTest extends HypervisorContract {
@@ -114,6 +119,33 @@ class StandInTest extends HypervisorContract {
       int pageBytes = Channels.newInputStream(stream).readAllBytes().length - Paging.END_BYTES;
       assertThat(remaining).isEqualTo(Math.round(pageBytes * SCALE));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.44", "1, 0.93", "16, 0.1", "128, 0.2", "128, 0.44", "128, 0.93", "1024, 0.3"})
+  void aStreamCompressesAsItsMemoryShouldAtAnyScale(int scale, double packed) throws IOException {
+    var stage = new CompressionStage(scale);
+    var stream = ByteBuffer.allocate(2 * stage.sampleBytes());
+    new Outgoing(Paging.of(4L << 30, scale), 0, 0, 0).fill(stream, packed, 0);
+    assertThat(stage.sample(stream.array(), ZstdCodec::new).packed())
+        .isCloseTo(packed, withinPercentage(2));
+  }
+
+  @Test
+  void aSampleCompressesAsTheGuestDoesNowAndNoFaster() throws IOException {
+    var later = new Steps.Change<>(1000, new GuestMemory(0.8, 100e6));
+    Workloads workloads = console.standIn().workloads;
+    workloads.setMemories(Map.of(VM, new Steps<>(new GuestMemory(0.4, 200e6), List.of(later))));
+    assertThat(sample().packed()).isCloseTo(0.4, withinPercentage(3));
+    workloads.beginNight(EvidenceWriter.nowS() - 2000);
+    assertThat(sample().packed()).isCloseTo(0.8, withinPercentage(3));
+    assertThat(sample().coreBytesPerS()).isLessThanOrEqualTo(100e6);
+  }
+
+  private CompressionStage.Sample sample() throws IOException {
+    var stage = new CompressionStage((int) SCALE);
+    return stage.sample(
+        source.samplePages(VM, stage.sampleBytes()).orElseThrow(), source.codecs(VM));
   }
 
   @Test

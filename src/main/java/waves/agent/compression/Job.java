@@ -1,0 +1,31 @@
+package waves.agent.compression;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+
+/** Work on one of the {@link Cores}, whose result another thread waits for. */
+public final class Job<T> {
+  private final FutureTask<T> task;
+
+  private Job(Callable<T> work) {
+    task = new FutureTask<>(work);
+  }
+
+  public static <T> Job<T> start(Callable<T> work, Executor queue) {
+    var job = new Job<>(work);
+    queue.execute(job.task);
+    return job;
+  }
+
+  public T await() throws IOException {
+    try {
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package waves.agent.stream;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import waves.agent.compression.Buffers;
+import waves.agent.compression.Codec;
+import waves.agent.compression.Cores;
+
+/**
+ * The batches that a source has read and not yet put in its outbox. The host's cores compress them
+ * side by side, and whichever thread finishes the earliest passes on all that are ready, in order.
+ * Guarded by the stream's lock, but for the bytes of a batch, which one thread has at a time.
+ */
+final class Compressor {
+  /** A batch that is left any larger than this goes as it is, and spares the destination's cores. */
+  private static final double MOST_LEFT = 0.98;
+
+  /** The weight of the latest batch in the moving means. */
+  private static final double WEIGHT = 0.25;
+
+  private static final class Batch {
+    final int memoryBytes;
+    final double readAtS;
+    ByteBuffer bytes;
+    boolean compressed;
+    boolean ready;
+
+    Batch(ByteBuffer bytes, double readAtS) {
+      this.memoryBytes = bytes.remaining();
+      this.readAtS = readAtS;
+      this.bytes = bytes;
+    }
+  }
+
+  private final OutgoingStream stream;
+  private final Cores cores;
+  private final Buffers buffers;
+  private final Executor queue;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private int waitingForCores;
+  private boolean passing;
+
+  /** Of the batches here: the memory that the outbox does not yet count. */
+  private long heldBytes;
+
+  private long unreadyBytes;
+  private long readyWireBytes;
+  private double packed = 1;
+  private double delayS;
+  private long inBytes;
+  private long outBytes;
+  private double coreS;
+
+  Compressor(OutgoingStream stream) {
+    this.stream = stream;
+    cores = stream.settings.compression().cores();
+    buffers = stream.settings.compression().buffers();
+    queue = cores.queue(stream::isHurried);
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  /** Whether it holds as many buffers as it may. */
+  boolean isFull() {
+    return batches.size() >= 2 * cores.count() + 4;
+  }
+
+  /** Whether enough batches wait to keep every core busy. */
+  boolean isCrowded() {
+    return waitingForCores > Math.max(1, cores.count() / 2);
+  }
+
+  long memoryBytes() {
+    return heldBytes;
+  }
+
+  /** What its batches will probably come to. */
+  double wireBytes() {
+    return readyWireBytes + packed * unreadyBytes;
+  }
+
+  /** The share of memory that has lately been left. */
+  double packed() {
+    return packed;
+  }
+
+  /** How long a batch has lately taken to get a core and be compressed. */
+  double delayS() {
+    return delayS;
+  }
+
+  StreamStatus.Compressed totals() {
+    int scale = stream.settings.scale();
+    return new StreamStatus.Compressed((double) inBytes * scale, (double) outBytes * scale, coreS);
+  }
+
+  /**
+   * Takes the next batch, and its buffer. It may let go of the lock for a while.
+   *
+   * @param codec null to send it as it is
+   */
+  void add(ByteBuffer bytes, @Nullable Codec codec) {
+    var batch = new Batch(bytes, stream.settings.nowS());
+    batches.add(batch);
+    heldBytes += batch.memoryBytes;
+    unreadyBytes += batch.memoryBytes;
+    if (codec == null) {
+      finish(batch);
+    } else {
+      waitingForCores++;
+      queue.execute(() -> run(batch, codec));
+    }
+  }
+
+  private void run(Batch batch, Codec codec) {
+    stream.lock.lock();
+    try {
+      waitingForCores--;
+      stream.wantMore();
+    } finally {
+      stream.lock.unlock();
+    }
+    try {
+      compress(batch, codec);
+    } catch (IOException | RuntimeException | Error e) {
+      stream.fail(new IOException("compressing failed: " + e, e));
+    }
+    stream.lock.lock();
+    try {
+      finish(batch);
+    } finally {
+      stream.lock.unlock();
+    }
+  }
+
+  /** If it fails, the batch is left as it was. */
+  private void compress(Batch batch, Codec codec) throws IOException {
+    ByteBuffer spare = buffers.take().position(Frames.BATCH_HEADER_BYTES);
+    long beganNanos = System.nanoTime();
+    try {
+      codec.compress(batch.bytes.duplicate(), spare);
+      if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
+        int length = spare.position() - Frames.BATCH_HEADER_BYTES;
+        ByteBuffer memory = batch.bytes;
+        batch.bytes = spare.putInt(0, Frames.batchHeader(length, stream.isHurried())).flip();
+        batch.compressed = true;
+        spare = memory;
+      }
+    } finally {
+      buffers.giveBack(spare);
+    }
+    measured(batch, (System.nanoTime() - beganNanos) / 1e9);
+  }
+
+  private void measured(Batch batch, double tookS) {
+    stream.lock.lock();
+    try {
+      double weight = inBytes == 0 ? 1 : WEIGHT;
+      packed += weight * ((double) batch.bytes.remaining() / batch.memoryBytes - packed);
+      delayS += weight * (stream.settings.nowS() - batch.readAtS - delayS);
+      inBytes += batch.memoryBytes;
+      outBytes += batch.bytes.remaining();
+      coreS += tookS;
+    } finally {
+      stream.lock.unlock();
+    }
+  }
+
+  private void finish(Batch batch) {
+    batch.ready = true;
+    unreadyBytes -= batch.memoryBytes;
+    readyWireBytes += batch.bytes.remaining();
+    try {
+      if (!passing) {
+        passReady();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      stream.fail(new IOException("passing on a batch failed: " + e, e));
+    }
+  }
+
+  private void passReady() throws IOException {
+    passing = true;
+    while (!batches.isEmpty() && batches.element().ready) {
+      if (!stream.isClosed()) {
+        pass(batches.element());
+      }
+      buffers.giveBack(batches.remove().bytes);
+    }
+    passing = false;
+    stream.wantMore();
+  }
+
+  /** It lets go of the lock while it copies. */
+  private void pass(Batch batch) throws IOException {
+    ByteBuffer bytes = batch.bytes;
+    if (batch.compressed) {
+      stream.outbox.compressedNext(bytes.remaining(), batch.memoryBytes);
+      heldBytes -= batch.memoryBytes - bytes.remaining();
+    }
+    while (bytes.hasRemaining()) {
+      ByteBuffer space = stream.outbox.spaceFor(bytes.remaining());
+      int length = space.remaining();
+      stream.lock.unlock();
+      try {
+        bytes.get(space.array(), space.position(), length);
+      } finally {
+        stream.lock.lock();
+      }
+      heldBytes -= length;
+      readyWireBytes -= length;
+      stream.filled(length);
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package waves.agent.stream;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.util.concurrent.locks.Condition;
+import waves.agent.compression.Codec;
+import waves.agent.compression.CompressionStage;
+
+/**
+ * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
+ * outbox, or in batches for the {@link Compressor}. What is read ahead counts in the pause, so near
+ * the end it is a frame and a moment's sending. Guarded by the stream's lock.
+ */
+final class Intake {
+  private static final double READ_AHEAD_S = 0.002;
+
+  /** More would have left the processor's cache by the time that it is sent. */
+  private static final int MOST_READ_AHEAD_BYTES = 2_500_000;
+
+  /** Far from its end a stream is read further ahead, in bulk: by the least of these three. */
+  private static final double BULK_S = 0.5;
+
+  private static final int BULK_BYTES = 192 << 10;
+  private static final double BULK_SHARE_OF_REST = 0.25;
+
+  /** A batch is the least of these two, within the stage's limits. */
+  private static final double BATCH_S = 0.05;
+
+  private static final double BATCH_SHARE_OF_REST = 1.0 / 16;
+
+  /** The lanes are kept supplied for this many times as long as a batch takes. */
+  private static final double DELAYS_AHEAD = 1.5;
+
+  /** For how long it says that it was short of cores. */
+  private static final double SHORT_FOR_S = 0.5;
+
+  /** What to do with the hypervisor's next bytes. */
+  private enum Way {
+    WAIT,
+    STRAIGHT,
+    COMPRESS,
+    /** The cores cannot fill the lease, so a batch goes as it is between compressed ones. */
+    BYPASS
+  }
+
+  private final OutgoingStream stream;
+  private final Outbox outbox;
+  private final CompressionStage stage;
+  private final Compressor compressor;
+  private final Condition wanted;
+
+  private boolean compressing;
+  private long readBytes;
+  private long expectedBytes;
+  private double bytesPerS;
+  private long aheadBytes;
+
+  /** Reading straight, it sleeps until there is room for more than this. */
+  private long worthBytes;
+
+  /** What it has of the batch that it is reading. */
+  private int gatheredBytes;
+
+  /** The hypervisor has given its last byte. */
+  private boolean drained;
+
+  private double shortOfCoresAtS = Double.NEGATIVE_INFINITY;
+
+  Intake(OutgoingStream stream) {
+    this.stream = stream;
+    outbox = stream.outbox;
+    stage = stream.settings.compression();
+    compressor = new Compressor(stream);
+    wanted = stream.lock.newCondition();
+  }
+
+  void compress(boolean on) {
+    compressing = on;
+  }
+
+  void expect(long moreBytes) {
+    expectedBytes = readBytes + moreBytes;
+  }
+
+  boolean hasExpected() {
+    return expectedBytes > 0;
+  }
+
+  /** Memory that has left the hypervisor and is not yet in the outbox. */
+  long heldBytes() {
+    return gatheredBytes + compressor.memoryBytes();
+  }
+
+  boolean isShortOfCores(double nowS) {
+    return nowS - shortOfCoresAtS < SHORT_FOR_S;
+  }
+
+  StreamStatus.Compressed compressed() {
+    return compressor.totals();
+  }
+
+  /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
+  void size(int frameBytes, double lanesBytesPerS) {
+    bytesPerS = lanesBytesPerS;
+    long bulkBytes =
+        (long) Math.min(BULK_SHARE_OF_REST * restBytes(), Math.min(BULK_BYTES, bytesPerS * BULK_S));
+    long momentBytes = (long) Math.min(bytesPerS * READ_AHEAD_S, MOST_READ_AHEAD_BYTES);
+    aheadBytes = frameBytes + momentBytes + bulkBytes;
+    long sipBytes = Math.min(aheadBytes - frameBytes, stream.settings.windowBytes() / 4) / 4;
+    worthBytes = Math.max(bulkBytes * 3 / 4, sipBytes);
+  }
+
+  /** Wakes the reader, if that is worth it. */
+  void wantMore() {
+    if (stream.isClosed() || (drained ? compressor.isEmpty() : way() != Way.WAIT)) {
+      wanted.signal();
+    }
+  }
+
+  /** Returns when the last byte is in the outbox. Called without the lock. */
+  void readAll(ReadableByteChannel channel, Codec codec) throws IOException {
+    stream.lock.lock();
+    try {
+      boolean more = true;
+      while (more) {
+        Way way = awaitWay();
+        more = way == Way.STRAIGHT ? readStraight(channel) : readBatch(channel, way, codec);
+      }
+      drained = true;
+      while (!compressor.isEmpty()) {
+        await();
+      }
+    } finally {
+      stream.lock.unlock();
+    }
+  }
+
+  private Way awaitWay() throws IOException {
+    while (true) {
+      stream.sizeReads();
+      Way way = way();
+      if (way != Way.WAIT && !stream.isClosed()) {
+        return way;
+      }
+      await();
+    }
+  }
+
+  private void await() throws IOException {
+    if (stream.isClosed()) {
+      throw new IOException("the stream is closed");
+    }
+    wanted.awaitUninterruptibly();
+  }
+
+  private Way way() {
+    if (!compressing) {
+      return compressor.isEmpty() && outbox.room(aheadBytes) > worthBytes ? Way.STRAIGHT : Way.WAIT;
+    }
+    long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();
+    if (aheadBytes == 0
+        || compressor.isFull()
+        || !outbox.takesBatches(mostComingBytes, compressor.packed())) {
+      return Way.WAIT;
+    }
+    double queuedBytes = outbox.unsentBytes() + compressor.wireBytes();
+    double delayBytes = bytesPerS * compressor.delayS();
+    if (compressor.isCrowded()) {
+      return queuedBytes < delayBytes ? Way.BYPASS : Way.WAIT;
+    }
+    return queuedBytes < aheadBytes + DELAYS_AHEAD * delayBytes ? Way.COMPRESS : Way.WAIT;
+  }
+
+  private boolean readStraight(ReadableByteChannel channel) throws IOException {
+    int length = read(channel, outbox.space(aheadBytes));
+    stream.filled(Math.max(0, length));
+    return length >= 0;
+  }
+
+  /** Near the end a batch is whatever one read gives, since the next may be long in coming. */
+  private boolean readBatch(ReadableByteChannel channel, Way way, Codec codec) throws IOException {
+    if (way == Way.BYPASS) {
+      shortOfCoresAtS = stream.settings.nowS();
+    }
+    ByteBuffer batch = stage.buffers().take().limit(batchBytes());
+    int length;
+    try {
+      do {
+        length = read(channel, batch);
+        gatheredBytes = batch.position();
+      } while (length >= 0
+          && batch.hasRemaining()
+          && BATCH_SHARE_OF_REST * restBytes() > batch.remaining());
+    } catch (IOException e) {
+      stage.buffers().giveBack(batch);
+      throw e;
+    }
+    gatheredBytes = 0;
+    compressor.add(batch.flip(), way == Way.COMPRESS && batch.hasRemaining() ? codec : null);
+    return length >= 0;
+  }
+
+  /** It lets go of the lock meanwhile. */
+  private int read(ReadableByteChannel channel, ByteBuffer into) throws IOException {
+    int length;
+    stream.lock.unlock();
+    try {
+      length = channel.read(into);
+    } finally {
+      stream.lock.lock();
+    }
+    readBytes += Math.max(0, length);
+    return length;
+  }
+
+  private int batchBytes() {
+    double bytes =
+        Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_S * bytesPerS / compressor.packed());
+    return (int) Math.clamp(bytes, stage.leastBatchBytes(), stage.mostBatchBytes());
+  }
+
+  /** What the hypervisor is known to have left, while no stopped guest waits for it. */
+  private long restBytes() {
+    return stream.isHurried() ? 0 : Math.max(0, expectedBytes - readBytes);
+  }
+}
