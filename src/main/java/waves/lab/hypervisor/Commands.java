@@ -54,9 +54,13 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       case SAMPLE -> {
         return Reply.done(request.id(), sample(vm, request.value()));
       }
-      case STOP -> stop(vm);
+      case STOP -> {
+        return Reply.done(request.id(), stop(vm));
+      }
+      case RESUME -> {
+        return Reply.done(request.id(), resume(vm));
+      }
       case AWAIT_FULL_STATE -> awaitFullState(vm);
-      case RESUME -> resume(vm);
       default -> {
         return carryOutAtOnce(request);
       }
@@ -110,7 +114,8 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
     }
   }
 
-  private void stop(String vm) throws IOException, InterruptedException {
+  /** This and {@link #resume} return when the guest last stopped or resumed. */
+  private double stop(String vm) throws IOException, InterruptedException {
     Copy copy;
     Outgoing pages;
     synchronized (machine) {
@@ -123,6 +128,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       requireStill(copy);
       pages.finish();
       machine.notifyAll();
+      return copy.turnedAtS();
     }
   }
 
@@ -136,7 +142,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
     }
   }
 
-  private void resume(String vm) throws IOException, InterruptedException {
+  private double resume(String vm) throws IOException, InterruptedException {
     Copy copy = copy(vm);
     if (machine.hasAny(other -> other.equals(copy) && other.is(Guest.State.RECEIVED))) {
       traps.pass(Traps.Step.RESUME, vm, machine.name);
@@ -144,6 +150,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
     synchronized (machine) {
       requireStill(copy);
       copy.resume();
+      return copy.turnedAtS();
     }
   }
 

@@ -33,6 +33,7 @@ final class Copy {
   private long run;
   private long checksum;
   private double throttle;
+  private double turnedAtS;
   private @Nullable Sending sending;
   private boolean gaveOut;
   private @Nullable Progress completed;
@@ -67,6 +68,11 @@ final class Copy {
     return state == wanted;
   }
 
+  /** When it last stopped or began to run, in seconds since 1970. */
+  double turnedAtS() {
+    return turnedAtS;
+  }
+
   boolean isSending() {
     return sending != null;
   }
@@ -93,7 +99,8 @@ final class Copy {
     if (is(Guest.State.RUNNING)) {
       catchUp();
       state = Guest.State.STOPPED;
-      evidence.accept(new Event.Stopped(EvidenceWriter.nowS(), vm, host, run, checksum));
+      turnedAtS = EvidenceWriter.nowS();
+      evidence.accept(new Event.Stopped(turnedAtS, vm, host, run, checksum));
     }
   }
 
@@ -206,7 +213,8 @@ final class Copy {
   }
 
   private void run() {
-    evidence.accept(new Event.Running(EvidenceWriter.nowS(), vm, host, run, checksum));
+    turnedAtS = EvidenceWriter.nowS();
+    evidence.accept(new Event.Running(turnedAtS, vm, host, run, checksum));
     state = Guest.State.RUNNING;
   }
 

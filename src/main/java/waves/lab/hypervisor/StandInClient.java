@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ final class StandInClient implements Hypervisor {
   private final long attachment;
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> unanswered = new ConcurrentHashMap<>();
+  private final Map<String, Instant> turnedAt = new ConcurrentHashMap<>();
   private volatile boolean detached;
 
   StandInClient(UnixDomainSocketAddress address, String host, Runnable onLost) throws IOException {
@@ -87,7 +89,7 @@ final class StandInClient implements Hypervisor {
 
   @Override
   public void stopAndFinish(String vm) throws IOException {
-    call(Request.Verb.STOP, vm, 0);
+    turn(Request.Verb.STOP, vm);
   }
 
   @Override
@@ -109,18 +111,29 @@ final class StandInClient implements Hypervisor {
 
   @Override
   public void resume(String vm) throws IOException {
-    call(Request.Verb.RESUME, vm, 0);
+    turn(Request.Verb.RESUME, vm);
+  }
+
+  @Override
+  public Optional<Instant> turnedAt(String vm) {
+    return Optional.ofNullable(turnedAt.get(vm));
   }
 
   @Override
   public void destroy(String vm) throws IOException {
     call(Request.Verb.DESTROY, vm, 0);
+    turnedAt.remove(vm);
   }
 
   @Override
   public void close() {
     detached = true;
     commands.close();
+  }
+
+  private void turn(Request.Verb verb, String vm) throws IOException {
+    double epochS = call(verb, vm, 0).numbers().getFirst();
+    turnedAt.put(vm, Instant.EPOCH.plusNanos(Math.round(epochS * 1e9)));
   }
 
   private Opened open(Request request) throws IOException {

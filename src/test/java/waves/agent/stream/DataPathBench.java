@@ -1,37 +1,28 @@
 package waves.agent.stream;
 
+import static waves.agent.stream.BenchStream.summary;
+
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.ByteChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import javax.net.ssl.SSLSocket;
 import waves.agent.compression.ZstdCodec;
-import waves.control.Tuning;
-import waves.net.Address;
-import waves.net.CertificateAuthority;
 import waves.net.Credentials;
-import waves.net.Identity;
 import waves.net.ProcessClock;
 import waves.net.SecureSocket;
 
 /** Times the agent's stream over loopback, beside a plain TLS socket copy. Run bench/data-path. */
-public final class DataPathBench implements OutgoingStream.Listener {
-  private static final Identity HOST = Identity.agent("bench");
-  private static final Address LOOPBACK = new Address("127.0.0.1", 0);
+public final class DataPathBench {
   private static final int ROUNDS = 5;
   private static final int SETTLE_MS = 1_000;
   private static final int MEASURE_MS = 3_000;
-  private static final int MTU = 9000;
   private static final double GBPS = 1e9 / 8;
 
   private final ProcessClock clock = new ProcessClock(null);
@@ -45,9 +36,7 @@ public final class DataPathBench implements OutgoingStream.Listener {
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    Path folder = Path.of(args[0]);
-    CertificateAuthority.open(folder).issue(List.of(HOST));
-    new DataPathBench(Credentials.load(folder, HOST)).run();
+    new DataPathBench(BenchStream.credentials(Path.of(args[0]))).run();
   }
 
   private void run() throws IOException, InterruptedException {
@@ -87,7 +76,7 @@ public final class DataPathBench implements OutgoingStream.Listener {
 
   private Rates plainCopy(int connections) throws IOException, InterruptedException {
     var received = new AtomicLong();
-    var context = credentials.context(HOST::equals);
+    var context = credentials.context(BenchStream.HOST::equals);
     try (var server =
             context
                 .getServerSocketFactory()
@@ -133,29 +122,11 @@ public final class DataPathBench implements OutgoingStream.Listener {
 
   private Rates stream(int scale, int lanes, int gbps) throws IOException, InterruptedException {
     var settings = new StreamSettings(credentials, null, scale, clock::nowS);
-    var id = new StreamId("vm", 1);
-    var destination = new Memory();
-    try (var server = new StreamServer(settings, LOOPBACK);
-        var _ = server.expect(id, HOST.name(), destination, ZstdCodec::new, this::failed);
-        var stream = new OutgoingStream(settings, id, HOST.name(), this)) {
-      Tuning tuning = Tuning.forScale(scale);
-      double rate = gbps * GBPS / lanes;
-      double allowance = Math.max(tuning.leastAllowanceBytes(), rate * Tuning.LEAST_MARGIN_S);
-      Map<Route, Lease> leases = new HashMap<>();
-      for (int lane = 0; lane < lanes; lane++) {
-        leases.put(
-            new Route("link-" + lane, new Address(LOOPBACK.host(), server.port()), MTU),
-            new Lease(rate, allowance, Double.POSITIVE_INFINITY));
-      }
-      stream.lease(leases);
-      stream.expect(Long.MAX_VALUE / 2);
-      stream.start(new Memory(), ZstdCodec::new);
+    try (var stream = new BenchStream(settings, settings, lanes, gbps * GBPS)) {
+      stream.outgoing.start(new BenchMemory(), ZstdCodec::new);
       return measure(
-          () -> (double) destination.bytes.get() * scale,
-          () ->
-              stream.status().lanes().stream()
-                  .mapToDouble(StreamStatus.LaneStatus::carriedBytes)
-                  .sum());
+          () -> (double) stream.destination.bytes() * scale,
+          () -> stream.outgoing.status().carriedBytes());
     }
   }
 
@@ -169,51 +140,5 @@ public final class DataPathBench implements OutgoingStream.Listener {
     double payloadBytes = payload.getAsDouble() - payloadBefore;
     double seconds = clock.nowS() - startS;
     return new Rates(payloadBytes / seconds, wireBytes / seconds);
-  }
-
-  private static String summary(List<Double> values) {
-    List<Double> sorted = values.stream().sorted().toList();
-    return "%.1f (%.1f to %.1f)"
-        .formatted(sorted.get(sorted.size() / 2), sorted.getFirst(), sorted.getLast());
-  }
-
-  @Override
-  public void ended() {}
-
-  @Override
-  public void confirmed() {}
-
-  @Override
-  public void failed(IOException cause) {
-    throw new IllegalStateException(cause);
-  }
-
-  /** An endless guest. Every byte is copied in or out, as a hypervisor's socket would copy it. */
-  private static final class Memory implements ByteChannel {
-    final AtomicLong bytes = new AtomicLong();
-    private final byte[] pages = new byte[256 << 10];
-
-    @Override
-    public int read(ByteBuffer into) {
-      int length = Math.min(pages.length, into.remaining());
-      into.put(pages, 0, length);
-      return length;
-    }
-
-    @Override
-    public int write(ByteBuffer from) {
-      int length = Math.min(pages.length, from.remaining());
-      from.get(pages, 0, length);
-      bytes.addAndGet(length);
-      return length;
-    }
-
-    @Override
-    public boolean isOpen() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -2,6 +2,7 @@ package waves.lab.hypervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
@@ -104,6 +105,8 @@ class StandInTest extends HypervisorContract {
     Event.Running boot = events(Event.Running.class).getFirst();
     Event.Stopped stop = events(Event.Stopped.class).getFirst();
     Event.Running resume = events(Event.Running.class).getLast();
+    assertThat(destination.turnedAt(VM).orElseThrow().toEpochMilli() / 1e3)
+        .isCloseTo(resume.atS(), within(0.002));
     assertThat(stop.state()).isNotEqualTo(boot.state()).isEqualTo(resume.state());
     assertThat(List.of(boot.run(), stop.run(), resume.run())).containsExactly(0L, 0L, 1L);
     assertThat(events(Event.Sent.class).getFirst().bytes()).isGreaterThan(MEMORY_BYTES);
