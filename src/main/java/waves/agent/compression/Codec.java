@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * that remains in one direct buffer and adds the result to another.
  */
 public interface Codec extends AutoCloseable {
-  void compress(ByteBuffer from, ByteBuffer to) throws IOException;
+  void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException;
 
   /** Throws if the batch is damaged, or its memory does not fit. */
   void decompress(ByteBuffer from, ByteBuffer to) throws IOException;

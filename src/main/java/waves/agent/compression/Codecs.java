@@ -20,10 +20,10 @@ public final class Codecs implements Codec {
   }
 
   @Override
-  public void compress(ByteBuffer from, ByteBuffer to) throws IOException {
+  public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
     Codec codec = take();
     try {
-      codec.compress(from, to);
+      codec.compress(from, to, effort);
     } finally {
       giveBack(codec);
     }

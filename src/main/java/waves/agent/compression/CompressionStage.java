@@ -29,6 +29,7 @@ public final class CompressionStage {
   private final int scale;
   private final int divisor;
   private final Cores cores = new Cores(Limits.USUAL_MIGRATION_CORES);
+  private final Demands demands = new Demands();
   private final Buffers buffers;
 
   /** One real byte stands for {@code scale} modelled ones. */
@@ -41,6 +42,11 @@ public final class CompressionStage {
 
   public Cores cores() {
     return cores;
+  }
+
+  /** One for each outgoing stream. */
+  public EffortChooser newChooser() {
+    return new EffortChooser(cores, demands);
   }
 
   public Buffers buffers() {
@@ -76,7 +82,7 @@ public final class CompressionStage {
         int length = Math.min(mostBatchBytes(), pages.length - at);
         from.clear().put(pages, at, length).flip();
         long beganNanos = System.nanoTime();
-        codec.compress(from, to.clear());
+        codec.compress(from, to.clear(), Effort.USUAL);
         nanos += System.nanoTime() - beganNanos;
         leftBytes += Math.min(length, to.position());
       }

@@ -17,6 +17,9 @@ public final class Cores {
   private static final int MOST_THREADS = 256;
   private static final int IDLE_THREAD_S = 1;
 
+  /** A core waits this long for a stopped guest's next batch, as another's job could be long. */
+  private static final long HELD_NANOS = 10_000_000;
+
   private record Waiting(Runnable work, BooleanSupplier urgent) {}
 
   private final List<Waiting> waiting = new ArrayList<>();
@@ -30,9 +33,9 @@ public final class Cores {
           Thread.ofPlatform().daemon().name("compressor").factory());
 
   private volatile int count = 1;
-
-  /** How long a thread rests for each second of work, where the cores are not a whole number. */
-  private volatile double restShare;
+  private volatile double allowed;
+  private long urgentAtNanos = System.nanoTime() - HELD_NANOS;
+  private boolean holding;
 
   Cores(double cores) {
     threads.allowCoreThreadTimeOut(true);
@@ -46,7 +49,12 @@ public final class Cores {
     threads.setCorePoolSize(wanted);
     threads.setMaximumPoolSize(wanted);
     count = wanted;
-    restShare = cores > 0 ? Math.max(0, wanted / cores - 1) : 0;
+    allowed = cores > 0 ? Math.min(cores, wanted) : 1;
+  }
+
+  /** If it is not a whole number, each thread rests after a job. */
+  double allowed() {
+    return allowed;
   }
 
   /** How many jobs run at once. */
@@ -59,27 +67,48 @@ public final class Cores {
     return work -> {
       synchronized (this) {
         waiting.add(new Waiting(work, urgent));
+        notifyAll();
       }
       threads.execute(this::runNext);
     };
   }
 
   private void runNext() {
+    Runnable work = next();
     long beganNanos = System.nanoTime();
-    next().work().run();
-    long endedNanos = System.nanoTime();
-    long restedNanos = endedNanos + (long) (restShare * (endedNanos - beganNanos));
-    for (long now = endedNanos; now < restedNanos; now = System.nanoTime()) {
+    work.run();
+    long restedNanos = beganNanos + (long) ((System.nanoTime() - beganNanos) * count / allowed);
+    for (long now = System.nanoTime(); now < restedNanos; now = System.nanoTime()) {
       LockSupport.parkNanos(restedNanos - now);
     }
   }
 
-  private synchronized Waiting next() {
-    for (int i = 0; i < waiting.size(); i++) {
-      if (waiting.get(i).urgent().getAsBoolean()) {
-        return waiting.remove(i);
+  /** There are as many calls as jobs, so one is always waiting. */
+  private synchronized Runnable next() {
+    while (true) {
+      for (int i = 0; i < waiting.size(); i++) {
+        if (waiting.get(i).urgent().getAsBoolean()) {
+          urgentAtNanos = System.nanoTime();
+          return waiting.remove(i).work();
+        }
+      }
+      long heldNanos = urgentAtNanos + HELD_NANOS - System.nanoTime();
+      if (holding || heldNanos <= 0 || !hold(heldNanos)) {
+        return waiting.removeFirst().work();
       }
     }
-    return waiting.removeFirst();
+  }
+
+  /** Returns false if it was interrupted. */
+  private boolean hold(long nanos) {
+    holding = true;
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+      return true;
+    } catch (InterruptedException e) {
+      return false;
+    } finally {
+      holding = false;
+    }
   }
 }

@@ -8,14 +8,15 @@ import java.nio.ByteBuffer;
 
 /** Makes each batch one zstd frame, with a checksum. */
 public final class ZstdCodec implements Codec {
-  private static final int LEVEL = 3;
+  private static final int USUAL_LEVEL = 3;
+  private static final int THOROUGH_LEVEL = 6;
 
-  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setChecksum(true);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
 
   @Override
-  public void compress(ByteBuffer from, ByteBuffer to) {
-    compressor.compress(to, from);
+  public void compress(ByteBuffer from, ByteBuffer to, Effort effort) {
+    compressor.setLevel(effort == Effort.USUAL ? USUAL_LEVEL : THOROUGH_LEVEL).compress(to, from);
   }
 
   @Override

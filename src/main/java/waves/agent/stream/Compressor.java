@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
 import waves.agent.compression.Cores;
+import waves.agent.compression.Effort;
+import waves.agent.compression.EffortChooser;
 
 /**
  * The batches that a source has read and not yet put in its outbox. The host's cores compress them
@@ -18,8 +19,8 @@ final class Compressor {
   /** A batch that is left any larger than this goes as it is, and spares the destination's cores. */
   private static final double MOST_LEFT = 0.98;
 
-  /** The weight of the latest batch in the moving means. */
-  private static final double WEIGHT = 0.25;
+  /** Batches go in order, so the delay that counts is the longest of late. It fades by this. */
+  private static final double DELAY_KEPT = 0.9;
 
   private static final class Batch {
     final int memoryBytes;
@@ -36,6 +37,7 @@ final class Compressor {
   }
 
   private final OutgoingStream stream;
+  private final EffortChooser chooser;
   private final Cores cores;
   private final Buffers buffers;
   private final Executor queue;
@@ -48,14 +50,11 @@ final class Compressor {
 
   private long unreadyBytes;
   private long readyWireBytes;
-  private double packed = 1;
   private double delayS;
-  private long inBytes;
-  private long outBytes;
-  private double coreS;
 
-  Compressor(OutgoingStream stream) {
+  Compressor(OutgoingStream stream, EffortChooser chooser) {
     this.stream = stream;
+    this.chooser = chooser;
     cores = stream.settings.compression().cores();
     buffers = stream.settings.compression().buffers();
     queue = cores.queue(stream::isHurried);
@@ -81,12 +80,7 @@ final class Compressor {
 
   /** What its batches will probably come to. */
   double wireBytes() {
-    return readyWireBytes + packed * unreadyBytes;
-  }
-
-  /** The share of memory that has lately been left. */
-  double packed() {
-    return packed;
+    return readyWireBytes + chooser.packed() * unreadyBytes;
   }
 
   /** How long a batch has lately taken to get a core and be compressed. */
@@ -94,30 +88,27 @@ final class Compressor {
     return delayS;
   }
 
-  StreamStatus.Compressed totals() {
-    int scale = stream.settings.scale();
-    return new StreamStatus.Compressed((double) inBytes * scale, (double) outBytes * scale, coreS);
+  /** Takes the next batch and its buffer, to be compressed. */
+  void add(ByteBuffer bytes, Codec codec, Effort effort) {
+    Batch batch = enqueue(bytes);
+    waitingForCores++;
+    queue.execute(() -> run(batch, codec, effort));
   }
 
-  /**
-   * Takes the next batch, and its buffer. It may let go of the lock for a while.
-   *
-   * @param codec null to send it as it is
-   */
-  void add(ByteBuffer bytes, @Nullable Codec codec) {
+  /** Takes one to be sent as it is. It may let go of the lock for a while. */
+  void addRaw(ByteBuffer bytes) {
+    finish(enqueue(bytes));
+  }
+
+  private Batch enqueue(ByteBuffer bytes) {
     var batch = new Batch(bytes, stream.settings.nowS());
     batches.add(batch);
     heldBytes += batch.memoryBytes;
     unreadyBytes += batch.memoryBytes;
-    if (codec == null) {
-      finish(batch);
-    } else {
-      waitingForCores++;
-      queue.execute(() -> run(batch, codec));
-    }
+    return batch;
   }
 
-  private void run(Batch batch, Codec codec) {
+  private void run(Batch batch, Codec codec, Effort effort) {
     stream.lock.lock();
     try {
       waitingForCores--;
@@ -125,13 +116,17 @@ final class Compressor {
     } finally {
       stream.lock.unlock();
     }
+    long beganNanos = System.nanoTime();
     try {
-      compress(batch, codec);
+      compress(batch, codec, effort);
     } catch (IOException | RuntimeException | Error e) {
       stream.fail(new IOException("compressing failed: " + e, e));
     }
+    double tookS = (System.nanoTime() - beganNanos) / 1e9;
     stream.lock.lock();
     try {
+      chooser.measured(effort, batch.memoryBytes, batch.bytes.remaining(), tookS);
+      delayS = Math.max(DELAY_KEPT * delayS, stream.settings.nowS() - batch.readAtS);
       finish(batch);
     } finally {
       stream.lock.unlock();
@@ -139,11 +134,10 @@ final class Compressor {
   }
 
   /** If it fails, the batch is left as it was. */
-  private void compress(Batch batch, Codec codec) throws IOException {
+  private void compress(Batch batch, Codec codec, Effort effort) throws IOException {
     ByteBuffer spare = buffers.take().position(Frames.BATCH_HEADER_BYTES);
-    long beganNanos = System.nanoTime();
     try {
-      codec.compress(batch.bytes.duplicate(), spare);
+      codec.compress(batch.bytes.duplicate(), spare, effort);
       if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
         int length = spare.position() - Frames.BATCH_HEADER_BYTES;
         ByteBuffer memory = batch.bytes;
@@ -153,21 +147,6 @@ final class Compressor {
       }
     } finally {
       buffers.giveBack(spare);
-    }
-    measured(batch, (System.nanoTime() - beganNanos) / 1e9);
-  }
-
-  private void measured(Batch batch, double tookS) {
-    stream.lock.lock();
-    try {
-      double weight = inBytes == 0 ? 1 : WEIGHT;
-      packed += weight * ((double) batch.bytes.remaining() / batch.memoryBytes - packed);
-      delayS += weight * (stream.settings.nowS() - batch.readAtS - delayS);
-      inBytes += batch.memoryBytes;
-      outBytes += batch.bytes.remaining();
-      coreS += tookS;
-    } finally {
-      stream.lock.unlock();
     }
   }
 

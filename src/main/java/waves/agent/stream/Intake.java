@@ -6,6 +6,8 @@ import java.nio.channels.ReadableByteChannel;
 import java.util.concurrent.locks.Condition;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
+import waves.agent.compression.Effort;
+import waves.agent.compression.EffortChooser;
 
 /**
  * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
@@ -25,7 +27,7 @@ final class Intake {
   private static final double BULK_SHARE_OF_REST = 0.25;
 
   /** A batch is the least of these two, within the stage's limits. */
-  private static final double BATCH_S = 0.05;
+  private static final double BATCH_S = 0.1;
 
   private static final double BATCH_SHARE_OF_REST = 1.0 / 16;
 
@@ -47,6 +49,7 @@ final class Intake {
   private final OutgoingStream stream;
   private final Outbox outbox;
   private final CompressionStage stage;
+  private final EffortChooser chooser;
   private final Compressor compressor;
   private final Condition wanted;
 
@@ -71,7 +74,8 @@ final class Intake {
     this.stream = stream;
     outbox = stream.outbox;
     stage = stream.settings.compression();
-    compressor = new Compressor(stream);
+    chooser = stage.newChooser();
+    compressor = new Compressor(stream, chooser);
     wanted = stream.lock.newCondition();
   }
 
@@ -96,8 +100,8 @@ final class Intake {
     return nowS - shortOfCoresAtS < SHORT_FOR_S;
   }
 
-  StreamStatus.Compressed compressed() {
-    return compressor.totals();
+  EffortChooser.Totals compressed() {
+    return chooser.totals(stream.settings.scale());
   }
 
   /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
@@ -161,13 +165,13 @@ final class Intake {
     long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();
     if (aheadBytes == 0
         || compressor.isFull()
-        || !outbox.takesBatches(mostComingBytes, compressor.packed())) {
+        || !outbox.takesBatches(mostComingBytes, chooser.packed())) {
       return Way.WAIT;
     }
     double queuedBytes = outbox.unsentBytes() + compressor.wireBytes();
     double delayBytes = bytesPerS * compressor.delayS();
     if (compressor.isCrowded()) {
-      return queuedBytes < delayBytes ? Way.BYPASS : Way.WAIT;
+      return chooser.isShortOfCores() && queuedBytes < delayBytes ? Way.BYPASS : Way.WAIT;
     }
     return queuedBytes < aheadBytes + DELAYS_AHEAD * delayBytes ? Way.COMPRESS : Way.WAIT;
   }
@@ -197,7 +201,13 @@ final class Intake {
       throw e;
     }
     gatheredBytes = 0;
-    compressor.add(batch.flip(), way == Way.COMPRESS && batch.hasRemaining() ? codec : null);
+    chooser.carrying(bytesPerS, stream.settings.nowS());
+    if (batch.flip().hasRemaining() && way == Way.COMPRESS) {
+      boolean farFromEnd = BATCH_SHARE_OF_REST * restBytes() > stage.leastBatchBytes();
+      compressor.add(batch, codec, farFromEnd ? chooser.next() : Effort.USUAL);
+    } else {
+      compressor.addRaw(batch);
+    }
     return length >= 0;
   }
 
@@ -216,7 +226,7 @@ final class Intake {
 
   private int batchBytes() {
     double bytes =
-        Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_S * bytesPerS / compressor.packed());
+        Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_S * bytesPerS / chooser.packed());
     return (int) Math.clamp(bytes, stage.leastBatchBytes(), stage.mostBatchBytes());
   }
 

@@ -1,6 +1,7 @@
 package waves.agent.stream;
 
 import java.util.List;
+import waves.agent.compression.EffortChooser;
 
 /**
  * How the source's end of a stream stands, in modelled bytes.
@@ -22,11 +23,8 @@ public record StreamStatus(
     double stalledBytes,
     boolean backedUp,
     boolean shortOfCores,
-    Compressed compressed,
+    EffortChooser.Totals compressed,
     List<LaneStatus> lanes) {
-  /** All the memory that it has tried to compress, what that left, and the cores' time. */
-  public record Compressed(double inBytes, double outBytes, double coreS) {}
-
   /**
    * A lane that is not closed.
    *

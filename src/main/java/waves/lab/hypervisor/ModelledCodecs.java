@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import waves.agent.compression.Codec;
+import waves.agent.compression.Effort;
 import waves.agent.compression.ZstdCodec;
 import waves.world.GuestMemory;
 
@@ -49,11 +50,12 @@ final class ModelledCodecs implements Supplier<Codec> {
     private final Codec real = new ZstdCodec();
     private long lateNanos;
 
+    /** The world knows one share and one speed for a guest, whatever the effort. */
     @Override
-    public void compress(ByteBuffer from, ByteBuffer to) throws IOException {
+    public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
       long beganNanos = System.nanoTime();
       int bytes = from.remaining();
-      real.compress(from, to);
+      real.compress(from, to, Effort.USUAL);
       hold(beganNanos, bytes / realBytesPerS());
     }
 

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.compression.Codec;
+import waves.agent.compression.Effort;
+import waves.agent.compression.EffortChooser;
 import waves.agent.compression.ZstdCodec;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
@@ -82,7 +84,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
     byte[] memory = memory(4_000_000, 0.25);
     send(memory, destination);
     awaitWhole(memory);
-    StreamStatus.Compressed compressed = outgoing.status().compressed();
+    EffortChooser.Totals compressed = outgoing.status().compressed();
     assertThat(compressed.outBytes() / compressed.inBytes()).isCloseTo(0.25, withinPercentage(5));
     assertThat(one.sentBytes.get() + two.sentBytes.get()).isLessThan(memory.length / 2);
     await(() -> outgoing.status().bufferedBytes() == 0);
@@ -93,7 +95,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
     byte[] memory = memory(1_000_000, 1);
     send(memory, destination);
     awaitWhole(memory);
-    StreamStatus.Compressed compressed = outgoing.status().compressed();
+    EffortChooser.Totals compressed = outgoing.status().compressed();
     assertThat(compressed.outBytes()).isPositive().isEqualTo(compressed.inBytes());
   }
 
@@ -152,7 +154,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
           try (var codec = new ZstdCodec()) {
             int tooMany = settings.compression().mostBatchBytes() + 1;
             codec.compress(
-                ByteBuffer.allocateDirect(tooMany), to.position(Frames.BATCH_HEADER_BYTES));
+                ByteBuffer.allocateDirect(tooMany), to.position(Frames.BATCH_HEADER_BYTES), Effort.USUAL);
           }
         };
     assertFails("too large");
@@ -242,8 +244,8 @@ class CompressedStreamTest implements OutgoingStream.Listener {
     }
 
     @Override
-    public void compress(ByteBuffer from, ByteBuffer to) throws IOException {
-      real.compress(from, to);
+    public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
+      real.compress(from, to, effort);
       afterCompressing.accept(to);
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToDoubleFunction;
 import waves.agent.compression.CompressionStage;
+import waves.agent.compression.Effort;
 import waves.agent.compression.ZstdCodec;
 import waves.net.Credentials;
 import waves.net.ProcessClock;
@@ -156,7 +157,7 @@ public final class CompressionBench {
           try (var codec = new ZstdCodec()) {
             while (clock.nowS() < startS + MEASURE_MS / 2e3) {
               int bytes = stage.mostBatchBytes();
-              codec.compress(batchAt(in.getAndAdd(bytes), bytes), to.clear());
+              codec.compress(batchAt(in.getAndAdd(bytes), bytes), to.clear(), Effort.USUAL);
               out.addAndGet(to.position());
             }
           }
