@@ -316,6 +316,24 @@
               <silent>true</silent>
             </configuration>
           </execution>
+          <execution>
+            <!-- Likewise. -->
+            <id>zstd</id>
+            <phase>process-classes</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*</includes>
+              <fileMappers>
+                <mapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>linux.(\w+).libzstd.*</pattern>
+                  <replacement>libzstd-jni-linux-$1.so</replacement>
+                </mapper>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -68,6 +68,8 @@ run_waves() {
   agent)
     export MALLOC_ARENA_MAX=1
     options+=("@$agent_options")
+    local zstd=${jar%/*}/lib/native/libzstd-jni-${OSTYPE%%-*}-${HOSTTYPE/x86_64/amd64}.so
+    [[ ! -f $zstd ]] || options+=("-DZstdNativePath=$zstd")
     use_cache agent
     ;;
   scheduler)

@@ -30,8 +30,6 @@ final class Incarnation implements HostEffects, Closeable {
   /** Time to hear of a successor, if that is what cut this incarnation off from the hypervisor. */
   private static final double LINGER_S = 2;
 
-  private static final double COLLECT_AFTER_S = 2;
-
   /** Why an incarnation ended. */
   enum End {
     HYPERVISOR_LOST,
@@ -47,9 +45,9 @@ final class Incarnation implements HostEffects, Closeable {
   private final StreamServer streams;
   private final Map<Long, Transfer> transfers = new HashMap<>();
   private final Set<Long> neverResumed = new HashSet<>();
+  private final Collector collector;
   private final HostAgent core;
   private double lostAtS = Double.POSITIVE_INFINITY;
-  private double collectAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
 
   Incarnation(
@@ -65,6 +63,7 @@ final class Incarnation implements HostEffects, Closeable {
     this.streams = streams;
     this.loop = loop;
     machinery = new Machinery(hypervisor, new CommandQueues(), loop);
+    collector = new Collector(settings.compression().buffers());
     guests = new Guests(machinery);
     boolean real =
         addresses.values().stream()
@@ -77,7 +76,7 @@ final class Incarnation implements HostEffects, Closeable {
   End run() throws InterruptedException {
     core.start(clock.nowS());
     while (!superseded && clock.nowS() < endAtS()) {
-      loop.step(core, Math.min(endAtS(), collectAtS));
+      loop.step(core, Math.min(endAtS(), collector.dueAtS()));
       if (core.joined()) {
         schedulers.setNeed(Need.of(core.holdsStoppedGuest(), !core.idle()));
       }
@@ -86,17 +85,11 @@ final class Incarnation implements HostEffects, Closeable {
     return superseded ? End.SUPERSEDED : End.HYPERVISOR_LOST;
   }
 
-  /**
-   * Streams leave their buffers in the old generation, which the collector would rather grow than
-   * collect. It stops the agent for some 20 ms, so it waits until no move is under way.
-   */
   private void collectIfDue(double nowS) {
-    if (nowS >= collectAtS) {
-      collectAtS = core.idle() ? Double.POSITIVE_INFINITY : nowS + COLLECT_AFTER_S;
-      if (core.idle()) {
-        settings.compression().buffers().dropSpares();
-        System.gc();
-      }
+    if (nowS >= collector.dueAtS()) {
+      boolean switching =
+          core.holdsStoppedGuest() || transfers.values().stream().anyMatch(Transfer::isHurried);
+      collector.look(core.idle(), switching, nowS);
     }
   }
 
@@ -159,7 +152,7 @@ final class Incarnation implements HostEffects, Closeable {
   @Override
   public void sampleCompression(String vm) {
     guests.sampleCompression(vm, settings.compression());
-    collectAtS = clock.nowS() + COLLECT_AFTER_S;
+    collector.littered(clock.nowS());
   }
 
   @Override
@@ -210,7 +203,7 @@ final class Incarnation implements HostEffects, Closeable {
     Transfer transfer = transfers.remove(attempt.getId());
     if (transfer != null) {
       transfer.close();
-      collectAtS = clock.nowS() + COLLECT_AFTER_S;
+      collector.littered(clock.nowS());
     }
     return transfer instanceof Sending sending ? sending.owedUntilS() : NOTHING_OWED;
   }

@@ -28,6 +28,12 @@ final class Receiving extends Transfer {
   }
 
   @Override
+  boolean isHurried() {
+    IncomingStream open = stream;
+    return open != null && open.isHurried();
+  }
+
+  @Override
   void close() {
     super.close();
     IncomingStream open = stream;

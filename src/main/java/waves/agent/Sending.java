@@ -104,6 +104,11 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   }
 
   @Override
+  boolean isHurried() {
+    return stopping;
+  }
+
+  @Override
   public void ended() {
     if (!stopping) {
       failed(new IOException("the hypervisor ended the stream before the guest was stopped"));

@@ -33,6 +33,9 @@ abstract sealed class Transfer permits Sending, Receiving {
     closed = true;
   }
 
+  /** Whether it is known to carry the last of a stopped guest. */
+  abstract boolean isHurried();
+
   final boolean isClosed() {
     return closed;
   }

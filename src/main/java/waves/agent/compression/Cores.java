@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Cores {
   private static final int MOST_THREADS = 256;
-  private static final int IDLE_THREAD_S = 1;
+  private static final int IDLE_THREAD_S = 10;
 
   /** A core waits this long for a stopped guest's next batch, as another's job could be long. */
   private static final long HELD_NANOS = 10_000_000;
@@ -30,7 +30,7 @@ public final class Cores {
           IDLE_THREAD_S,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("compressor").factory());
+          Cores::newThread);
 
   private volatile int count = 1;
   private volatile double allowed;
@@ -71,6 +71,16 @@ public final class Cores {
       }
       threads.execute(this::runNext);
     };
+  }
+
+  private static Thread newThread(Runnable worker) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name("compressor")
+        .unstarted(() -> {
+          Priority.giveUpRealTime();
+          worker.run();
+        });
   }
 
   private void runNext() {

@@ -136,6 +136,9 @@ final class IncomingLane implements Pump.Client {
     }
     if (!Frames.isBulk(fields)) {
       urgentUpTo = Math.max(urgentUpTo, frameEnd);
+      if (frameEnd > offset) {
+        stream.hurry();
+      }
     }
   }
 }

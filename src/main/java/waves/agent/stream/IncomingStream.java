@@ -21,6 +21,7 @@ import waves.net.SecureSocket;
  */
 public final class IncomingStream implements Closeable {
   private static final int MAX_LANES = 128;
+  private static final double HURRIED_FOR_S = 0.1;
 
   final Identity source;
   final Reassembly reassembly;
@@ -30,6 +31,7 @@ public final class IncomingStream implements Closeable {
   private final Consumer<IOException> onFailure;
   private final Runnable onClose;
   private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
+  private volatile double hurriedAtS = Double.NEGATIVE_INFINITY;
   private volatile boolean confirmed;
   private volatile boolean closed;
 
@@ -53,6 +55,11 @@ public final class IncomingStream implements Closeable {
   public void confirm() {
     confirmed = true;
     lanes.values().forEach(IncomingLane::poke);
+  }
+
+  /** Whether the source has lately sent bytes that it wanted written at once. */
+  public boolean isHurried() {
+    return settings.nowS() - hurriedAtS < HURRIED_FOR_S;
   }
 
   /** Resets every lane, refuses new ones, and closes the hypervisor's channel. */
@@ -82,6 +89,10 @@ public final class IncomingStream implements Closeable {
       replaced.close();
     }
     settings.pumps.seat(channel, lane);
+  }
+
+  void hurry() {
+    hurriedAtS = settings.nowS();
   }
 
   void forget(IncomingLane lane) {

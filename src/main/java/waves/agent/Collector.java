@@ -1,0 +1,46 @@
+package waves.agent;
+
+import waves.agent.compression.Buffers;
+
+/**
+ * Gives back the memory of streams that have ended. Their buffers lie in the old generation, which
+ * the JVM would grow to its limit before it collected it. A collection stops the agent for some 20
+ * ms, so it waits until no move is under way, or there is much to gain and no guest is stopped.
+ */
+final class Collector {
+  private static final double AFTER_S = 2;
+  private static final long MUCH_BYTES = 16 << 20;
+
+  private final Buffers buffers;
+  private double dueAtS = Double.POSITIVE_INFINITY;
+  private long keptBytes;
+
+  Collector(Buffers buffers) {
+    this.buffers = buffers;
+  }
+
+  /** A stream or a sample has left buffers behind. */
+  void littered(double nowS) {
+    dueAtS = Math.min(dueAtS, nowS + AFTER_S);
+  }
+
+  double dueAtS() {
+    return dueAtS;
+  }
+
+  /** Called when it is due. */
+  void look(boolean idle, boolean switching, double nowS) {
+    dueAtS = idle ? Double.POSITIVE_INFINITY : nowS + AFTER_S;
+    if (idle) {
+      buffers.dropSpares();
+    }
+    if (idle || (!switching && usedBytes() > keptBytes + MUCH_BYTES)) {
+      System.gc();
+      keptBytes = usedBytes();
+    }
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
