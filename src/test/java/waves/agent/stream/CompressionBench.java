@@ -47,8 +47,13 @@ public final class CompressionBench {
   public static void main(String[] args) throws IOException, InterruptedException {
     try (FileChannel file = FileChannel.open(Path.of(args[1]))) {
       int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-      new CompressionBench(BenchStream.credentials(Path.of(args[0])), mix(file), cores)
-          .run(List.of(args).subList(2, args.length));
+      var bench = new CompressionBench(BenchStream.credentials(Path.of(args[0])), mix(file), cores);
+      List<String> cases = List.of(args).subList(2, args.length);
+      if (cases.size() == 2 && cases.getFirst().equals("whole")) {
+        bench.whole(file, Double.parseDouble(cases.getLast()) * MB);
+      } else {
+        bench.run(cases);
+      }
     }
   }
 
@@ -81,6 +86,25 @@ public final class CompressionBench {
         System.out.print(" | " + summary(runs.stream().map(column::applyAsDouble).toList()));
       }
       System.out.println(" |");
+    }
+  }
+
+  /** Sends all of the file once. */
+  private void whole(FileChannel file, double leaseBytesPerS) throws IOException {
+    long bytes = file.size();
+    try (var stream = new BenchStream(settings(), settings(), 1, leaseBytesPerS)) {
+      double startS = clock.nowS();
+      stream.outgoing.expect(bytes);
+      stream.outgoing.compress(true);
+      stream.outgoing.start(file.position(0), ZstdCodec::new);
+      awaitWritten(stream, bytes);
+      StreamStatus status = stream.outgoing.status();
+      System.out.printf(
+          "%.2f s; the wire carried %.2f%%; %.0f%% went through zstd, which left %.2f%%%n",
+          clock.nowS() - startS,
+          100 * status.carriedBytes() / bytes,
+          100 * status.compressed().inBytes() / bytes,
+          100 * status.compressed().outBytes() / status.compressed().inBytes());
     }
   }
 
