@@ -10,7 +10,10 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
 
-/** Both ends of the {@link WarmUp}'s move: a guest whose stream is filler, to the end of a short final copy. */
+/**
+ * Both ends of the {@link WarmUp}'s move: a guest whose stream is filler, to the end of a short
+ * final copy.
+ */
 final class DummyHypervisor implements Hypervisor {
   static final String VM = "(warm-up)";
 

@@ -46,7 +46,9 @@ final class Receiving extends Transfer {
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
     WritableByteChannel channel =
         host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);
-    IncomingStream open = streams.expect(id, attempt.getSource(), channel, host.hypervisor().codecs(id.vm()), this::failed);
+    IncomingStream open =
+        streams.expect(
+            id, attempt.getSource(), channel, host.hypervisor().codecs(id.vm()), this::failed);
     stream = open;
     if (isClosed()) {
       open.close();

@@ -29,8 +29,8 @@ import waves.net.ProcessClock;
 
 /**
  * Moves a dummy guest from an agent to itself over loopback, with this class as the leader. The JVM
- * then has the switchover's code and zstd loaded and the cipher compiled, which would otherwise happen under
- * the first real lease and inside the first real pause.
+ * then has the switchover's code and zstd loaded and the cipher compiled, which would otherwise
+ * happen under the first real lease and inside the first real pause.
  */
 final class WarmUp {
   private static final long BYTES = 500_000;
@@ -161,7 +161,8 @@ final class WarmUp {
               .setAskedAtS(report.getSentAtS())
               .setHeardAtS(report.getSentAtS())
               .setLeaseS(Timing.LEASE_S)
-              .addOrders(order.setNearBytes(1).setCompress(stop).setStopForS(stop ? PATIENCE_S : 0));
+              .addOrders(
+                  order.setNearBytes(1).setCompress(stop).setStopForS(stop ? PATIENCE_S : 0));
       tell(source, ToAgent.newBuilder().setGrant(grant));
     }
 

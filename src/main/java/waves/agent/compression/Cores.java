@@ -1,5 +1,6 @@
 package waves.agent.compression;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -25,12 +26,7 @@ public final class Cores {
   private final List<Waiting> waiting = new ArrayList<>();
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
-          1,
-          1,
-          IDLE_THREAD_S,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Cores::newThread);
+          1, 1, IDLE_THREAD_S, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Cores::newThread);
 
   private volatile int count = 1;
   private volatile double allowed;
@@ -64,6 +60,11 @@ public final class Cores {
 
   /** Takes one stream's jobs. Those that wait become urgent as soon as the stream does. */
   public Executor queue(BooleanSupplier urgent) {
+    Executor queue = parallelQueue(Trial.NO_YIELDING ? () -> false : urgent);
+    return Trial.WINDOW_LOG == 0 ? queue : MoreExecutors.newSequentialExecutor(queue);
+  }
+
+  private Executor parallelQueue(BooleanSupplier urgent) {
     return work -> {
       synchronized (this) {
         waiting.add(new Waiting(work, urgent));

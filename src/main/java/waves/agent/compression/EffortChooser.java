@@ -47,14 +47,14 @@ public final class EffortChooser {
 
   /** Whether the host's cores cannot fill its streams' leases. */
   public boolean isShortOfCores() {
-    return host.usual() > cores.allowed();
+    return !Trial.UNMIXED && host.usual() > cores.allowed();
   }
 
   /** For a batch that may take long. */
   public Effort next() {
     double spare = MOST_LOAD * cores.allowed() - host.usual();
     double extra = host.thorough() - host.usual();
-    if (spare > 0 && extra > 0 && packed() <= MOST_PACKED) {
+    if (Trial.LEVEL == 0 && spare > 0 && extra > 0 && packed() <= MOST_PACKED) {
       thoroughDue += Math.min(spare / extra, MOST_THOROUGH_SHARE);
     }
     if (thoroughDue < 1) {

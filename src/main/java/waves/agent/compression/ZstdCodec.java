@@ -1,5 +1,6 @@
 package waves.agent.compression;
 
+import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -10,19 +11,40 @@ import java.nio.ByteBuffer;
 public final class ZstdCodec implements Codec {
   private static final int USUAL_LEVEL = 3;
   private static final int THOROUGH_LEVEL = 6;
+  private static final int USUAL_WINDOW_LOG = 21;
+
+  private boolean begun;
 
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setChecksum(true);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
 
   @Override
   public void compress(ByteBuffer from, ByteBuffer to, Effort effort) {
-    compressor.setLevel(effort == Effort.USUAL ? USUAL_LEVEL : THOROUGH_LEVEL).compress(to, from);
+    int level = effort == Effort.USUAL ? USUAL_LEVEL : THOROUGH_LEVEL;
+    compressor.setLevel(Trial.LEVEL == 0 ? level : Trial.LEVEL);
+    if (Trial.WINDOW_LOG == 0) {
+      compressor.compress(to, from);
+      return;
+    }
+    if (!begun && Trial.WINDOW_LOG > USUAL_WINDOW_LOG) {
+      compressor.setLong(Trial.WINDOW_LOG);
+    }
+    begun = true;
+    boolean flushed = false;
+    while (!flushed) {
+      flushed = compressor.compressDirectByteBufferStream(to, from, EndDirective.FLUSH);
+    }
   }
 
   @Override
   public void decompress(ByteBuffer from, ByteBuffer to) throws IOException {
     try {
-      decompressor.decompress(to, from);
+      if (Trial.WINDOW_LOG == 0) {
+        decompressor.decompress(to, from);
+      }
+      while (from.hasRemaining()) {
+        decompressor.decompressDirectByteBufferStream(to, from);
+      }
     } catch (ZstdException e) {
       throw new IOException("a compressed batch is damaged or too large: " + e.getMessage(), e);
     }

@@ -9,6 +9,7 @@ import waves.agent.compression.Codec;
 import waves.agent.compression.Cores;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
+import waves.agent.compression.Trial;
 
 /**
  * The batches that a source has read and not yet put in its outbox. The host's cores compress them
@@ -16,7 +17,9 @@ import waves.agent.compression.EffortChooser;
  * Guarded by the stream's lock, but for the bytes of a batch, which one thread has at a time.
  */
 final class Compressor {
-  /** A batch that is left any larger than this goes as it is, and spares the destination's cores. */
+  /**
+   * A batch that is left any larger than this goes as it is, and spares the destination's cores.
+   */
   private static final double MOST_LEFT = 0.98;
 
   /** Batches go in order, so the delay that counts is the longest of late. It fades by this. */
@@ -138,7 +141,7 @@ final class Compressor {
     ByteBuffer spare = buffers.take().position(Frames.BATCH_HEADER_BYTES);
     try {
       codec.compress(batch.bytes.duplicate(), spare, effort);
-      if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
+      if (Trial.WINDOW_LOG > 0 || spare.position() <= MOST_LEFT * batch.memoryBytes) {
         int length = spare.position() - Frames.BATCH_HEADER_BYTES;
         ByteBuffer memory = batch.bytes;
         batch.bytes = spare.putInt(0, Frames.batchHeader(length, stream.isHurried())).flip();

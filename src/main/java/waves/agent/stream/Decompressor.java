@@ -10,6 +10,7 @@ import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Job;
+import waves.agent.compression.Trial;
 
 /**
  * Has the host's cores decompress a stream's batches side by side, ahead of the one thread that
@@ -50,7 +51,7 @@ final class Decompressor implements AutoCloseable {
       }
       reassembly.copy(start, header.clear());
       int length = Frames.batchLength(header.getInt(0));
-      if (length == 0 || length > stage.mostBatchBytes()) {
+      if (length == 0 || length > stage.mostBatchBytes() + (Trial.WINDOW_LOG > 0 ? 1024 : 0)) {
         throw new ProtocolException(
             "a compressed batch has %d bytes, and must have 1 to %d"
                 .formatted(length, stage.mostBatchBytes()));
@@ -64,9 +65,7 @@ final class Decompressor implements AutoCloseable {
       ByteBuffer bytes = buffers.take().limit(length);
       reassembly.copy(start + header.capacity(), bytes);
       begun.add(
-          new Batch(
-              header.capacity() + length,
-              Job.start(() -> decompress(bytes.flip()), queue)));
+          new Batch(header.capacity() + length, Job.start(() -> decompress(bytes.flip()), queue)));
       begunUpTo = neededUpTo;
     }
   }

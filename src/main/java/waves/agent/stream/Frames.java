@@ -51,7 +51,10 @@ final class Frames {
    * @param bulk much more follows, so the destination may keep this until it has a batch
    */
   static long header(long offset, int length, boolean bulk, boolean compressed) {
-    return (bulk ? Long.MIN_VALUE : 0) | (compressed ? COMPRESSED : 0) | offset << LENGTH_BITS | length;
+    return (bulk ? Long.MIN_VALUE : 0)
+        | (compressed ? COMPRESSED : 0)
+        | offset << LENGTH_BITS
+        | length;
   }
 
   static boolean isBulk(long header) {

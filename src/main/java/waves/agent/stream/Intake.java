@@ -8,6 +8,7 @@ import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
+import waves.agent.compression.Trial;
 
 /**
  * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
@@ -133,7 +134,8 @@ final class Intake {
       }
       drained = true;
       while (!compressor.isEmpty()) {
-        await();
+        requireOpen();
+        wanted.awaitUninterruptibly();
       }
     } finally {
       stream.lock.unlock();
@@ -142,24 +144,24 @@ final class Intake {
 
   private Way awaitWay() throws IOException {
     while (true) {
+      requireOpen();
       stream.sizeReads();
       Way way = way();
-      if (way != Way.WAIT && !stream.isClosed()) {
+      if (way != Way.WAIT) {
         return way;
       }
-      await();
+      wanted.awaitUninterruptibly();
     }
   }
 
-  private void await() throws IOException {
+  private void requireOpen() throws IOException {
     if (stream.isClosed()) {
       throw new IOException("the stream is closed");
     }
-    wanted.awaitUninterruptibly();
   }
 
   private Way way() {
-    if (!compressing) {
+    if (!compressing || (Trial.RAW_FINAL_COPY && stream.isHurried())) {
       return compressor.isEmpty() && outbox.room(aheadBytes) > worthBytes ? Way.STRAIGHT : Way.WAIT;
     }
     long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();

@@ -132,8 +132,8 @@ final class Outbox {
   }
 
   /**
-   * Adds views of the earliest bytes that need a lane, all compressed or all not. Those that another lane delivers meanwhile
-   * may be overwritten; the destination drops them unread.
+   * Adds views of the earliest bytes that need a lane, all compressed or all not. Those that
+   * another lane delivers meanwhile may be overwritten; the destination drops them unread.
    */
   Piece take(int maxBytes, List<ByteBuffer> views) {
     int length = Math.min(maxBytes, readyBytes());

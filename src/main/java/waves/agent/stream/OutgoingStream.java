@@ -21,11 +21,12 @@ import waves.net.Identity;
 import waves.net.SecureSocket;
 
 /**
- * The source's end of a stream. One thread runs its {@link Intake}, which fills the
- * outbox, and each lane takes the earliest bytes that need sending when it has the tokens.
- * With no lease or no lane the stream waits, for as long as it takes.
+ * The source's end of a stream. One thread runs its {@link Intake}, which fills the outbox, and
+ * each lane takes the earliest bytes that need sending when it has the tokens. With no lease or no
+ * lane the stream waits, for as long as it takes.
  *
- * <p>One lock guards the stream, its intake, its outbox and its lanes. No I/O is done while it is held.
+ * <p>One lock guards the stream, its intake, its outbox and its lanes. No I/O is done while it is
+ * held.
  */
 public final class OutgoingStream implements Closeable {
   /** Called on the stream's own threads. */
@@ -77,7 +78,10 @@ public final class OutgoingStream implements Closeable {
     if (closed) {
       SecureSocket.closeQuietly(channel);
     } else {
-      Thread.ofPlatform().daemon().name("stream-reader").start(() -> readHypervisor(channel, codecs));
+      Thread.ofPlatform()
+          .daemon()
+          .name("stream-reader")
+          .start(() -> readHypervisor(channel, codecs));
     }
   }
 

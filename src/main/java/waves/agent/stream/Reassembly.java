@@ -134,7 +134,10 @@ final class Reassembly {
     return Math.min(Math.min(whole, firstCompressed), written + 2L * batchBytes);
   }
 
-  /** Waits for bytes to write. They stay until {@link #written}. They are none if a compressed batch comes first, and null once it is closed. */
+  /**
+   * Waits for bytes to write. They stay until {@link #written}. They are none if a compressed batch
+   * comes first, and null once it is closed.
+   */
   synchronized @Nullable ByteBuffer next() throws InterruptedException {
     while (!closed && !hasWork()) {
       wait();
@@ -151,7 +154,9 @@ final class Reassembly {
     return whole >= offset;
   }
 
-  /** Where the next compressed bytes are, if all before them are here: none can then come between. */
+  /**
+   * Where the next compressed bytes are, if all before them are here: none can then come between.
+   */
   synchronized long nextCompressed(long offset) {
     long next = firstCompressedFrom(offset);
     return next < whole ? next : NOWHERE;

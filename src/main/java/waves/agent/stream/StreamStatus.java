@@ -7,8 +7,8 @@ import waves.agent.compression.EffortChooser;
  * How the source's end of a stream stands, in modelled bytes.
  *
  * @param silentS since the latest frame that the destination has answered was sent
- * @param bufferedBytes memory that has left one hypervisor and not reached the other, but for what is only
- *     a round trip away from that
+ * @param bufferedBytes memory that has left one hypervisor and not reached the other, but for what
+ *     is only a round trip away from that
  * @param leasedBytes all that its leases have given, used or not
  * @param carriedBytes all that it has been charged
  * @param stalledBytes all that it has forgone because answers were late

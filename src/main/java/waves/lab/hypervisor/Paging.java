@@ -6,8 +6,9 @@ import it.unimi.dsi.fastutil.HashCommon;
  * How a guest's memory is cut into pages, and how they look in a stream. Pages are larger than a
  * real machine's, to be cheap, yet small beside a final copy.
  *
- * <p>A page is a head, which is its index and its version under a {@link #mask}, and {@link PageBytes} up to {@code realBytes}. The stream ends with {@link
- * #END}, the guest's run, its checksums at the start and at the stop, and a CRC of the stream.
+ * <p>A page is a head, which is its index and its version under a {@link #mask}, and {@link
+ * PageBytes} up to {@code realBytes}. The stream ends with {@link #END}, the guest's run, its
+ * checksums at the start and at the stop, and a CRC of the stream.
  *
  * @param scale modelled bytes in a real one
  */

@@ -10,7 +10,10 @@ import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.Steps;
 
-/** How each guest writes and compresses through the night, what is wrong with it, and when the night began. */
+/**
+ * How each guest writes and compresses through the night, what is wrong with it, and when the night
+ * began.
+ */
 final class Workloads {
   /** Takes the stretches of time over which a guest's load is constant. */
   interface Stretches {

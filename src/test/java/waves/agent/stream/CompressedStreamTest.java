@@ -126,7 +126,8 @@ class CompressedStreamTest implements OutgoingStream.Listener {
     send(memory, destination);
     await(() -> outgoing.status().shortOfCores());
     awaitWhole(memory);
-    assertThat(outgoing.status().compressed().inBytes() / SCALE).isBetween(1.0, memory.length / 2.0);
+    assertThat(outgoing.status().compressed().inBytes() / SCALE)
+        .isBetween(1.0, memory.length / 2.0);
   }
 
   @Test
@@ -154,7 +155,9 @@ class CompressedStreamTest implements OutgoingStream.Listener {
           try (var codec = new ZstdCodec()) {
             int tooMany = settings.compression().mostBatchBytes() + 1;
             codec.compress(
-                ByteBuffer.allocateDirect(tooMany), to.position(Frames.BATCH_HEADER_BYTES), Effort.USUAL);
+                ByteBuffer.allocateDirect(tooMany),
+                to.position(Frames.BATCH_HEADER_BYTES),
+                Effort.USUAL);
           }
         };
     assertFails("too large");

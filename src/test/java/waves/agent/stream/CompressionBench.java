@@ -67,7 +67,8 @@ public final class CompressionBench {
         | wire, %% of memory | final copy of 20 MB, ms |
         """,
         cores, ROUNDS);
-    for (String name : cases.isEmpty() ? List.of("1x0.25", "1x0.8", "1x1.2", "4x1.2", "1x2") : cases) {
+    for (String name :
+        cases.isEmpty() ? List.of("1x0.25", "1x0.8", "1x1.2", "4x1.2", "1x2") : cases) {
       List<Run> runs = new ArrayList<>();
       String[] parts = name.split("x", 2);
       for (int round = 0; round < ROUNDS; round++) {
