@@ -44,6 +44,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Mixin Output output;
   @Mixin RoundTrip roundTrip;
+  @Mixin FlowSampling flowSampling;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -110,7 +111,7 @@ final class SimulateCommand implements Callable<Integer> {
       throw new BadInput("--fault-every must be 1 second or more");
     }
     var setup = new Setup(seed, schedulers, shrink, scale, parts()).apart(roundTrip.seconds());
-    World world = world();
+    World world = flowSampling.appliedTo(world());
     requireOwnFolder();
     Summary summary;
     Path page;

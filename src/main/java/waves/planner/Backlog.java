@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;
 
@@ -49,8 +50,8 @@ public record Backlog(
     return controls.takesVms(host) && impediments.closing(host) == null;
   }
 
-  public Backlog withoutTraffic() {
-    return new Backlog(site.withTraffic(List.of()), goals, inFlight, controls, epochMs);
+  public Backlog withTraffic(List<Flow> flows) {
+    return new Backlog(site.withTraffic(flows), goals, inFlight, controls, epochMs, impediments);
   }
 
   /** The hosts that would take VMs but for their failures. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 import waves.planner.graph.Graph;
+import waves.site.Site;
 import waves.site.Vm;
 
 /**
@@ -29,6 +30,11 @@ public final class Cut {
     }
   }
 
+  /** By the site's traffic, with its VMs where they are. */
+  public static Cut of(Site site) {
+    return new Cut(new Traffic(site));
+  }
+
   /** What flows in the migration's direction between VMs in different halls. */
   public double bytesPerS() {
     return Math.max(0, bytesPerS);
@@ -49,9 +55,13 @@ public final class Cut {
     put(vm, false);
   }
 
-  /** The VM is now in the hall that is being emptied. */
-  public void crossBack(String vm) {
-    put(vm, true);
+  /** The VM has a new owner. */
+  public void follow(Vm vm, Estate estate) {
+    if (estate.host(vm.host()).hall().equals(estate.inventory().evacuation().from())) {
+      put(vm.name(), true);
+    } else {
+      cross(vm.name());
+    }
   }
 
   /** What would flow in the migration's direction if a VM were apart from these of its peers. */

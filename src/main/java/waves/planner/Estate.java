@@ -73,6 +73,11 @@ public interface Estate {
   /** Whether the host is reachable and open, and has room beside what attempts hold there. */
   boolean fits(String vm, String host);
 
+  /** The same object for as long as there is no news. Null while no host gives flow samples. */
+  default @Nullable SampledTraffic sampledTraffic() {
+    return null;
+  }
+
   /** The wire bytes that agents have reported on a link since this leader took over. */
   double carriedBytes(String link);
 

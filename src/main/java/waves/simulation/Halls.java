@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import waves.control.flows.FlowKey;
 import waves.control.proto.Attempt;
 import waves.control.proto.Progress;
 import waves.world.Fault;
+import waves.world.VirtualSwitches;
 
 /** The hosts of both halls, and the links and streams between them. */
 final class Halls {
@@ -20,6 +22,7 @@ final class Halls {
   final Network network;
   final Links links;
   final Schedule schedule;
+  final VirtualSwitches<FlowKey> switches;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
   final List<Stream> streams = new ArrayList<>();
 
@@ -40,6 +43,7 @@ final class Halls {
     scale = setup.scale();
     network = new Network(scene, setup.roundTripS());
     links = new Links(scene);
+    switches = new VirtualSwitches<>(scene.world, SimulatedSwitch::key);
     schedule = new Schedule(scene, scheduleCsv);
     scene
         .world

@@ -2,16 +2,21 @@ package waves.simulation;
 
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.site.Addresses;
 import waves.site.Host;
 import waves.site.Vm;
+import waves.world.VirtualSwitches;
 
 /** One host's copies of guests. It outlives its agent, and fences nothing. */
 final class Hypervisor {
@@ -21,11 +26,13 @@ final class Hypervisor {
   private static final class Copy {
     final long memoryBytes;
     final double vcpus;
+    final long mac;
     GuestState condition = GuestState.INCOMING;
     State state = new State(0, 0);
     boolean ranHere;
 
-    Copy(long memoryBytes, double vcpus) {
+    Copy(String vm, long memoryBytes, double vcpus) {
+      mac = Addresses.key(VirtualSwitches.macOf(vm));
       this.memoryBytes = memoryBytes;
       this.vcpus = vcpus;
     }
@@ -47,7 +54,7 @@ final class Hypervisor {
   }
 
   void boot(Vm vm) {
-    var copy = new Copy(vm.memoryBytes(), vm.vcpus());
+    var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
     run(vm.name(), copy);
   }
@@ -56,6 +63,12 @@ final class Hypervisor {
   List<Guest> list() {
     listed = true;
     return guests();
+  }
+
+  /** The guests that run now. */
+  Set<String> running() {
+    return new LinkedHashSet<>(
+        Maps.filterValues(copies, copy -> copy.condition == GuestState.RUNNING).keySet());
   }
 
   List<Guest> guests() {
@@ -68,6 +81,7 @@ final class Hypervisor {
                       .setState(entry.getValue().condition)
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
+                      .addAddresses(entry.getValue().mac)
                       .setObstacle(
                           scene.has(UNMIGRATABLE, entry.getKey()) ? UNMIGRATABLE.words : "")
                       .build())
@@ -117,7 +131,7 @@ final class Hypervisor {
 
   /** Makes an empty copy, unless the host has one. */
   boolean receive(String vm, long memoryBytes, double vcpus) {
-    if (copies.putIfAbsent(vm, new Copy(memoryBytes, vcpus)) != null) {
+    if (copies.putIfAbsent(vm, new Copy(vm, memoryBytes, vcpus)) != null) {
       return false;
     }
     changed(new Event.Receiving(scene.nowS(), vm, host.name()));

@@ -15,12 +15,17 @@ final class Scene {
   final World world;
   final Agenda agenda = new Agenda();
   final SplittableRandom random;
+
+  /** Apart from the other dice, so that drawing samples changes nothing else. */
+  final SplittableRandom samplingRandom;
+
   final List<Event> evidence = new ArrayList<>();
   private double zeroS = Double.POSITIVE_INFINITY;
 
   Scene(World world, long seed) {
     this.world = world;
     random = new SplittableRandom(seed);
+    samplingRandom = new SplittableRandom(seed).split();
   }
 
   double nowS() {

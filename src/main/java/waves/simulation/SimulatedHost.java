@@ -39,6 +39,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   final List<Line> lines = new ArrayList<>();
 
+  private final SimulatedSwitch virtualSwitch;
   private final Halls halls;
   private final Scene scene;
   private final List<Stream> outgoing = new ArrayList<>();
@@ -54,6 +55,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     brake = new Brake(host.migrationBytesPerS());
     cores = new Cores(this, host.migrationCores());
     node = new Node(host.name(), host.hall(), scene, this);
+    virtualSwitch = new SimulatedSwitch(halls, node);
   }
 
   @Override
@@ -62,7 +64,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
     HostEffects effects = halls.parts.agent(node.name, this);
     agent =
         new HostAgent(node.name, scene.random.nextLong(), Map.of("*", node.name), false, effects);
-    tell(agent -> agent.start(node.nowS()));
+    virtualSwitch.reset();
+    tell(agent -> {
+      agent.start(node.nowS());
+      virtualSwitch.deliver(agent);
+    });
   }
 
   /**
@@ -81,13 +87,20 @@ final class SimulatedHost implements HostEffects, Node.Program {
   @Override
   public void wake() {
     // Routine listings of guests that have not changed send nothing, and so are left out.
-    dozing = agent != null && agent.resting() && hypervisor.isAsListed();
-    if (agent != null && !dozing) {
+    boolean flowsDue = agent != null && agent.flowsDueAtS() <= node.nowS();
+    dozing = agent != null && !flowsDue && agent.resting() && hypervisor.isAsListed();
+    if (agent != null && dozing) {
+      node.wakeAt(agent.flowsDueAtS());
+    } else if (agent != null) {
+      if (flowsDue) {
+        virtualSwitch.deliver(agent);
+      }
       agent.wake(node.nowS());
     }
   }
 
   private void rouse() {
+    virtualSwitch.follow(hypervisor.running());
     if (dozing) {
       wakeAt(node.nowS());
     }
@@ -174,7 +187,10 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void list() {
-    query(agent -> agent.listed(hypervisor.list(), node.nowS()));
+    query(agent -> {
+      virtualSwitch.deliverDrawn(agent);
+      agent.listed(hypervisor.list(), node.nowS());
+    });
   }
 
   @Override

@@ -31,7 +31,9 @@ public record Defects(Map<Defect, Double> mendedAtS) {
     /** A guest whose state no destination can load, which shows only after its final copy. */
     MISMATCHED("the destination lacks one of the guest's devices"),
     /** A host on which no guest starts. */
-    NO_START("the guest's disk cannot be opened");
+    NO_START("the guest's disk cannot be opened"),
+    /** A host whose virtual switch gives no flow samples. */
+    NO_FLOW_SAMPLES("");
 
     /** What the hypervisor says of it. */
     public final String words;
@@ -46,6 +48,15 @@ public record Defects(Map<Defect, Double> mendedAtS) {
 
   public boolean has(Kind kind, String target, double atS) {
     return mendedAtS.get(new Defect(kind, target)) instanceof Double untilS && atS < untilS;
+  }
+
+  /** The same, and no host of the site ever gives flow samples. */
+  public Defects withNoFlowSamples(Site site) {
+    Map<Defect, Double> all = new LinkedHashMap<>(mendedAtS);
+    for (Host host : site.hosts()) {
+      all.put(new Defect(Kind.NO_FLOW_SAMPLES, host.name()), Double.POSITIVE_INFINITY);
+    }
+    return new Defects(all);
   }
 
   /** Whether any is mended after this time. */
@@ -77,7 +88,7 @@ public record Defects(Map<Defect, Double> mendedAtS) {
                 Arrays.stream(Kind.values()).map(Fault::word).toList());
             return;
           }
-          boolean ofHost = kind.get() == Kind.NO_START;
+          boolean ofHost = kind.get() == Kind.NO_START || kind.get() == Kind.NO_FLOW_SAMPLES;
           if (!(ofHost ? hosts : vms).contains(target)) {
             problems.unknown(row.place(), ofHost ? "host" : "vm", target, ofHost ? hosts : vms);
           }

@@ -212,7 +212,7 @@ class RoomNightsTest {
         new Steps<>(
             load(4), List.of(new Steps.Change<>(900, load(40)), new Steps.Change<>(940, load(4))));
     var world = new World(calm.site(), Map.of(), Map.of("link", surge), meshes(1), List.of());
-    var drill = new Drill(world).evacuate().pass(890);
+    var drill = new Drill(world.withDefects(calm.defects())).evacuate().pass(890);
     for (int look = 0; look < 20; look++) {
       assertThat(drill.pass(3).status())
           .extracting(Event.StatusRead::standing)
@@ -276,7 +276,7 @@ class RoomNightsTest {
   }
 
   /** Half of all VMs, picked at random, would put 50 Gbps on the link. Half an app puts 4.8. */
-  private static List<Flow> meshes(long seed) {
+  static List<Flow> meshes(long seed) {
     List<String> names = shuffled(seed);
     List<Flow> flows = new ArrayList<>();
     for (int vm = 0; vm < names.size(); vm++) {
@@ -287,8 +287,14 @@ class RoomNightsTest {
     return flows;
   }
 
-  /** Guests of 16 GiB that really talk as the meshes of seed 1, beside 4 Gbps of tenants. */
+  /** As {@link #sampled}, on hosts that give no flow samples. */
   private static World talking(boolean labelled, List<Flow> listed, double refreshS) {
+    World world = sampled(labelled, listed, refreshS);
+    return world.withDefects(world.defects().withNoFlowSamples(world.site()));
+  }
+
+  /** Guests of 16 GiB that really talk as the meshes of seed 1, beside 4 Gbps of tenants. */
+  static World sampled(boolean labelled, List<Flow> listed, double refreshS) {
     List<String> names = shuffled(1);
     Site site =
         Drill.hall(

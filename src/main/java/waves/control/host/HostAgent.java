@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import waves.control.flows.FlowSamples;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Compressibility;
 import waves.control.proto.CompressionSampled;
+import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -33,6 +35,7 @@ public final class HostAgent {
   private final HostEffects effects;
   private final Sides sides;
   private final Map<String, String> samplers = new HashMap<>();
+  private final FlowReporter flows = new FlowReporter();
   private Join join;
   private double migrationCores = Double.NaN;
   private double joinAtS = Side.NEVER;
@@ -96,6 +99,9 @@ public final class HostAgent {
 
   public void wake(double nowS) {
     wakeAtS = Side.NEVER;
+    if (member != null && flows.advance(nowS) instanceof FlowSummary summary) {
+      member.reporter().tell(ToScheduler.newBuilder().setFlows(summary).build());
+    }
     for (Side side : sides.all()) {
       if (nowS >= side.wakeAtS()) {
         change(side, due -> due.wake(nowS), nowS);
@@ -182,6 +188,7 @@ public final class HostAgent {
         migrationCores = grant.getMigrationCores();
         effects.migrationCores(migrationCores);
       }
+      flows.granted(grant, nowS);
       for (Side side : sides.all()) {
         if (side instanceof Source source
             && source.meter.hear(grant, nowS)
@@ -229,10 +236,24 @@ public final class HostAgent {
     }
   }
 
+  /** All that the host's virtual switch has sampled in a span of time that ends now. */
+  public void flowsSampled(List<FlowSamples> batch, double spanS, long badDatagrams, double nowS) {
+    flows.sampled(batch, spanS, badDatagrams, nowS);
+    advance(nowS);
+  }
+
+  /** When it will next tell the leader of its flows, even if it is {@link #resting}. */
+  public double flowsDueAtS() {
+    return member == null ? Side.NEVER : flows.wakeAtS();
+  }
+
   /** The hypervisor's guests, or null if it did not answer. */
   public void listed(@Nullable List<Guest> guests, double nowS) {
     if (member != null) {
       member.census().listed(guests, nowS);
+      if (guests != null) {
+        flows.listed(guests);
+      }
       advance(nowS);
     }
   }
@@ -322,7 +343,7 @@ public final class HostAgent {
       if (listing != null) {
         reporter.send(ToScheduler.newBuilder().setListing(listing).build(), nowS);
       }
-      nextS = Math.min(reporter.wakeAtS(), member.census().wakeAtS());
+      nextS = Math.min(flows.wakeAtS(), Math.min(reporter.wakeAtS(), member.census().wakeAtS()));
       for (Side side : sides.all()) {
         nextS = Math.min(nextS, side.wakeAtS());
       }

@@ -125,6 +125,13 @@ final class Reporter {
     unansweredSinceS = Math.min(unansweredSinceS, nowS);
   }
 
+  /** Sends what needs no answer to the last leader heard. The next one asks for it again. */
+  void tell(ToScheduler message) {
+    if (!leader.isEmpty()) {
+      effects.send(leader, message);
+    }
+  }
+
   double wakeAtS() {
     return Math.min(pollAtS, reportAtS);
   }

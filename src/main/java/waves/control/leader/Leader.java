@@ -237,6 +237,7 @@ public final class Leader {
       case LISTING -> roll.listed(host, message.getListing());
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
+      case FLOWS -> roll.flows.received(host, message.getFlows(), nowS);
       case BODY_NOT_SET -> {}
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.flows.TrafficEstimate;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -72,6 +73,11 @@ public final class LeaderView {
   /** How many hosts have yet to check their guests for the latest survey. */
   public int relisting() {
     return roll.relisting();
+  }
+
+  /** From every flow summary that has come. The ledger must have an inventory. */
+  public TrafficEstimate traffic() {
+    return roll.flows.latest(ledger.fleet().site());
   }
 
   public Habits habits() {

@@ -21,6 +21,7 @@ import waves.planner.Estate;
 import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
+import waves.planner.SampledTraffic;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -173,6 +174,11 @@ final class LiveEstate implements Estate {
     return last == null
         ? null
         : new LinkState(last.getCapacityBytesPerS(), last.getOthersBytesPerS(), true);
+  }
+
+  @Override
+  public @Nullable SampledTraffic sampledTraffic() {
+    return roll.flows.estimate(inventory());
   }
 
   @Override

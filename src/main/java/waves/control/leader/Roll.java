@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
+import waves.control.flows.FlowSummaries;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
@@ -28,6 +29,7 @@ final class Roll {
   private static final int MOST_CHECKS_A_TICK = 200;
 
   final ImpedimentTracker impediments;
+  final FlowSummaries flows = new FlowSummaries();
   private final Ledger ledger;
   private final Outbox outbox;
   private final SchedulerEffects effects;
@@ -144,6 +146,7 @@ final class Roll {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
+      flows.listed(host, listing);
       changed(host);
       toCheck.add(session);
     }
@@ -197,6 +200,7 @@ final class Roll {
     }
     if (ledger.hasInventory()) {
       impediments.tick(nowS);
+      flows.review(ledger.fleet().site(), nowS);
       for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
         reconcile(toCheck.removeFirst());
       }

@@ -13,6 +13,7 @@ import waves.planner.Estate;
 import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
+import waves.planner.SampledTraffic;
 import waves.planner.Writes;
 import waves.planner.room.ChatterGuard;
 import waves.planner.room.Rooms;
@@ -41,6 +42,7 @@ final class Replanner {
   private final Sampler sampler;
   private final Rooms rooms;
   private final ChatterGuard chatter;
+  private final OrderReview order;
   private final MoveQueue queue;
   private final UnaryOperator<Plan> rearrange;
 
@@ -71,6 +73,7 @@ final class Replanner {
     this.sampler = sampler;
     this.rooms = rooms;
     this.chatter = chatter;
+    order = new OrderReview(estate, chatter);
     this.queue = queue;
   }
 
@@ -107,7 +110,7 @@ final class Replanner {
       sorting = false;
       measured = sampler.knownShare() >= MEASURED_SHARE;
     }
-    if (!running && (asked || hasLearned(nowS) || isOutdated(nowS))) {
+    if (!running && (asked || hasLearned(nowS) || isOutdated(nowS) || isOutOfOrder())) {
       start(nowS);
     }
     return fresh;
@@ -132,6 +135,15 @@ final class Replanner {
     return vms < VERY_LARGE_VMS || ageS(nowS) >= REST_S_PER_VM * vms;
   }
 
+  private boolean isOutOfOrder() {
+    return current != null && order.isOutdated(current.plan);
+  }
+
+  /** The chatter by the flow samples alone, or null if there are none. */
+  @Nullable Double measuredChatterBytesPerS() {
+    return order.measuredBytesPerS();
+  }
+
   private boolean hasLearned(double nowS) {
     return !measured && (sampler.knownShare() >= MEASURED_SHARE || ageS(nowS) > MEASURING_S);
   }
@@ -143,6 +155,7 @@ final class Replanner {
     running = true;
     asked = false;
     startedS = nowS;
+    SampledTraffic sampled = estate.sampledTraffic();
     Supplier<Backlog> backlog = chatter.corrected(estate.backlog());
     if (changed) {
       sampler.watch();
@@ -159,7 +172,10 @@ final class Replanner {
             prepare(
                 rearrange.apply(Planner.replan(backlog.get(), writes.get(), links, earlier)),
                 revised),
-        result -> arrived = result);
+        result -> {
+          arrived = result;
+          chatter.follow(sampled);
+        });
   }
 
   private static Current prepare(Plan plan, boolean revised) {
@@ -174,11 +190,8 @@ final class Replanner {
     }
     if (current != null) {
       current.book.pin(vm.name(), vm.host());
-      if (estate.host(vm.host()).hall().equals(estate.inventory().evacuation().from())) {
-        current.cut.crossBack(vm.name());
-      } else {
-        current.cut.cross(vm.name());
-      }
+      current.cut.follow(vm, estate);
     }
+    order.landed(vm);
   }
 }

@@ -9,6 +9,7 @@ import waves.planner.Backlog;
 import waves.planner.Cut;
 import waves.planner.Estate;
 import waves.planner.Obstacle;
+import waves.planner.SampledTraffic;
 import waves.planner.Unit;
 import waves.site.Flow;
 import waves.site.Units;
@@ -58,6 +59,7 @@ public final class ChatterGuard {
   private boolean refuted;
   private @Nullable Set<String> begunApps;
   private double freeBytesPerS;
+  private double unseenBytesPerSAVm;
 
   // For the units under way. Their chatter is NaN until it is needed.
   private int commits;
@@ -75,12 +77,17 @@ public final class ChatterGuard {
     meter = new ChatterMeter(estate.loggedChatterBytesPerS());
   }
 
-  /** The backlog to plan from: refuted data is left out of it. */
+  /** The backlog to plan from, with the flow samples, and without data that is refuted. */
   public Supplier<Backlog> corrected(Supplier<Backlog> backlog) {
     List<Flow> flows = estate.inventory().traffic();
     refuted &= flows.equals(listed);
     listed = flows;
-    return refuted ? () -> backlog.get().withoutTraffic() : backlog;
+    SampledTraffic sampled = estate.sampledTraffic();
+    if (sampled == null) {
+      return refuted ? () -> backlog.get().withTraffic(List.of()) : backlog;
+    }
+    Supplier<List<Flow>> best = refuted ? sampled::measured : sampled::likely;
+    return () -> backlog.get().withTraffic(best.get());
   }
 
   /**
@@ -93,6 +100,13 @@ public final class ChatterGuard {
     planned = flows;
     cut = fresh;
     begunApps = null;
+  }
+
+  /**
+   * Takes samples that have been worked out. While they are few, so are the moves that are safe.
+   */
+  public void follow(@Nullable SampledTraffic sampled) {
+    unseenBytesPerSAVm = sampled == null ? 0 : sampled.unseenBytesPerSAVm();
   }
 
   /** The VM has changed halls, and the plan's cut has followed it. */
@@ -121,7 +135,7 @@ public final class ChatterGuard {
     } else if (commits > 0) {
       heldSinceS = Double.POSITIVE_INFINITY;
     }
-    if (refuted || planned.isEmpty()) {
+    if (refuted || listed.isEmpty()) {
       return false;
     }
     double unlisted = meter.unlistedBytesPerS();
@@ -141,7 +155,8 @@ public final class ChatterGuard {
     if (cut == null) {
       return true;
     } else if (Double.isNaN(underWayBytesPerS)) {
-      underWayBytesPerS = Math.max(0, cut.changeIfCrossed(underWay.get()));
+      List<Vm> vms = underWay.get();
+      underWayBytesPerS = Math.max(0, cut.changeIfCrossed(vms)) + unseenBytesPerSAVm * vms.size();
     }
     double change = cut.changeIfCrossed(unit.vms());
     if (meter.unlistedBytesPerS() > meter.predictedBytesPerS()) {

@@ -1,0 +1,18 @@
+package waves.planner;
+
+import java.util.List;
+import waves.site.Flow;
+
+/**
+ * The traffic as it was known at one moment. Any thread may ask, and the first answer is costly.
+ */
+public interface SampledTraffic {
+  /** By the flow samples alone. */
+  List<Flow> measured();
+
+  /** The samples, weighed against the inventory's traffic data. */
+  List<Flow> likely();
+
+  /** The chatter that a VM may add by flows which the samples have yet to catch. */
+  double unseenBytesPerSAVm();
+}
