@@ -49,6 +49,18 @@ class WorldTest {
   }
 
   @Test
+  void memoryCompressesFromTheStartUntilALaterRowAndIsShrunkAndWrittenAgain() throws IOException {
+    World world = with("memory.csv", "vm,packed,core_mb_s,at_s\nmail,1,1400,8\nmail,0.25,250,\n");
+    WorldWriter.write(world.shrink(2), folder.resolve("again"));
+    World again = WorldReader.read(folder.resolve("again"));
+    assertThat(again.memory("mail", -1)).isEqualTo(new GuestMemory(0.25, 250e6));
+    assertThat(again.memory("mail", 4)).isEqualTo(new GuestMemory(1, 1400e6));
+    assertThat(again.memory("wiki", 0)).isEqualTo(GuestMemory.INCOMPRESSIBLE);
+    assertThatThrownBy(() -> with("memory.csv", "vm,packed,core_mb_s\nmail,0,0\nmale,1,1\n"))
+        .hasMessageContainingAll("packed must be", "core_mb_s must be", "male");
+  }
+
+  @Test
   void roomIsTheLesserOfTheShareAndWhatTenantsAndChatterLeave() throws IOException {
     World world = with("links.csv", "link,at_s,gbps,tenant_gbps\nsouth,0,10,4\nnorth,5,0,0\n");
     assertThat(world.room(0, 7 * GBPS)).isEqualTo(Map.of("north", 17.5 * GBPS, "south", 4 * GBPS));
