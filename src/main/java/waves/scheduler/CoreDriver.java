@@ -35,6 +35,7 @@ import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Backend;
+import waves.scheduler.http.EventSource;
 import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
@@ -165,6 +166,16 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<List<PastEvacuation>>> past() {
     return read(view -> view.ledger().archive().records());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> lastEvent() {
+    return read(view -> view.ledger().events().lastIndex());
+  }
+
+  @Override
+  public EventSource events() {
+    return feed.events();
   }
 
   @Override

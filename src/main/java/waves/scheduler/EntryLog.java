@@ -54,7 +54,7 @@ final class EntryLog {
               entry.getReconcile().getFoundCount(),
               "gone",
               entry.getReconcile().getGoneCount());
-      case PROOF, ADMIT, SETTLE, USAGE, BODY_NOT_SET -> {}
+      case PROOF, FINDINGS, ADMIT, SETTLE, USAGE, BODY_NOT_SET -> {}
     }
   }
 

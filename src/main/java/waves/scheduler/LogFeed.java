@@ -23,6 +23,7 @@ final class LogFeed implements LogListener {
   private final EntryLog entries;
   private final AgentLines agents;
   private final Opening opening;
+  private final LocalEvents events;
   private final Consumer<Throwable> failed;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private long postedBytes;
@@ -47,12 +48,17 @@ final class LogFeed implements LogListener {
     this.entries = entries;
     this.agents = agents;
     this.opening = opening;
+    events = new LocalEvents(loop, core, clock);
     this.failed = failed;
   }
 
   /** The log may call back before its caller has it in hand, which a leader has to wait for. */
   void logIsInHand() {
     started.complete(true);
+  }
+
+  LocalEvents events() {
+    return events;
   }
 
   boolean leads() {
@@ -77,6 +83,7 @@ final class LogFeed implements LogListener {
           entries.record(ready.entry(), core.ledger());
         }
         core.applied(term, ready.entry(), ready.intake(), clock.nowS());
+        events.publish();
         if (ready.entry().getCommand().hasRevoke()) {
           noteRevocations();
         }
@@ -139,6 +146,7 @@ final class LogFeed implements LogListener {
     var snapshot = waves.control.proto.Snapshot.parseFrom(in);
     loop.post(() -> {
       core.restore(snapshot);
+      events.publish();
       noteRevocations();
     });
   }

@@ -52,7 +52,7 @@ final class Hearsay {
     correctedAtS = nowS;
   }
 
-  /** How many reads {@link #sift} has taken out. */
+  /** How many reads {@link #sift} has found to repeat a claim. */
   int repeats() {
     return repeats;
   }
@@ -64,24 +64,41 @@ final class Hearsay {
     for (Event event : evidence) {
       if (event instanceof Event.Running running) {
         hosts.put(running.vm(), running.host());
-      } else if (event instanceof Event.StatusRead read
-          && read.host().equals(hosts.get(read.vm()))) {
+      } else if (event instanceof Event.StatusRead read && isTrue(read, hosts)) {
         claims
             .get(read.vm())
             .removeIf(claim ->
-                claim.lasts == Lasts.UNTIL_SEEN
+                claim.lasts != Lasts.UNTIL_CORRECTED
                     && claim.fromS < read.sentS()
                     && !claim.host.equals(read.host()));
       }
-      if (event instanceof Event.StatusRead read && repeatsAClaim(read)) {
+      if (event instanceof Event.StatusRead read && !isTrue(read, hosts) && repeatsAClaim(read)) {
         repeats++;
+        if (isPastKnowing(read)) {
+          kept.add(withHost(read, hosts.getOrDefault(read.vm(), "")));
+        }
       } else if (event instanceof Event.Closed closed) {
-        kept.add(new Event.Closed(closed.atS(), closed.witness(), closed.events() - repeats));
+        kept.add(new Event.Closed(closed.atS(), closed.witness(), kept.size() - 1));
       } else {
         kept.add(event);
       }
     }
     return kept;
+  }
+
+  /** No later read will do better, so all but the host is judged. */
+  private boolean isPastKnowing(Event.StatusRead read) {
+    return read.sentS() >= correctedAtS;
+  }
+
+  private static Event.StatusRead withHost(Event.StatusRead read, String host) {
+    var standing =
+        read.standing() == Event.Standing.MOVED ? Event.Standing.UNREQUESTED : read.standing();
+    return new Event.StatusRead(read.sentS(), read.atS(), read.vm(), host, standing, read.reason());
+  }
+
+  private static boolean isTrue(Event.StatusRead read, Map<String, String> hosts) {
+    return read.host().equals(hosts.get(read.vm()));
   }
 
   private boolean repeatsAClaim(Event.StatusRead read) {

@@ -28,7 +28,8 @@ import waves.world.generate.Trait;
 
 /**
  * One seed's trial: a small hall under faults, storms and a restless operator, then left in peace.
- * It passes if every promise held, and nothing is left over.
+ * It passes if every promise held, nothing is left over, and a reader of the events knows the
+ * truth.
  */
 final class Ordeal {
   private static final double TROUBLE_S = 60;
@@ -91,6 +92,7 @@ final class Ordeal {
   Result run() {
     simulation.begin(simulation.evacuation());
     var meddler = new Meddler(simulation, random.split());
+    var follower = new EventFollower(simulation);
     double steeringPerS = random.nextInt(3) * 0.2;
     double upsetsPerS = UPSETS_PER_S.get(random.nextInt(UPSETS_PER_S.size()));
     for (double atS = 0; atS < TROUBLE_S; atS += 0.25) {
@@ -101,6 +103,7 @@ final class Ordeal {
         meddler.upset();
       }
       meddler.read();
+      follower.poll();
       simulation.pass(0.25);
     }
     meddler.restorePower();
@@ -111,9 +114,10 @@ final class Ordeal {
     List<Event> evidence = meddler.hearsay.sift(simulation.finish((_, _) -> {}));
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
+    List<String> leftovers = leftovers(simulation);
     return new Result(
         Audit.judge(night),
-        leftovers(simulation),
+        leftovers.isEmpty() ? follower.errors() : leftovers,
         evidence,
         meddler.hearsay.repeats(),
         ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation(), evidence));

@@ -109,6 +109,7 @@ final class Upheavals {
     } else if (!files.haveHidden(vm)
         && !off.containsKey(host.name())
         && !files.everLeftOut(host.name())) {
+      hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(
               simulation.scene.nowS(), vm.name(), host.name(), vm.memoryBytes(), vm.vcpus(), 0));

@@ -82,6 +82,7 @@ public final class Leader {
   private final Steering steering;
   private final Resolutions resolutions;
   private final UsageRecorder usage;
+  private final Announcer announcer;
   private final Supervisor planner;
   private final Chore steers;
   private final Chore reads;
@@ -118,6 +119,7 @@ public final class Leader {
     steering = new Steering(ledger, outbox, roll, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(roll, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
+    announcer = new Announcer(ledger, outbox, roll, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
     steers = new Chore(effects::epochMs);
     reads = new Chore(effects::epochMs);
@@ -438,6 +440,9 @@ public final class Leader {
     steerDue |= directives != null && leases.outgrown();
     if (tick) {
       planner.tell(dispatcher -> usage.tick(dispatcher, effects.epochMs(), nowS));
+      if (!gate.isDecisionAwaited(nowS)) {
+        planner.tell(dispatcher -> announcer.tick(dispatcher, nowS));
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.TrafficEstimate;
-import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.Listing;
@@ -124,9 +123,7 @@ public final class LeaderView {
 
   /** What the host's hypervisor holds, or null if that is unknown or a move has outdated it. */
   public @Nullable Listing listing(String host) {
-    Session session = roll.find(host);
-    Listing listing = session == null ? null : session.listing;
-    return listing != null && Census.isCurrent(ledger, host, listing) ? listing : null;
+    return roll.currentListing(host);
   }
 
   /**

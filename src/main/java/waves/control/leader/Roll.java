@@ -38,6 +38,7 @@ final class Roll {
   private final Set<Session> unlisted = new LinkedHashSet<>();
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
   private Set<String> changed = new HashSet<>();
+  private Set<String> changedForRacks = new HashSet<>();
   private double announceAtS = Session.LONG_AGO;
 
   Roll(Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant) {
@@ -69,12 +70,27 @@ final class Roll {
   /** Notes a change in a host's connection, its listing, or the log's record of its agent. */
   void changed(String host) {
     changed.add(host);
+    changedForRacks.add(host);
   }
 
   Set<String> takeChanged() {
     Set<String> taken = changed;
     changed = new HashSet<>();
     return taken;
+  }
+
+  /** The same, for the announcing of safe racks. */
+  Set<String> takeChangedForRacks() {
+    Set<String> taken = changedForRacks;
+    changedForRacks = new HashSet<>();
+    return taken;
+  }
+
+  /** What the host's hypervisor holds, or null if that is unknown or a move has outdated it. */
+  @Nullable Listing currentListing(String host) {
+    Session session = sessions.get(host);
+    Listing listing = session == null ? null : session.listing;
+    return listing != null && Census.isCurrent(ledger, host, listing) ? listing : null;
   }
 
   void connected(String host) {

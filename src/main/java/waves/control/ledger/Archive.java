@@ -32,7 +32,8 @@ public final class Archive {
 
   /** Keeps the ledger's present evacuation, with the commands that were given during it. */
   void close(Ledger ledger, long epochMs) {
-    Snapshot.Builder record = Snapshots.take(ledger).toBuilder().clearPast().clearActions();
+    Snapshot.Builder record =
+        Snapshots.take(ledger).toBuilder().clearPast().clearEvents().clearActions();
     record.getInventoryBuilder().clearFlowFrom().clearFlowTo().clearFlowBytesPerS();
     for (Action action : ledger.history().actions()) {
       if (action.getReply().getEpochMs() >= ledger.settings().getOpenedEpochMs()) {

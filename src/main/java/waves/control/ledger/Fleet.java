@@ -3,6 +3,9 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +59,7 @@ public final class Fleet {
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
   private final Set<String> missing = new TreeSet<>();
   private final Set<String> returning = new TreeSet<>();
+  private @Nullable ListMultimap<String, Host> racksToEmpty;
   private int vmsLeft;
   private long bytesLeft;
 
@@ -94,6 +98,17 @@ public final class Fleet {
 
   public Host host(String name) {
     return requireNonNull(hosts.get(name), name);
+  }
+
+  /** The hosts of the hall that is being emptied, by rack. */
+  public ListMultimap<String, Host> racksToEmpty() {
+    if (racksToEmpty == null) {
+      racksToEmpty =
+          Multimaps.index(
+              Iterables.filter(site.hosts(), host -> host.hall().equals(inventory.getFromHall())),
+              Host::rack);
+    }
+    return racksToEmpty;
   }
 
   public @Nullable Tracked find(String vm) {
@@ -198,6 +213,12 @@ public final class Fleet {
   /** Where the VM has to go now: where it was asked to be, unless its group is moving back. */
   public @Nullable Goal goal(Tracked tracked) {
     return goal(tracked, splits);
+  }
+
+  /** Whether the VM has a move ahead of it, now or once its group has turned back. */
+  public boolean isToMove(String vm) {
+    Tracked known = find(vm);
+    return known != null && (known.due() || goal(known) != null);
   }
 
   /** The same as {@link #goal}, for any thread and as the groups are split now. */

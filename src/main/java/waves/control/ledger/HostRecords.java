@@ -3,6 +3,7 @@ package waves.control.ledger;
 import java.util.List;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;
 import waves.control.proto.Joined;
 import waves.control.proto.Outcome;
@@ -17,9 +18,11 @@ import waves.site.Limits;
 final class HostRecords {
   private final Ledger ledger;
   private final MoveRecords moves;
+  private final EventRecords told;
   private final long epochMs;
 
-  HostRecords(Ledger ledger, MoveRecords moves, long epochMs) {
+  HostRecords(Ledger ledger, MoveRecords moves, EventRecords told, long epochMs) {
+    this.told = told;
     this.ledger = ledger;
     this.moves = moves;
     this.epochMs = epochMs;
@@ -132,6 +135,8 @@ final class HostRecords {
   private void setPresence(String vm, String host, boolean present) {
     Fleet fleet = ledger.fleet();
     fleet.update(vm, state -> state.setHost(host).setGone(!present));
+    String why = ledger.agent(host).getOff() ? " was declared off" : " does not run it";
+    told.ofVm(present ? Kind.FOUND : Kind.GONE, vm, present ? "" : host + why);
     fleet.reviewFound(fleet.get(vm).group(), epochMs);
     ledger.revise();
   }

@@ -38,6 +38,7 @@ public final class Ledger {
   private final Attempts attempts = new Attempts();
   private final History history = new History();
   private final Archive archive = new Archive();
+  private final EventHistory events = new EventHistory();
   private final Map<String, AgentState> agents = new LinkedHashMap<>();
   private @Nullable Fleet fleet;
   private Settings settings = Settings.getDefaultInstance();
@@ -71,15 +72,25 @@ public final class Ledger {
     format = Format.of(entry.getVersion(), "log entry");
     List<Attempt> changed = new ArrayList<>();
     List<RuntimeException> faults = new ArrayList<>(0);
-    MoveRecords moves = new MoveRecords(this, entry.getEpochMs(), changed);
+    var told = new EventRecords(this, entry.getEpochMs());
+    MoveRecords moves = new MoveRecords(this, entry.getEpochMs(), changed, told);
     Fleet before = fleet;
     Reply reply = null;
     try {
-      reply = carryOut(entry, intake, moves);
+      if (!entry.hasCommand()) {
+        told.beginIfDue();
+      }
+      reply = carryOut(entry, intake, moves, told);
     } catch (RuntimeException e) {
       faults.add(new IllegalStateException("a " + entry.getBodyCase() + " entry failed", e));
       reply = entry.hasCommand() ? Commands.failed(entry) : null;
       revise();
+    }
+    try {
+      tellRest(entry, reply, before, told);
+    } catch (RuntimeException e) {
+      faults.add(
+          new IllegalStateException("the events of a " + entry.getBodyCase() + " entry failed", e));
     }
     boolean local = faults.isEmpty() && Objects.equals(before, fleet);
     Repairs.check(
@@ -91,8 +102,26 @@ public final class Ledger {
     return new Applied(changed, reply, faults);
   }
 
-  private @Nullable Reply carryOut(Entry entry, @Nullable Intake intake, MoveRecords moves) {
-    HostRecords hosts = new HostRecords(this, moves, entry.getEpochMs());
+  /**
+   * Adds the events that follow from an entry as a whole. No step of an attempt but a revert can
+   * open a safe rack.
+   */
+  private void tellRest(
+      Entry entry, @Nullable Reply reply, @Nullable Fleet before, EventRecords told) {
+    if (before != null && !before.equals(fleet)) {
+      told.ofInventory(before);
+    }
+    if (reply != null && reply.getResult() == Reply.Result.ACCEPTED) {
+      told.beginIfDue();
+    }
+    if (entry.hasCommand() || entry.hasReconcile() || entry.hasRevert() || entry.hasRetreat()) {
+      told.review();
+    }
+  }
+
+  private @Nullable Reply carryOut(
+      Entry entry, @Nullable Intake intake, MoveRecords moves, EventRecords told) {
+    HostRecords hosts = new HostRecords(this, moves, told, entry.getEpochMs());
     Reply reply = null;
     switch (entry.getBodyCase()) {
       case COMMAND -> {
@@ -112,6 +141,7 @@ public final class Ledger {
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
       case USAGE -> history.add(entry.getUsage());
+      case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
     return reply;
@@ -139,6 +169,10 @@ public final class Ledger {
 
   public History history() {
     return history;
+  }
+
+  public EventHistory events() {
+    return events;
   }
 
   public Archive archive() {

@@ -13,6 +13,7 @@ import waves.control.proto.Allowance;
 import waves.control.proto.Attempt;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
+import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Outcome;
 import waves.control.proto.Revert;
 import waves.control.proto.Settle;
@@ -27,8 +28,10 @@ final class MoveRecords {
   private final Attempts attempts;
   private final long epochMs;
   private final List<Attempt> changed;
+  private final EventRecords told;
 
-  MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed) {
+  MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventRecords told) {
+    this.told = told;
     this.ledger = ledger;
     this.attempts = ledger.attempts();
     this.epochMs = epochMs;
@@ -64,6 +67,7 @@ final class MoveRecords {
             .setDestination(destination.name())
             .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
             .setStaged(staged));
+    told.ofMove(Kind.ADMITTED, changed.getLast(), "");
     fleet.update(
         tracked.name(),
         state -> {
@@ -113,6 +117,7 @@ final class MoveRecords {
               state.setFinalCopyS(commit.getFinalCopyS());
             }
           });
+      told.ofMove(Kind.SWITCHOVER, attempt, "");
       groups.add(fleet.get(attempt.getVm()).group());
     }
     groups.forEach(group -> review(group, named.getFirst()));
@@ -156,6 +161,7 @@ final class MoveRecords {
 
   private void abort(Attempt.Builder attempt, String reason) {
     put(attempt.setOutcome(Outcome.ABORTED));
+    told.ofMove(Kind.ABORTED, changed.getLast(), reason);
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
     ledger.fleet().update(attempt.getVm(), state -> state.setLastFailure(brief));
   }
@@ -193,6 +199,7 @@ final class MoveRecords {
         next.setDestinationSettled(true);
         if (attempt.getOutcome() == Outcome.COMMITTED) {
           next.setOutcome(Outcome.LANDED);
+          told.ofMove(Kind.RESUMED, attempt, "");
         }
       }
       put(next);
@@ -223,6 +230,7 @@ final class MoveRecords {
                 .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));
+    told.ofMove(Kind.REVERTED, attempt, reason);
     review(fleet.get(attempt.getVm()).group(), attempt);
     ledger.revise();
   }

@@ -23,7 +23,8 @@ public final class Snapshots {
             .setSettings(ledger.settings())
             .addAllActions(ledger.history().actions())
             .addAllUsage(ledger.history().usage())
-            .addAllPast(ledger.archive().records());
+            .addAllPast(ledger.archive().records())
+            .setEvents(ledger.events().save());
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
       out.setInventory(fleet.inventory()).addAllSplits(fleet.splits());
@@ -42,6 +43,7 @@ public final class Snapshots {
     ledger.changeSettings(settings -> settings.mergeFrom(in.getSettings()));
     in.getActionsList().forEach(ledger.history()::add);
     in.getUsageList().forEach(ledger.history()::add);
+    ledger.events().restore(in.getEvents());
     in.getPastList().forEach(ledger.archive()::add);
     if (in.hasInventory()) {
       Fleet fleet = new Fleet(in.getInventory());

@@ -131,7 +131,9 @@ final class Stocktaking {
       }
       if (known == null
           || known.listed().host().isEmpty()
-          || !known.group().equals(vm.affinityGroup())) {
+          || !known.group().equals(vm.affinityGroup())
+          || (ledger.format().atLeast(Format.V2)
+              && !known.host().name().equals(next.get(vm.name()).host().name()))) {
         changed.add(vm.name());
       }
     }
@@ -246,10 +248,20 @@ final class Stocktaking {
         && (known.state().hasFound() || !vm.host().equals(known.listed().host()));
   }
 
+  /**
+   * A hypervisor's word outranks the files. If the VM has really gone elsewhere, the agents will
+   * say so.
+   */
+  private boolean isListedByItsHost(Tracked known) {
+    return ledger.format().atLeast(Format.V2) && known.present() && known.seen();
+  }
+
   private VmState.Builder carry(Tracked known, Vm vm) {
     VmState.Builder state = known.state().toBuilder();
     boolean corrected =
-        (!wasTried(known.state()) && !vm.host().equals(known.listed().host()))
+        (!wasTried(known.state())
+                && !isListedByItsHost(known)
+                && !vm.host().equals(known.listed().host()))
             || isMisplaced(known, vm);
     if (corrected || needsAHost(known, vm)) {
       state.setHost(vm.host()).setHome(vm.host()).clearGone().clearMissing().clearSeen();

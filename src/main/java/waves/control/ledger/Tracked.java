@@ -36,9 +36,15 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
     return !state.getGone();
   }
 
-  /** The host that it last left, or else the one that it began on. */
+  /**
+   * The host that it last left, or else the one that it began on. One that was never moved came
+   * from its own.
+   */
   public String cameFrom() {
-    return state.getLeftHost().isEmpty() ? state.getHome() : state.getLeftHost();
+    if (!state.getLeftHost().isEmpty()) {
+      return state.getLeftHost();
+    }
+    return state.getSwitchedEpochMs() == 0 ? host.name() : state.getHome();
   }
 
   /** Whether a hypervisor has listed it, or taken it in. */

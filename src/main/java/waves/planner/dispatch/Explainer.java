@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Estate;
@@ -45,6 +46,7 @@ final class Explainer {
     if (replanner.isCurrent()) {
       blocked.putAll(queue.blocked());
       blocked.putAll(groups.blocked());
+      blockMatesOfRetreats(blocked);
     }
     Obstacle stopped = replanner.isCurrent() ? chatter.obstacle(nowS) : null;
     if (stopped != null) {
@@ -71,6 +73,20 @@ final class Explainer {
         blocked,
         queue.unheard(),
         warnings);
+  }
+
+  /** The members that have turned back cannot set out again while one of their group is stuck. */
+  private void blockMatesOfRetreats(Map<String, Obstacle> blocked) {
+    for (Estate.Split split : blocked.isEmpty() ? List.<Estate.Split>of() : estate.splits()) {
+      if (split.retreating()) {
+        List<String> members = estate.members(split.group());
+        members.stream()
+            .map(blocked::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .ifPresent(obstacle -> members.forEach(vm -> blocked.putIfAbsent(vm, obstacle)));
+      }
+    }
   }
 
   Waits waits(Bandwidth bandwidth, double nowS) {

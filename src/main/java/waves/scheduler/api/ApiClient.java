@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -40,6 +41,7 @@ public final class ApiClient implements AutoCloseable {
 
   private final ClusterFile cluster;
   private final Transport transport;
+  private final Duration patience;
 
   /** The cluster answered no, and nothing changed. */
   public static final class Refused extends IOException {
@@ -51,6 +53,7 @@ public final class ApiClient implements AutoCloseable {
   /** A client that looks for a leader for as long as {@code patience} on each call. */
   public ApiClient(ClusterFile cluster, Credentials credentials, Duration patience) {
     this.cluster = cluster;
+    this.patience = patience;
     transport = new Transport(cluster, credentials, patience);
   }
 
@@ -110,6 +113,14 @@ public final class ApiClient implements AutoCloseable {
 
   public List<Action> actions() throws IOException {
     return List.of(get("/v1/actions", Action[].class));
+  }
+
+  /**
+   * A reader of the events that follow this index, or with null of all that it takes to know the
+   * present.
+   */
+  public EventReader events(@Nullable Long after) {
+    return new EventReader(cluster, transport, patience, after);
   }
 
   public Measurements measurements() throws IOException {

@@ -138,6 +138,18 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  /** One scheduler's answer as it comes. The time limit is for its headers. */
+  HttpResponse<InputStream> open(Scheduler scheduler, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    try {
+      return http.send(
+          build(scheduler.api(), path, HttpRequest.Builder::GET, timeout),
+          BodyHandlers.ofInputStream());
+    } catch (IOException e) {
+      throw new IOException(describe(e), e);
+    }
+  }
+
   static InputStream body(HttpResponse<byte[]> response) throws IOException {
     var sent = new ByteArrayInputStream(response.body());
     return response.headers().allValues("Content-Encoding").contains("gzip")

@@ -31,6 +31,11 @@ public interface Backend {
   /** Fails with {@link java.util.NoSuchElementException} for a VM that the cluster lacks. */
   CompletableFuture<Optional<VmStatus>> vm(String name);
 
+  /** The index of the last event. */
+  CompletableFuture<Optional<Long>> lastEvent();
+
+  EventSource events();
+
   CompletableFuture<Optional<Measurements>> measurements();
 
   /** Has the agents try the paths between the halls. */

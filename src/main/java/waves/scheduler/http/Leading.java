@@ -40,6 +40,10 @@ final class Leading {
     return led(backend.measurements());
   }
 
+  long lastEvent() {
+    return led(backend.lastEvent());
+  }
+
   Paths paths() {
     return led(backend.paths());
   }

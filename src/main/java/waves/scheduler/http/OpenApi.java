@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import waves.control.proto.Command;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.EventLine;
 import waves.scheduler.api.Problem;
 import waves.site.Json;
 
@@ -73,7 +74,10 @@ final class OpenApi {
   private void content(ObjectNode holder, Class<?> type) {
     holder
         .putObject("content")
-        .putObject(type == String.class ? "text/plain" : JSON)
+        .putObject(
+            type == String.class
+                ? "text/plain"
+                : type == EventLine.class ? EventLine.CONTENT_TYPE : JSON)
         .set("schema", schemas.of(type));
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One operation of the API. The server and the OpenAPI description are both made from these.
  *
  * @param request the body's record or message, if it takes one
- * @param response what the handler returns: a record, an array of them, or text
+ * @param response what the handler returns: a record, an array of them, text, or the record of
+ *     which it streams lines
  */
 record Route(
     HandlerType method,
@@ -29,6 +30,9 @@ record Route(
     READ,
     STEER
   }
+
+  /** What a handler returns that has written its own response. */
+  record Streamed() {}
 
   /** A query parameter. */
   record Parameter(String name, Class<?> type, boolean required) {}

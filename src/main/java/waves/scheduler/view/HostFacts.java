@@ -2,9 +2,10 @@ package waves.scheduler.view;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.PowerOff;
 import waves.control.proto.AgentState;
-import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.report.Notice;
 import waves.scheduler.api.Status.Stray;
 import waves.site.Host;
 import waves.site.Link;
@@ -21,16 +22,9 @@ record HostFacts(
     this(host, agent, connected, listing, List.of());
   }
 
-  /** How many guests its hypervisor holds, stopped copies included, or null if it has not said. */
-  @Nullable Integer guests() {
-    if (!connected || listing == null) {
-      return null;
-    }
-    int guests = 0;
-    for (int i = 0; i < listing.getGuestsCount(); i++) {
-      guests += listing.getGuests(i).getState() == GuestState.ABSENT ? 0 : 1;
-    }
-    return guests;
+  PowerOff.Sight sight() {
+    String names = strays.isEmpty() ? "" : Notice.names(strays.stream().map(Stray::guest).toList());
+    return PowerOff.Sight.of(agent, connected, listing, names);
   }
 
   /** The links for which its agent gave no address. */

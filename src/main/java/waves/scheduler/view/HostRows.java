@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.ledger.PowerOff;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
@@ -117,16 +118,17 @@ final class HostRows {
 
   private HostStatus row(HostFacts facts, int vms, int unknownVms, PowerOff rule) {
     Host host = facts.host();
-    PowerOff.Verdict verdict = rule.judge(facts, vms, unknownVms);
+    PowerOff.Sight sight = facts.sight();
+    PowerOff.Verdict verdict = rule.judge(host, sight, vms, unknownVms);
     return new HostStatus(
         host.name(),
         host.hall(),
         host.rack(),
-        verdict.state(),
+        HostStatus.State.valueOf(verdict.state().name()),
         facts.connected(),
         rule.cordoned().contains(host.name()),
         vms,
-        facts.guests(),
+        sight.guests(),
         facts.unreachable(links),
         verdict.reason());
   }

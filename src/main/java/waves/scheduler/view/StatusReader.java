@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
@@ -78,7 +78,7 @@ public final class StatusReader {
             rows(flights(_ -> true), vms),
             leaderFacts.hosts(),
             leaderFacts.unlisted(),
-            stocked ? powerOff(closed) : PowerOff.NONE,
+            stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
             links(),
             view.slowHosts(),
             ledger.assumesMtu(),
@@ -134,15 +134,6 @@ public final class StatusReader {
       return new Measurements(
           wanted, guests, links, emptyShare, startS, sweepS, unchecked, counted);
     };
-  }
-
-  private PowerOff powerOff(boolean closed) {
-    return new PowerOff(
-        ledger.fleet().site().evacuation().from(),
-        PowerOff.settling(ledger.attempts().all()),
-        Inbound.of(ledger),
-        ledger.controls().cordoned(),
-        closed);
   }
 
   private VmRows rows(Map<String, OpenAttempt> flights, List<Tracked> vms) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Site;

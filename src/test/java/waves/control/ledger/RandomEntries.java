@@ -10,6 +10,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
@@ -58,6 +59,8 @@ final class RandomEntries {
       case 8, 9, 10 -> admit(entry);
       case 11 -> {
         if (oneIn(2)) {
+          findings(entry);
+        } else if (oneIn(2)) {
           entry.setRetreat(any(GROUPS));
         } else {
           entry.getUsageBuilder().setEpochMs(epochMs).setVmsLeft(ledger.fleet().vmsLeft());
@@ -66,6 +69,16 @@ final class RandomEntries {
       default -> decide(entry, any(open), open);
     }
     return entry.build();
+  }
+
+  private void findings(Entry.Builder entry) {
+    var findings = entry.getFindingsBuilder();
+    findings.addEventsBuilder().setKind(oneIn(3) ? Kind.UNBLOCKED : Kind.BLOCKED).setVm(any(VMS));
+    findings
+        .addEventsBuilder()
+        .setKind(oneIn(4) ? Kind.RACK_UNSAFE : Kind.RACK_SAFE)
+        .setHall(any(HOSTS).substring(0, 1))
+        .setRack("rack" + random.nextInt(2));
   }
 
   private void join(Entry.Builder entry) {

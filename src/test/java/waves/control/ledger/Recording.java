@@ -35,6 +35,7 @@ record Recording(Set<String> fields, List<List<Step>> logs) {
           "waves.PastEvacuation.ledger",
           "waves.Reply.message",
           "waves.Action.detail",
+          "waves.EventRecord.reason",
           "waves.VmState.last_failure");
 
   static Set<String> presentFields() {

@@ -161,4 +161,27 @@ class RepairsTest {
     assertThat(f.outcome(attempt)).isEqualTo(Outcome.ABORTED);
     assertThat(Invariants.ofAll(ledger)).isEmpty();
   }
+
+  @Test
+  void filesDoNotMoveAVmThatItsHostLists() {
+    var surveyed = LedgerFixture.surveyed(SITE);
+    surveyed.apply(
+        Entry.newBuilder().setReconcile(Reconcile.newBuilder().setHost("a1").addSeen("lone")));
+    surveyed.evacuate(withLoneOn("b1"));
+    assertThat(surveyed.hostOf("lone")).isEqualTo("a1");
+    assertThat(surveyed.ledger.fleet().get("lone").due()).isTrue();
+  }
+
+  @Test
+  void aVmThatLaterFilesPutInAHallBeingEmptiedIsAskedFor() {
+    var surveyed = LedgerFixture.surveyed(withLoneOn("b1"));
+    surveyed.evacuate(withLoneOn("b1"));
+    surveyed.command(Command.newBuilder().setSurvey(Inventories.encode(SITE)));
+    assertThat(surveyed.ledger.fleet().get("lone").due()).isTrue();
+  }
+
+  private static Site withLoneOn(String host) {
+    return SITE.withVms(
+        SITE.vms().stream().map(vm -> vm.name().equals("lone") ? vm.on(host) : vm).toList());
+  }
 }

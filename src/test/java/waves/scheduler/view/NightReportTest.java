@@ -20,7 +20,8 @@ class NightReportTest {
         "acknowledged_epoch_ms": 1000000, "deadline_epoch_ms": 2000000, "finish_epoch_ms": 1060000,
         "vms": {"due": 2, "moved": 1, "waiting": 1}, "links": [],
         "racks": {"reserved": []},
-        "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "failing": [], "slow": []},
+        "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
+          "failing": [], "slow": []},
         "stopped": [], "moving": [], "splits": [], "warnings": [],
         "waiting": [{"vms": 1, "example": "wiki", "reason": "why", "routine": %s}]},
        "vms": [
@@ -54,7 +55,8 @@ class NightReportTest {
         {"status": {"state": "MOVING", "epoch_ms": 1030000, "from_hall": "a", "to_hall": "b",
           "acknowledged_epoch_ms": 1000000, "vms": {"due": 3, "moving": 3}, "bytes_left": 700,
           "links": [], "racks": {"reserved": []},
-        "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "failing": [], "slow": []},
+        "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
+          "failing": [], "slow": []},
           "stopped": [], "moving": [], "splits": [], "warnings": [], "waiting": []},
          "vms": [
           {"vm": "committed", "state": "STOPPED", "hall": "b", "due_in": "b", "home": "a-1",

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inbound;
+import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;

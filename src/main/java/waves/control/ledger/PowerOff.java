@@ -1,4 +1,4 @@
-package waves.scheduler.view;
+package waves.control.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Attempts;
-import waves.control.ledger.Inbound;
+import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
-import waves.report.Figures;
-import waves.report.Notice;
-import waves.scheduler.api.HostStatus.State;
-import waves.scheduler.api.Status.Stray;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
 import waves.site.Host;
 
 /**
@@ -25,15 +22,54 @@ import waves.site.Host;
  * @param settling the hosts that have their own side of an attempt to carry out
  * @param closed these are the facts of an earlier evacuation, which say nothing of now
  */
-record PowerOff(
+public record PowerOff(
     String hall, Set<String> settling, Inbound inbound, Set<String> cordoned, boolean closed) {
-  static final PowerOff NONE = new PowerOff("", Set.of(), Inbound.NONE, Set.of(), false);
+  public static final PowerOff NONE = new PowerOff("", Set.of(), Inbound.NONE, Set.of(), false);
+
+  /** As the API's state of a host. */
+  public enum State {
+    EMPTY,
+    OCCUPIED,
+    UNKNOWN,
+    OFF,
+    RESERVED
+  }
+
+  /**
+   * What is known of a host beside the VMs that it owns.
+   *
+   * @param guests how many its hypervisor holds, stopped copies included, or null if it has not
+   *     said
+   * @param strays the names of those that the log does not explain, in words
+   */
+  public record Sight(boolean off, boolean connected, @Nullable Integer guests, String strays) {
+    public static Sight of(
+        AgentState agent, boolean connected, @Nullable Listing listing, String strays) {
+      if (!connected || listing == null) {
+        return new Sight(agent.getOff(), connected, null, strays);
+      }
+      int guests = 0;
+      for (int i = 0; i < listing.getGuestsCount(); i++) {
+        guests += listing.getGuests(i).getState() == GuestState.ABSENT ? 0 : 1;
+      }
+      return new Sight(agent.getOff(), true, guests, strays);
+    }
+  }
 
   /** A host's state, and unless it is safe, why not. */
-  record Verdict(State state, @Nullable String reason) {}
+  public record Verdict(State state, @Nullable String reason) {}
+
+  public static PowerOff of(Ledger ledger, boolean closed) {
+    return new PowerOff(
+        ledger.fleet().site().evacuation().from(),
+        settling(ledger.attempts().all()),
+        Inbound.of(ledger),
+        ledger.controls().cordoned(),
+        closed);
+  }
 
   /** A host that has settled is through with an attempt, though the other may never be. */
-  static Set<String> settling(Collection<Attempt> attempts) {
+  private static Set<String> settling(Collection<Attempt> attempts) {
     Set<String> hosts = new HashSet<>();
     for (Attempt attempt : attempts) {
       for (String host : List.of(attempt.getSource(), attempt.getDestination())) {
@@ -51,15 +87,16 @@ record PowerOff(
    * @param vms how many it owns, by the log
    * @param unknownVms how many more the inventory puts on it that were never seen
    */
-  Verdict judge(HostFacts facts, int vms, int unknownVms) {
-    String host = facts.host().name();
+  public Verdict judge(Host listed, Sight facts, int vms, int unknownVms) {
+    String host = listed.name();
     Integer guests = facts.guests();
     int held = Math.max(vms, requireNonNullElse(guests, 0));
-    String holds = held > 0 ? host + " holds " + held + strays(facts) : null;
-    String reservation = reservation(facts.host());
+    String strays = facts.strays().isEmpty() ? "" : " (stray: %s)".formatted(facts.strays());
+    String holds = held > 0 ? host + " holds " + held + strays : null;
+    String reservation = reservation(listed);
     if (closed && holds == null) {
       return new Verdict(State.UNKNOWN, "this evacuation is over");
-    } else if (facts.agent().getOff()) {
+    } else if (facts.off()) {
       // It takes guests again as soon as its agent is back.
       return new Verdict(State.OFF, holds != null ? holds : reservation);
     } else if (guests == null && !(facts.connected() && settling.contains(host))) {
@@ -68,23 +105,20 @@ record PowerOff(
       return new Verdict(State.OCCUPIED, holds != null ? holds : host + " is finishing a move");
     } else if (unknownVms > 0) {
       return new Verdict(
-          State.UNKNOWN, "%s may hold %s never seen".formatted(host, Figures.count(unknownVms)));
+          State.UNKNOWN,
+          "%s may hold %,d VM%s never seen"
+              .formatted(host, unknownVms, unknownVms == 1 ? "" : "s"));
     }
     return new Verdict(reservation == null ? State.EMPTY : State.RESERVED, reservation);
   }
 
-  private static String strays(HostFacts facts) {
-    List<String> names = facts.strays().stream().map(Stray::guest).toList();
-    return names.isEmpty() ? "" : " (stray: %s)".formatted(Notice.names(names));
-  }
-
   /** The hosts that it treats apart from the rest of their hall. */
-  Stream<String> named() {
+  public Stream<String> named() {
     return Stream.of(settling, cordoned, inbound.groupByHost().keySet()).flatMap(Set::stream);
   }
 
   /** What keeps the whole hall open to guests, if anything does. */
-  @Nullable String hallReservation() {
+  public @Nullable String hallReservation() {
     var vm = inbound.returning();
     if (vm == null) {
       return null;

@@ -1,0 +1,144 @@
+package waves.control.leader;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Inbound;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.PowerOff;
+import waves.control.ledger.SafeRacks;
+import waves.control.proto.Entry;
+import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.Findings;
+import waves.control.proto.Outcome;
+import waves.planner.Dispatcher;
+import waves.planner.Impediments;
+import waves.planner.Obstacle;
+import waves.site.Host;
+
+/**
+ * Logs the events that only a leader can know: which VMs are blocked, and which racks are safe. The
+ * ledger has what was announced, so a new leader adds only the differences.
+ */
+final class Announcer {
+  private static final double EVERY_S = 1;
+
+  /**
+   * A new leader has yet to hear its agents, and a new plan to be made. Neither is news for this
+   * long.
+   */
+  private static final double PATIENCE_S = 10;
+
+  /** Keeps an entry short enough not to hold up a commit. */
+  private static final int MOST_EVENTS = 100;
+
+  private final Ledger ledger;
+  private final Outbox outbox;
+  private final Roll roll;
+  private final double electedAtS;
+  private final Set<String> racksToJudge = new TreeSet<>();
+  private final Map<String, Double> unblockedSinceS = new HashMap<>();
+  private long judgedRevision = -1;
+  private Inbound judgedInbound = Inbound.NONE;
+  private double dueAtS;
+  private boolean submitted;
+
+  Announcer(Ledger ledger, Outbox outbox, Roll roll, double nowS) {
+    this.ledger = ledger;
+    this.outbox = outbox;
+    this.roll = roll;
+    electedAtS = nowS;
+    dueAtS = nowS;
+  }
+
+  void tick(Dispatcher dispatcher, double nowS) {
+    if (submitted || nowS < dueAtS) {
+      return;
+    }
+    Findings.Builder findings = Findings.newBuilder();
+    findRacks(findings, nowS);
+    findBlocks(findings, blocked(dispatcher, nowS), nowS);
+    dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
+    if (findings.getEventsCount() > 0) {
+      submitted = true;
+      outbox.submit(Entry.newBuilder().setFindings(findings), (_, _) -> submitted = false);
+    }
+  }
+
+  private static boolean isFull(Findings.Builder findings) {
+    return findings.getEventsCount() >= MOST_EVENTS;
+  }
+
+  private void findRacks(Findings.Builder findings, double nowS) {
+    Fleet fleet = ledger.fleet();
+    String hall = fleet.site().evacuation().from();
+    var racks = new SafeRacks(ledger);
+    if (judgedRevision != ledger.revision() || !judgedInbound.equals(racks.inbound())) {
+      judgedRevision = ledger.revision();
+      judgedInbound = racks.inbound();
+      racksToJudge.addAll(fleet.racksToEmpty().keySet());
+    }
+    for (String name : roll.takeChangedForRacks()) {
+      if (fleet.findHost(name) instanceof Host host && host.hall().equals(hall)) {
+        racksToJudge.add(host.rack());
+      }
+    }
+    // A rack is judged until the ledger agrees, since it may refuse what is found here.
+    for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
+      String rack = left.next();
+      PowerOff.Verdict objection = racks.objection(rack, this::sight);
+      if ((objection == null) == ledger.events().safeRacks().contains(rack)) {
+        left.remove();
+      } else if (objection == null) {
+        findings.addEventsBuilder().setKind(Kind.RACK_SAFE).setHall(hall).setRack(rack);
+      } else if (objection.state() != PowerOff.State.UNKNOWN || nowS > electedAtS + PATIENCE_S) {
+        findings
+            .addEventsBuilder()
+            .setKind(Kind.RACK_UNSAFE)
+            .setHall(hall)
+            .setRack(rack)
+            .setReason(String.valueOf(objection.reason()));
+      }
+    }
+  }
+
+  private PowerOff.Sight sight(String host) {
+    return PowerOff.Sight.of(
+        ledger.agent(host), roll.reachable(host), roll.currentListing(host), "");
+  }
+
+  /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */
+  private Map<String, Obstacle> blocked(Dispatcher dispatcher, double nowS) {
+    Map<String, Obstacle> blocked = new TreeMap<>(dispatcher.outlook(nowS).blocked());
+    Impediments impediments = roll.impediments.current();
+    for (String vm : impediments.guests().keySet()) {
+      if (impediments.holding(vm) instanceof Obstacle own
+          && ledger.attempts().ofVm(vm).stream()
+              .noneMatch(one -> one.getOutcome() == Outcome.UNDECIDED)) {
+        blocked.put(vm, own);
+      }
+    }
+    blocked.keySet().removeIf(vm -> !ledger.fleet().isToMove(vm));
+    return blocked;
+  }
+
+  private void findBlocks(Findings.Builder findings, Map<String, Obstacle> blocked, double nowS) {
+    Set<String> announced = ledger.events().blocked();
+    blocked.forEach((vm, obstacle) -> {
+      if (!announced.contains(vm) && !isFull(findings)) {
+        findings.addEventsBuilder().setKind(Kind.BLOCKED).setVm(vm).setReason(obstacle.words());
+      }
+    });
+    unblockedSinceS.keySet().removeIf(vm -> blocked.containsKey(vm) || !announced.contains(vm));
+    for (String vm : announced) {
+      if (!blocked.containsKey(vm)
+          && nowS > unblockedSinceS.computeIfAbsent(vm, _ -> nowS) + PATIENCE_S
+          && !isFull(findings)) {
+        findings.addEventsBuilder().setKind(Kind.UNBLOCKED).setVm(vm);
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package waves.scheduler.api;
+
+import com.google.common.base.Strings;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.EventRecord;
+
+/**
+ * One line of the stream of events.
+ *
+ * @param index what to resume after. It is null from a {@code RESET} until its {@code CAUGHT_UP}
+ * @param host the VM's owner from now on, or null if it has none
+ */
+public record EventLine(
+    @Nullable Long index,
+    Kind event,
+    long epochMs,
+    @Nullable String vm,
+    @Nullable String host,
+    @Nullable Long attempt,
+    @Nullable String source,
+    @Nullable String destination,
+    @Nullable String hall,
+    @Nullable String rack,
+    @Nullable String reason) {
+  public static final String CONTENT_TYPE = "application/x-ndjson";
+
+  /** The header with the index of the last event that had committed when the request came. */
+  public static final String LAST_HEADER = "Waves-Last-Event";
+
+  /** The log's own kinds, and three that are about the stream. */
+  public enum Kind {
+    LISTED,
+    FOUND,
+    GONE,
+    ADMITTED,
+    SWITCHOVER,
+    RESUMED,
+    ABORTED,
+    REVERTED,
+    BLOCKED,
+    UNBLOCKED,
+    RACK_SAFE,
+    RACK_UNSAFE,
+    /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
+    RESET,
+    CAUGHT_UP,
+    /** The next event is no longer kept, and the stream ends. */
+    TOO_FAR_BEHIND
+  }
+
+  /** The index of the last event that has committed, or 0. */
+  public record LastEvent(long index) {}
+
+  public static EventLine of(@Nullable Long index, EventRecord logged) {
+    return new EventLine(
+        index,
+        Kind.valueOf(logged.getKind().name()),
+        logged.getEpochMs(),
+        Strings.emptyToNull(logged.getVm()),
+        Strings.emptyToNull(logged.getHost()),
+        logged.getAttempt() == 0 ? null : logged.getAttempt(),
+        Strings.emptyToNull(logged.getSource()),
+        Strings.emptyToNull(logged.getDestination()),
+        Strings.emptyToNull(logged.getHall()),
+        Strings.emptyToNull(logged.getRack()),
+        Strings.emptyToNull(logged.getReason()));
+  }
+
+  public static EventLine ofStream(
+      @Nullable Long index, Kind kind, long epochMs, @Nullable String reason) {
+    return new EventLine(index, kind, epochMs, null, null, null, null, null, null, null, reason);
+  }
+}

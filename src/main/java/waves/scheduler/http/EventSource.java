@@ -1,0 +1,18 @@
+package waves.scheduler.http;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import waves.control.ledger.EventRecords;
+import waves.control.proto.EventRecord;
+
+/** This replica's own copy of the events. All have committed, but the latest may be missing. */
+public interface EventSource {
+  /** The first few that follow this index, or empty if the next is no longer kept. */
+  Optional<List<EventRecord>> after(long index);
+
+  EventRecords.Sum sum();
+
+  /** Waits for the event with this index, and returns whether it has come. */
+  boolean await(long index, Duration limit);
+}

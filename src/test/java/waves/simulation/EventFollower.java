@@ -1,0 +1,133 @@
+package waves.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import waves.control.SchedulerCore;
+import waves.control.proto.EventRecord;
+import waves.control.proto.GuestState;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.StatusSnapshot;
+import waves.site.Host;
+
+/**
+ * A cloud's control plane. It reads events from one replica after another, and believes nothing
+ * else.
+ */
+final class EventFollower {
+  /** A block's end is announced only after ten seconds. */
+  private static final double ANNOUNCED_WITHIN_S = 12;
+
+  final List<EventRecord> read = new ArrayList<>();
+
+  private final Simulation simulation;
+  private final Map<String, String> hosts = new HashMap<>();
+  private final Map<String, String> rackKeys = new HashMap<>();
+  private final Set<String> blocked = new TreeSet<>();
+  private final Set<String> safe = new TreeSet<>();
+  private final Set<Long> undecided = new HashSet<>();
+  private final List<String> wrong = new ArrayList<>();
+  private int turn;
+
+  EventFollower(Simulation simulation) {
+    this.simulation = simulation;
+    for (Host host : simulation.scene.world.site().hosts()) {
+      rackKeys.put(host.name(), host.rackKey());
+    }
+  }
+
+  /**
+   * Reads from the next replica, beginning with the last event again, which it must know by the
+   * same index.
+   */
+  void poll() {
+    SchedulerCore core =
+        simulation.log.replicas.get(turn++ % simulation.log.replicas.size()).core();
+    if (core == null || core.ledger().events().lastIndex() < read.size()) {
+      return;
+    }
+    int again = Math.min(1, read.size());
+    List<EventRecord> events =
+        requireNonNull(core.ledger().events().after(read.size() - again, Integer.MAX_VALUE));
+    if (again > 0 && !events.getFirst().equals(read.getLast())) {
+      wrong.add("replicas differ on event " + read.size());
+    }
+    events.stream().skip(again).forEach(this::take);
+  }
+
+  private void take(EventRecord event) {
+    read.add(event);
+    if (!event.getVm().isEmpty()) {
+      hosts.compute(event.getVm(), (_, _) -> event.getHost().isEmpty() ? null : event.getHost());
+    }
+    String rack = event.getHall() + "/" + event.getRack();
+    boolean follows =
+        switch (event.getKind()) {
+          case ADMITTED ->
+              undecided.add(event.getAttempt())
+                  && !safe.contains(rackKeys.getOrDefault(event.getDestination(), ""));
+          case SWITCHOVER, ABORTED -> undecided.remove(event.getAttempt());
+          case BLOCKED -> blocked.add(event.getVm());
+          case UNBLOCKED -> blocked.remove(event.getVm());
+          case RACK_SAFE ->
+              safe.add(rack)
+                  && hosts.values().stream().noneMatch(host -> rack.equals(rackKeys.get(host)));
+          case RACK_UNSAFE -> safe.remove(rack);
+          default -> true;
+        };
+    if (!follows) {
+      wrong.add(
+          "event %d does not follow from those before: %s"
+              .formatted(read.size(), Transcript.brief(event)));
+    }
+  }
+
+  /** Where it differs from the hypervisors and from status, once the night is over. */
+  List<String> errors() {
+    simulation.pass(ANNOUNCED_WITHIN_S);
+    simulation.log.replicas.forEach(_ -> poll());
+    Map<String, String> truth = new HashMap<>();
+    simulation.halls.hosts.forEach((name, host) ->
+        host.hypervisor.guests().stream()
+            .filter(guest -> guest.getState() == GuestState.RUNNING)
+            .forEach(guest -> truth.put(guest.getVm(), name)));
+    compare("hosts", hosts, truth);
+    StatusSnapshot now = status();
+    compare(
+        "blocks",
+        blocked,
+        new TreeSet<>(now.vms(VmStatus.State.BLOCKED).stream().map(VmStatus::vm).toList()));
+    String hall = now.status().fromHall();
+    compare(
+        "safe racks",
+        safe,
+        new TreeSet<>(
+            now.status().racks().safe().stream().map(rack -> hall + "/" + rack).toList()));
+    return wrong;
+  }
+
+  private StatusSnapshot status() {
+    List<StatusSnapshot> answers = new ArrayList<>();
+    Replica leader = requireNonNull(simulation.log.leader());
+    requireNonNull(leader.core())
+        .read(
+            view -> answers.add(simulation.operator.reader(leader, view.orElseThrow()).snapshot()),
+            leader.node.nowS());
+    while (answers.isEmpty()) {
+      simulation.pass(0.01);
+    }
+    return answers.getFirst();
+  }
+
+  private void compare(String what, Object believed, Object truth) {
+    if (!believed.equals(truth)) {
+      wrong.add("the events give the %s as %s, and they are %s".formatted(what, believed, truth));
+    }
+  }
+}
