@@ -7,6 +7,11 @@
  * That covers lost, late and repeated messages, and every change of leader. Agents restart, timeouts
  * fire at any moment, and a destination's hypervisor may lose its copy.
  *
+ * With LIBVIRT (waves.agent.libvirt), a daemon's death counts as its agent's restart. Either kills a
+ * copy that Finish has not reached, even after the commit, and until Perform has returned libvirt may
+ * resume the source by itself. A mark on the destination proves that a copy never ran. No guest may
+ * then be in doubt unless its QEMU died.
+ *
  * Checked: two copies never run; a copy runs only from the latest state; no agent destroys the only
  * copy of that state; and when all is quiet the guest runs on the host that the log names.
  */
@@ -24,7 +29,10 @@ typedef Attempt {
   mtype first = UNDECIDED; mtype outcome = UNDECIDED;
   byte incarnation[2]; bit settled[2];
   Side side[2];
-  bit streaming, confirmed;
+  byte streaming; bit confirmed;                  /* streaming is 2 once Perform has returned */
+#ifdef LIBVIRT
+  bit performing;                                 /* Perform has yet to return */
+#endif
   bit saidReady; byte saidLost; byte saidDone[2]  /* the last two name the incarnation that spoke */
 }
 
@@ -37,6 +45,28 @@ bit resuming[2];                   /* a resume is on its way to the hypervisor *
 bit orphaned[2];                   /* the same, from an agent that has since died */
 bit died;                          /* the guest was lost after it had run, through nobody's fault */
 hidden byte i;
+
+#ifdef LIBVIRT
+bit unfinished[2];                 /* the copy here is still in libvirt's incoming job */
+byte mark[2];                      /* 1 + the attempt whose copy here was never told to run */
+bit qemuDied;
+#define inPerform A.performing
+#ifdef NO_MARK
+#define provedUnrun 0
+#else
+#define provedUnrun (mark[here] == a + 1)
+#endif
+#else
+#define provedUnrun 0
+#define qemuDied 1
+#define inPerform 0
+#endif
+
+#if defined(LIBVIRT) && !defined(CONFIRM_BEFORE_PERFORM_RETURNS)
+#define WHOLE 2
+#else
+#define WHOLE 1
+#endif
 
 #define A attempt[a]
 #define S attempt[a].side[s]
@@ -52,10 +82,25 @@ inline finish() { S.step = DONE; A.saidDone[s] = agent[here] }
 
 inline destroy(h) {
   assert(!latest[h] || latest[1 - h] || died);
+#ifdef LIBVIRT
+  unfinished[h] = 0;
+#endif
   copy[h] = ABSENT; latest[h] = 0
 }
 
 inline resume(h) { resuming[h] = 1 }
+
+inline runGuest(h) {
+  if
+  :: copy[h] == PAUSED ->
+     assert(copy[1 - h] != RUNNING && latest[h]);
+     copy[h] = RUNNING; latest[1 - h] = 0;
+#ifdef LIBVIRT
+     unfinished[h] = 0
+#endif
+  :: else
+  fi
+}
 
 proctype source(byte a) {
   bit s = SOURCE;
@@ -67,6 +112,9 @@ end:
   :: d_step { free && S.step == COPYING && S.outcome == UNDECIDED ->
        S.step = STOPPED; A.streaming = 1;
        if :: copy[here] == RUNNING -> copy[here] = PAUSED :: else fi;
+#ifdef LIBVIRT
+       A.performing = 1;
+#endif
 #ifdef COMMIT_BEFORE_CONFIRMATION
        A.saidReady = 1
 #endif
@@ -78,7 +126,7 @@ end:
        || S.step == READY
 #endif
        ) -> S.step = FAILED }
-  :: d_step { free && (S.step == FAILED || S.outcome == ABORTED || S.outcome == REVERTED) &&
+  :: d_step { free && (S.step == FAILED || S.outcome == ABORTED || S.outcome == REVERTED) && !inPerform &&
        copy[here] == PAUSED -> resume(here) }
   :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) && copy[here] != PAUSED -> finish() }
   :: d_step { free && (S.outcome == LANDED
@@ -86,6 +134,10 @@ end:
        || S.outcome == COMMITTED
 #endif
        ) -> destroy(here); finish() }
+#ifdef LIBVIRT
+  :: d_step { A.performing -> A.performing = 0; A.streaming = 2 }
+  :: d_step { A.performing -> A.performing = 0; runGuest(here) }
+#endif
 #ifdef OBEY_A_FORGOTTEN_ABORT
   :: d_step { S.step == UNKNOWN && A.outcome == ABORTED && copy[here] == PAUSED -> resume(here) }
 #endif
@@ -98,17 +150,37 @@ end:
   do
   :: d_step { a < admitted && S.step == UNKNOWN && agent[here] == A.incarnation[s] ->
        S.step = RECEIVING;
-       if :: copy[here] == ABSENT -> copy[here] = INCOMING :: else fi }
+       if
+       :: copy[here] == ABSENT -> copy[here] = INCOMING;
+#ifdef LIBVIRT
+          unfinished[here] = 1; mark[here] = a + 1
+#endif
+       :: else
+       fi }
   :: d_step { free && rank(A.first) > rank(S.outcome) -> S.outcome = A.first }
   :: d_step { free && rank(A.outcome) > rank(S.outcome) -> S.outcome = A.outcome }
   /* The final copy may land late, after the source has given up and run on. */
-  :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming && copy[here] == INCOMING ->
+  :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE && copy[here] == INCOMING ->
        copy[here] = PAUSED; A.confirmed = 1; latest[here] = (copy[1 - here] == PAUSED) }
   :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED ->
        if
        :: copy[here] == RUNNING -> finish()
+#ifdef LIBVIRT
+       :: copy[here] == PAUSED && unfinished[here] -> S.mayHaveRun = 1;
+#ifdef LET_FINISH_RESUME
+          mark[here] = 0; resume(here)
+#else
+          unfinished[here] = 0
+#endif
+       :: copy[here] == PAUSED && !unfinished[here] -> S.mayHaveRun = 1;
+#ifndef KEEP_MARK_PAST_RESUME
+          mark[here] = 0;
+#endif
+          resume(here)
+#else
        :: copy[here] == PAUSED -> S.mayHaveRun = 1; resume(here)
-       :: copy[here] != RUNNING && copy[here] != PAUSED && S.mayHaveRun -> S.step = IN_DOUBT
+#endif
+       :: copy[here] != RUNNING && copy[here] != PAUSED && S.mayHaveRun && !provedUnrun -> S.step = IN_DOUBT
        :: else -> S.step = LOST; A.saidLost = agent[here]
        fi }
   :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) -> destroy(here); finish() }
@@ -156,15 +228,6 @@ inline join(h) {
   skip
 }
 
-inline runGuest(h) {
-  if
-  :: copy[h] == PAUSED ->
-     assert(copy[1 - h] != RUNNING && latest[h]);
-     copy[h] = RUNNING; latest[1 - h] = 0
-  :: else
-  fi
-}
-
 proctype machine(bit h) {
 end:
   do
@@ -176,6 +239,9 @@ end:
 
 inline crash(h) {
   faults++; agent[h] = 0; orphaned[h] = orphaned[h] || resuming[h]; resuming[h] = 0;
+#ifdef LIBVIRT
+  if :: unfinished[h] -> unfinished[h] = 0; copy[h] = ABSENT; latest[h] = 0 :: else fi;
+#endif
   for (i : 0 .. admitted - 1) {
     attempt[i].side[attempt[i].from ^ h].step = UNKNOWN;
     attempt[i].side[attempt[i].from ^ h].outcome = UNDECIDED;
@@ -198,10 +264,14 @@ init {
   :: d_step { faults < FAULTS -> crash(0) }
   :: d_step { faults < FAULTS -> crash(1) }
   :: d_step { faults < FAULTS && !atRest && copy[target] != ABSENT ->
+#ifdef LIBVIRT
+       qemuDied = 1; unfinished[target] = 0;
+#endif
        faults++; died = died || copy[target] == RUNNING; latest[target] = 0; copy[target] = ABSENT }
   :: break
   od;
   timeout;
   /* In doubt, only the operator can say whether the guest ran. The source's copy waits for that. */
-  assert(died || (inDoubt && latest[1 - target]) || (atRest && copy[owner] == RUNNING && copy[1 - owner] == ABSENT))
+  assert(died || (inDoubt && qemuDied && latest[1 - target]) ||
+         (atRest && copy[owner] == RUNNING && copy[1 - owner] == ABSENT))
 }

@@ -22,6 +22,7 @@
   <fileSets>
     <fileSet><directory>docs</directory></fileSet>
     <fileSet><directory>examples</directory></fileSet>
+    <fileSet><directory>packaging/libvirt</directory></fileSet>
     <fileSet><directory>packaging/prometheus</directory></fileSet>
     <fileSet>
       <directory>packaging/systemd</directory>

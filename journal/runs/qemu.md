@@ -17,7 +17,7 @@ The example, with its leader and an agent killed. Its pause limit is 300 ms. The
 **Two cores are too few when the machine is busy.** At a load average of about 70, the group overstayed its limit in two runs, for 313 and
 388 ms, which breaks `one-host`. Nothing else was found wrong. Two cores of an idle machine were not tried on this code.
 
-`bench/lab-faults aimed OUT --qemu` applies each fault at each step of a switchover. A cell is that guest's
+`bench/lab-faults aimed OUT --hypervisor qemu` applies each fault at each step of a switchover. A cell is that guest's
 pause in milliseconds, and whether it then ran at the destination or at its source. In one run of each
 step at ebb7cc5, on about three cores, every promise held: no guest ran twice, was lost or found its memory wrong.
 promises says when a pause may pass its limit.

@@ -2,12 +2,15 @@ package waves.agent;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.compression.CompressionStage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Attempt;
+import waves.control.proto.CpuAnswer;
+import waves.control.proto.CpuQuestion;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 
@@ -58,10 +61,23 @@ final class Guests {
         failure -> LOG.debug("sample of pages failed vm={}", vm, failure));
   }
 
+  void answer(CpuQuestion question, Consumer<CpuAnswer> reply) {
+    commands.aside(
+        () -> reply.accept(CpuQuestions.answer(question, hypervisor)),
+        failure -> LOG.warn("cannot say what CPUs it has cause=\"{}\"", failure.toString()));
+  }
+
   void inspect(Attempt attempt) {
     commands.inOrder(
         attempt.getVm(),
-        () -> inspected(attempt, stateOf(attempt.getVm())),
+        () -> {
+          GuestState state = stateOf(attempt.getVm());
+          if (state == GuestState.ABSENT
+              && hypervisor.neverResumed(attempt.getVm(), attempt.getId())) {
+            loop.post((core, _) -> core.neverResumed(attempt.getId()));
+          }
+          inspected(attempt, state);
+        },
         _ -> inspected(attempt, GuestState.UNKNOWN));
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
@@ -16,7 +17,10 @@ import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
+import waves.control.proto.CpuAnswer;
+import waves.control.proto.CpuQuestion;
 import waves.control.proto.Lane;
+import waves.control.proto.Letter;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
 import waves.net.Need;
@@ -24,7 +28,7 @@ import waves.net.ProcessClock;
 import waves.net.SecureSocket;
 
 /** The host's decisions and their effects, for as long as one hypervisor attachment lasts. */
-final class Incarnation implements HostEffects, Closeable {
+final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
 
   /** Time to hear of a successor, if that is what cut this incarnation off from the hypervisor. */
@@ -62,7 +66,7 @@ final class Incarnation implements HostEffects, Closeable {
     this.settings = settings;
     this.streams = streams;
     this.loop = loop;
-    machinery = new Machinery(hypervisor, new CommandQueues(), loop);
+    machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers);
     collector = new Collector(settings.compression().buffers());
     guests = new Guests(machinery);
     boolean real =
@@ -74,6 +78,7 @@ final class Incarnation implements HostEffects, Closeable {
 
   /** Runs the loop on the calling thread. */
   End run() throws InterruptedException {
+    schedulers.listen(this);
     core.start(clock.nowS());
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), collector.dueAtS()));
@@ -122,6 +127,20 @@ final class Incarnation implements HostEffects, Closeable {
   @Override
   public void broadcast(ToScheduler message) {
     schedulers.broadcast(message);
+  }
+
+  @Override
+  public void received(Letter letter) {
+    Attempt outgoing = core.sending(letter.getAttempt());
+    Transfer transfer = outgoing != null ? sending(outgoing) : transfers.get(letter.getAttempt());
+    if (transfer != null) {
+      transfer.received(letter);
+    }
+  }
+
+  @Override
+  public void asked(CpuQuestion question, Consumer<CpuAnswer> reply) {
+    guests.answer(question, reply);
   }
 
   @Override

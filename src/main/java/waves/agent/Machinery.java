@@ -6,7 +6,7 @@ import java.time.Instant;
 import waves.agent.hypervisor.Hypervisor;
 
 /** What every effect works with: it queues calls to the hypervisor, and answers on the loop. */
-record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop) {
+record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop, Uplink schedulers) {
   /** Runs a stop or a resume, and tells the loop when within that call it took effect. */
   void turn(String vm, long attempt, CommandQueues.Command command) throws IOException {
     Instant began = Instant.now();

@@ -2,9 +2,11 @@ package waves.agent;
 
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Handshake;
 import waves.agent.stream.IncomingStream;
 import waves.agent.stream.StreamServer;
 import waves.control.proto.Attempt;
@@ -18,7 +20,7 @@ final class Receiving extends Transfer {
   private volatile @Nullable IncomingStream stream;
 
   Receiving(Attempt attempt, Machinery host, StreamServer streams) {
-    super(attempt, host);
+    super(attempt, host, attempt.getSource());
     this.attempt = attempt;
     this.streams = streams;
   }
@@ -43,6 +45,10 @@ final class Receiving extends Transfer {
   }
 
   private void prepare() throws IOException {
+    Optional<Handshake> handshake = host.hypervisor().handshake();
+    if (handshake.isPresent()) {
+      exchange.offer(handshake.get().prepare(id.vm(), id.attempt(), exchange.await()));
+    }
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
     WritableByteChannel channel =
         host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);

@@ -1,10 +1,13 @@
 package waves.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.proto.ToAgent;
@@ -29,6 +32,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
+  private Uplink.@Nullable Listener listener;
   private Need need;
   private boolean closed;
 
@@ -39,6 +43,11 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     this.config = config;
     this.credentials = credentials;
     config.cluster().schedulers().forEach(scheduler -> dial(scheduler.id(), scheduler.agent()));
+  }
+
+  @Override
+  public void listen(Uplink.Listener given) {
+    listener = given;
   }
 
   @Override
@@ -89,7 +98,16 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     }
     loop.post((core, nowS) -> {
       unhandled.release();
-      core.received(connection.peer().name(), message, nowS);
+      if (message.hasLetter()) {
+        requireNonNull(listener).received(message.getLetter());
+      } else if (message.hasCpuQuestion()) {
+        requireNonNull(listener)
+            .asked(
+                message.getCpuQuestion(),
+                answer -> connection.send(ToScheduler.newBuilder().setCpuAnswer(answer).build()));
+      } else {
+        core.received(connection.peer().name(), message, nowS);
+      }
     });
   }
 

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.Lease;
 import waves.agent.stream.OutgoingStream;
@@ -15,6 +17,7 @@ import waves.agent.stream.StreamStatus;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
+import waves.control.proto.Letter;
 import waves.control.proto.Progress;
 import waves.net.Address;
 
@@ -28,11 +31,12 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   private final OutgoingStream stream;
   private final int scale;
   private final String destination;
+  private boolean described;
   private boolean started;
   private volatile boolean stopping;
 
   Sending(Attempt attempt, Machinery host, StreamSettings settings) {
-    super(attempt, host);
+    super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
@@ -57,10 +61,28 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     return stream.owedUntilS();
   }
 
+  @Override
+  void received(Letter letter) {
+    if (exchange.received(letter) && !described) {
+      described = true;
+      inOrder(() -> {
+        Handshake handshake = host.hypervisor().handshake().orElseThrow(this::otherKind);
+        exchange.offer(handshake.describe(id.vm()));
+      });
+    }
+  }
+
   void start() {
     started = true;
+    boolean asked = described;
     inOrder(() -> {
       Hypervisor hypervisor = host.hypervisor();
+      Optional<Handshake> handshake = hypervisor.handshake();
+      if (handshake.isPresent() && !asked) {
+        throw otherKind();
+      } else if (handshake.isPresent()) {
+        handshake.get().accept(id.vm(), exchange.await());
+      }
       stream.start(hypervisor.startSending(id.vm(), id.attempt()), hypervisor.codecs(id.vm()));
       LOG.info("sending {} destination={}", id, destination);
     });
@@ -138,6 +160,10 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
                 Math.round(status.compressed().outBytes()));
           });
     }
+  }
+
+  private IOException otherKind() {
+    return new IOException(destination + " has another kind of hypervisor");
   }
 
   /** The lanes are read on the loop, so that no lease comes between them and the answer. */

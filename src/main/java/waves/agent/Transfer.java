@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.stream.StreamId;
 import waves.control.proto.Attempt;
+import waves.control.proto.Letter;
 
 /** One end of an attempt's stream, joined to the hypervisor. */
 abstract sealed class Transfer permits Sending, Receiving {
@@ -15,13 +16,15 @@ abstract sealed class Transfer permits Sending, Receiving {
 
   final StreamId id;
   final Machinery host;
+  final Exchange exchange;
 
   private final AtomicBoolean failed = new AtomicBoolean();
   private volatile boolean closed;
 
-  Transfer(Attempt attempt, Machinery host) {
+  Transfer(Attempt attempt, Machinery host, String peer) {
     this.id = id(attempt);
     this.host = host;
+    exchange = new Exchange(host.schedulers(), attempt.getId(), peer);
   }
 
   static StreamId id(Attempt attempt) {
@@ -31,6 +34,12 @@ abstract sealed class Transfer permits Sending, Receiving {
   /** Ends the stream. Commands that have not begun are dropped, and no failure is reported. */
   void close() {
     closed = true;
+    exchange.close();
+  }
+
+  /** Called on the loop. */
+  void received(Letter letter) {
+    var _ = exchange.received(letter);
   }
 
   /** Whether it is known to carry the last of a stopped guest. */

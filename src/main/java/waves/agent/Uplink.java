@@ -1,10 +1,24 @@
 package waves.agent;
 
+import java.util.function.Consumer;
+import waves.control.proto.CpuAnswer;
+import waves.control.proto.CpuQuestion;
+import waves.control.proto.Letter;
 import waves.control.proto.ToScheduler;
 import waves.net.Need;
 
 /** The way to the schedulers. It never blocks, and may lose messages. */
 interface Uplink extends AutoCloseable {
+  /** Takes, on the loop, the messages that are not for the host's decisions. */
+  interface Listener {
+    void received(Letter letter);
+
+    void asked(CpuQuestion question, Consumer<CpuAnswer> reply);
+  }
+
+  /** Comes before the loop runs. */
+  default void listen(Listener listener) {}
+
   void send(String scheduler, ToScheduler message);
 
   void broadcast(ToScheduler message);

@@ -40,7 +40,8 @@ final class AgentCommand implements Callable<Integer> {
       names = "--hypervisor",
       required = true,
       paramLabel = "URI",
-      description = "This host's hypervisor. For QEMU, qemu:FOLDER?start=PROGRAM.")
+      description =
+          "This host's hypervisor: libvirt:SOCKET?folder=FOLDER, or qemu:FOLDER?start=PROGRAM.")
   URI hypervisor;
 
   @Option(

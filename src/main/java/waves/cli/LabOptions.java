@@ -2,7 +2,9 @@ package waves.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -57,14 +59,22 @@ final class LabOptions {
   @Option(
       names = "--hypervisor",
       paramLabel = "KIND",
-      description = "stand-in, or qemu for real guests on a small site. Default: stand-in.")
+      description =
+          "stand-in, or qemu or libvirt for real guests on a small site. Default: stand-in.")
   String hypervisor = "stand-in";
 
   @Option(
       names = "--empty-pct",
       paramLabel = "N",
-      description = "With qemu: how much of each guest's memory is never written. Default: 0.")
+      description =
+          "With real guests: how much of each guest's memory is never written. Default: 0.")
   double emptyPct;
+
+  @Option(
+      names = "--linux",
+      paramLabel = "VM",
+      description = "With libvirt: a guest that runs this machine's kernel, and writes to a disk.")
+  Set<String> linuxVms = new HashSet<>();
 
   @ArgGroup(exclusive = false, heading = "To span machines:%n")
   @Nullable Spanning spanning;
@@ -112,10 +122,10 @@ final class LabOptions {
   }
 
   private @Nullable Emulation emulation() {
-    if (hypervisor.equals("qemu")) {
-      return new Emulation(emptyPct / 100);
+    if (hypervisor.equals("qemu") || hypervisor.equals("libvirt") || !linuxVms.isEmpty()) {
+      return new Emulation(emptyPct / 100, hypervisor.equals("libvirt"), linuxVms);
     } else if (!hypervisor.equals("stand-in")) {
-      throw new BadInput("--hypervisor must be stand-in or qemu");
+      throw new BadInput("--hypervisor must be stand-in, qemu or libvirt");
     } else if (emptyPct != 0) {
       throw new BadInput("--empty-pct needs --hypervisor qemu: the stand-in has no empty pages");
     }

@@ -19,6 +19,7 @@ import waves.control.proto.Inventory;
 import waves.planner.Assessment;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -64,6 +65,7 @@ final class SurveyCommand extends SteeringCommand {
       List<String> problems,
       List<VmStatus> coldMoves,
       Paths paths,
+      Cpus cpus,
       Measurements measurements,
       Assessment plan,
       @Nullable String lab) {}
@@ -92,16 +94,20 @@ final class SurveyCommand extends SteeringCommand {
     }
     var known = new Ahead<>(() -> Knowledge.of(client, measured));
     var planning = new Ahead<>(() -> known.get().appliedTo(site).ofHall());
+    var asking = new Ahead<>(client::cpus);
     Paths paths = client.paths();
+    Cpus cpus = asking.get();
     List<String> problems = problems(client.hosts(), known.get());
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
         .forEach(problems::add);
+    cpus.misfits().stream().map(SurveyCommand::words).forEach(problems::add);
+    add(problems, "No word on processors", cpus.unanswered());
     Assessment plan = planning.get();
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
-        new Survey(problems, cold, paths, measured, plan, writeLab ? lab.toString() : null);
+        new Survey(problems, cold, paths, cpus, measured, plan, writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
     return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;
   }
@@ -209,6 +215,17 @@ final class SurveyCommand extends SteeringCommand {
         .formatted(path.source(), path.destination(), path.link(), path.address(), path.error());
   }
 
+  private static String words(Cpus.Misfit misfit) {
+    return "%s cannot give %s their processor, as %s. %s"
+        .formatted(
+            StatusText.names(misfit.hosts()),
+            StatusText.names(misfit.vms()),
+            misfit.reason(),
+            misfit.otherHosts() == 0
+                ? "No destination can, so move them cold."
+                : "Keep them to the other destinations with labels and needs.");
+  }
+
   private static void add(List<String> problems, String what, List<String> names) {
     if (!names.isEmpty()) {
       problems.add(what + ": " + StatusText.names(names));
@@ -244,6 +261,11 @@ final class SurveyCommand extends SteeringCommand {
     out.printf(
         "%,d of %,d paths between the halls are open.%n",
         paths.tried() - paths.failures().size(), paths.tried());
+    if (survey.cpus().checked() > 0) {
+      out.printf(
+          "The destinations were asked about the processors of %,d guests.%n",
+          survey.cpus().checked());
+    }
     if (survey.problems().isEmpty()) {
       out.println("Every agent and hypervisor answers.");
     }

@@ -128,6 +128,9 @@ public record LabSettings(
     if (qemu != null && fault.action() == Fault.Action.SLOW) {
       throw new BadInput("the fault slow needs --hypervisor stand-in");
     }
+    if (fault.action() == Fault.Action.KILL_LIBVIRT && (qemu == null || !qemu.libvirt())) {
+      throw new BadInput("the fault kill-libvirt needs --hypervisor libvirt");
+    }
     boolean onlySchedulers = fault.target().kind().isScheduler() && fault.step() == null;
     if (machines != null && !(onlySchedulers && machines.holdSchedulersTogether(schedulers))) {
       throw new BadInput(

@@ -22,6 +22,7 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
+import waves.control.proto.Letter;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
@@ -30,6 +31,7 @@ import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
 import waves.planner.LinkReading;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -58,6 +60,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final HandshakeQueue handshakes;
   private final AgentLines agents;
   private final PathCheck paths;
+  private final CpuCheck cpus;
   private final LogFeed feed;
   private final Intakes intakes = new Intakes();
   private final ReplicatedLog log;
@@ -92,6 +95,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     opening = new Opening(clock::nowS);
     agents = new AgentLines(loop, new FromAgents());
     paths = new PathCheck(agents::send);
+    cpus = new CpuCheck(agents::send, loop::post);
     statusCache = new StatusCache(id);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -191,7 +195,17 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<Paths>> paths() {
-    return read(paths::start)
+    return check(paths::start);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Cpus>> cpus() {
+    return check(cpus::start);
+  }
+
+  private <T> CompletableFuture<Optional<T>> check(
+      Function<LeaderView, CompletableFuture<T>> start) {
+    return read(start)
         .thenCompose(started ->
             started
                 .map(check -> check.thenApply(Optional::of))
@@ -332,6 +346,13 @@ final class CoreDriver implements Backend, AutoCloseable {
     public void received(String host, ToScheduler message) {
       if (message.hasProbed()) {
         paths.answered(host, message.getProbed());
+      } else if (message.hasCpuAnswer()) {
+        cpus.answered(host, message.getCpuAnswer());
+      } else if (message.hasLetter()) {
+        Letter letter = message.getLetter();
+        agents.send(
+            letter.getHost(),
+            ToAgent.newBuilder().setLetter(letter.toBuilder().setHost(host)).build());
       } else {
         opening.heard(message.getReport());
         core.received(host, message, clock.nowS());

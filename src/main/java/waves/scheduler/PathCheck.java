@@ -1,13 +1,11 @@
 package waves.scheduler;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
@@ -15,7 +13,6 @@ import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 import waves.control.proto.ToAgent;
 import waves.scheduler.api.Paths;
-import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 
@@ -25,51 +22,45 @@ import waves.site.Site;
  */
 final class PathCheck {
   private static final int MOST_FROM_A_HOST = 64;
-  private static final long WAIT_S = 6;
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
 
   private record Path(String link, String destination, String address) {}
 
-  private final BiConsumer<String, ToAgent> send;
-  private final Map<String, CompletableFuture<List<String>>> awaited = new HashMap<>();
+  private final Questions<List<String>> questions;
   private @Nullable CompletableFuture<Paths> running;
-  private long id;
 
   PathCheck(BiConsumer<String, ToAgent> send) {
-    this.send = send;
+    questions = new Questions<>(send, PATIENCE);
   }
 
   CompletableFuture<Paths> start(LeaderView view) {
     if (running != null && !running.isDone()) {
       return running;
     }
-    id++;
-    awaited.clear();
     Map<String, List<Path>> bySource = view.ledger().hasInventory() ? paths(view) : Map.of();
-    bySource.forEach((source, paths) -> {
-      awaited.put(source, new CompletableFuture<>());
-      Probe.Builder probe = Probe.newBuilder().setId(id);
-      paths.forEach(path -> probe.addAddresses(path.address()));
-      send.accept(source, ToAgent.newBuilder().setProbe(probe).build());
-    });
-    var answers = new HashMap<>(awaited);
     running =
-        CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
-            .orTimeout(WAIT_S, TimeUnit.SECONDS)
-            .handleAsync((_, _) -> collect(bySource, answers), Thread::startVirtualThread);
+        questions
+            .ask(
+                bySource.keySet(),
+                (source, id) -> {
+                  Probe.Builder probe = Probe.newBuilder().setId(id);
+                  bySource
+                      .getOrDefault(source, List.of())
+                      .forEach(path -> probe.addAddresses(path.address()));
+                  return ToAgent.newBuilder().setProbe(probe);
+                })
+            .thenApply(answers -> collect(bySource, answers));
     return running;
   }
 
   void answered(String host, Probed probed) {
-    CompletableFuture<List<String>> answer = awaited.get(host);
-    if (answer != null && probed.getId() == id) {
-      answer.complete(probed.getErrorsList());
-    }
+    questions.answered(host, probed.getId(), probed.getErrorsList());
   }
 
   private static Map<String, List<Path>> paths(LeaderView view) {
     Site site = view.ledger().fleet().site();
-    List<String> sources = connected(view, site, site.evacuation().from());
-    List<String> destinations = connected(view, site, site.evacuation().to());
+    List<String> sources = Questions.connected(view, site.evacuation().from());
+    List<String> destinations = Questions.connected(view, site.evacuation().to());
     Map<String, List<Path>> bySource = new LinkedHashMap<>();
     int pairs =
         sources.isEmpty() || destinations.isEmpty()
@@ -90,20 +81,12 @@ final class PathCheck {
     return bySource;
   }
 
-  private static List<String> connected(LeaderView view, Site site, String hall) {
-    return site.hosts().stream()
-        .filter(host -> host.hall().equals(hall))
-        .map(Host::name)
-        .filter(view::reachable)
-        .toList();
-  }
-
   private static Paths collect(
-      Map<String, List<Path>> bySource, Map<String, CompletableFuture<List<String>>> answers) {
+      Map<String, List<Path>> bySource, Map<String, List<String>> answers) {
     List<Paths.Failure> failures = new ArrayList<>();
     int tried = 0;
     for (var entry : bySource.entrySet()) {
-      List<String> errors = Objects.requireNonNull(answers.get(entry.getKey())).getNow(List.of());
+      List<String> errors = answers.getOrDefault(entry.getKey(), List.of());
       for (int i = 0; i < entry.getValue().size(); i++, tried++) {
         Path path = entry.getValue().get(i);
         String error = i < errors.size() ? errors.get(i) : "the source's agent did not answer";

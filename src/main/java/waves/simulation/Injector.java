@@ -127,7 +127,8 @@ final class Injector {
   private static Runnable harm(Node node, Fault fault, boolean agent) {
     double amount = fault.amount();
     return switch (fault.action()) {
-      case KILL, WIPE, REWIND -> killed(node);
+      // An agent that loses its libvirt starts over.
+      case KILL, KILL_LIBVIRT, WIPE, REWIND -> killed(node);
       case FULL_DISK -> agent ? () -> {} : killed(node);
       case PAUSE -> {
         node.freeze();

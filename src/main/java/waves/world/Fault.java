@@ -38,7 +38,9 @@ public record Fault(
     CLOCK_JUMP,
     CLOCK_DRIFT,
     /** A host, and each of its streams, sends and takes only a share of what it could. */
-    SLOW
+    SLOW,
+    /** The libvirt daemon of the target's host is killed, then started again. It is never drawn. */
+    KILL_LIBVIRT
   }
 
   /** The moments of a switchover that a fault can be aimed at. */

@@ -58,7 +58,10 @@ public final class FaultDraw {
       Site site, long seed, double spanS, double meanGapS, Set<Action> actions) {
     var draw = new FaultDraw(site, seed);
     List<Action> failures =
-        actions.stream().filter(action -> action != Action.SLOW).sorted().toList();
+        actions.stream()
+            .filter(action -> action != Action.SLOW && action != Action.KILL_LIBVIRT)
+            .sorted()
+            .toList();
     List<Fault> faults = new ArrayList<>();
     if (!failures.isEmpty()) {
       faults.addAll(draw.all(spanS, meanGapS, failures));
@@ -113,7 +116,7 @@ public final class FaultDraw {
               random.nextBoolean() ? MOST_DRIFT : -MOST_DRIFT);
       case SLOW ->
           new Fault(atS, action, target(HOSTS), forS, null, rounded(random.nextDouble(0.05, 0.9)));
-      case KILL, PAUSE, CUT, CUT_IN, CUT_OUT -> {
+      case KILL, KILL_LIBVIRT, PAUSE, CUT, CUT_IN, CUT_OUT -> {
         Target target = target(random.nextInt(6) == 0 ? MANY_PROCESSES : ONE_PROCESS);
         boolean aimed = !target.kind().isNamed() && random.nextInt(3) == 0;
         yield new Fault(atS, action, target, forS, aimed ? step() : null, 0);

@@ -76,7 +76,8 @@ final class FaultFile {
     if ((action == Action.CUT_HALLS) != (fault.target().kind() == Kind.HALLS)) {
       return Optional.of("the action cut-halls and the target halls go together");
     }
-    if (action == Action.KILL_HYPERVISOR && fault.target().kind().isScheduler()) {
+    if ((action == Action.KILL_HYPERVISOR || action == Action.KILL_LIBVIRT)
+        && fault.target().kind().isScheduler()) {
       return Optional.of("a scheduler has no hypervisor");
     }
     if (action == Action.SLOW && fault.target().kind().isScheduler()) {

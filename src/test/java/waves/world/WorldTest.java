@@ -10,6 +10,7 @@ import static waves.site.Units.MBPS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,7 +146,9 @@ class WorldTest {
   @Test
   void drawnFaultsCoverEveryActionAndLoseOneDiskAtATime() throws IOException {
     List<Fault> faults = FaultDraw.draw(SiteReader.read(folder), 1, 3000, 8);
-    assertThat(faults).extracting(Fault::action).contains(Action.values());
+    assertThat(faults)
+        .extracting(Fault::action)
+        .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(Action.KILL_LIBVIRT)));
     double backS = 0;
     for (Fault fault : faults) {
       if (fault.action() == Action.WIPE || fault.action() == Action.REWIND) {

@@ -6,6 +6,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import waves.agent.compression.Codec;
@@ -47,6 +48,21 @@ public interface Hypervisor extends Closeable {
   /** Makes what compresses the VM's stream. Only a stand-in has a reason to change it. */
   default Supplier<Codec> codecs(String vm) {
     return ZstdCodec::new;
+  }
+
+  /** The running guests, by what each needs of a destination's processor, in the driver's terms. */
+  default Map<String, List<String>> guestsByCpu() throws IOException {
+    return Map.of();
+  }
+
+  /** Why this host cannot give a guest that processor, if it cannot. */
+  default Optional<String> cpuObjection(String cpu) throws IOException {
+    return Optional.empty();
+  }
+
+  /** Present if every copy must begin with one. */
+  default Optional<Handshake> handshake() {
+    return Optional.empty();
   }
 
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */
@@ -102,6 +118,14 @@ public interface Hypervisor extends Closeable {
 
   /** Runs a stopped or fully received guest. Does nothing to one that already runs. */
   void resume(String vm) throws IOException;
+
+  /**
+   * Whether it can prove that the copy which it received in that attempt has never been told to
+   * run, by any agent. A hypervisor that drops such copies by itself must keep this proof.
+   */
+  default boolean neverResumed(String vm, long attempt) throws IOException {
+    return false;
+  }
 
   /** When a guest last stopped or resumed here, if the hypervisor times that itself. */
   default Optional<Instant> turnedAt(String vm) {

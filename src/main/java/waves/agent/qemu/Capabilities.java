@@ -10,7 +10,7 @@ import java.util.Map;
 final class Capabilities {
   private Capabilities() {}
 
-  static boolean isOn(Qmp qmp, String name) throws IOException {
+  static boolean isOn(QemuCommands qmp, String name) throws IOException {
     for (JsonNode each : qmp.call("query-migrate-capabilities")) {
       if (each.path("capability").asText().equals(name)) {
         return each.path("state").asBoolean();

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>It is checked after connecting to a monitor and before the first command there. So an old
  * attachment either sees the new token, or is already connected and gets thrown off.
  */
-final class Claim {
+public final class Claim {
   private static final String FILE = "agent";
 
   private final Path file;
@@ -21,10 +21,10 @@ final class Claim {
   private final Runnable onLost;
   private final AtomicBoolean over = new AtomicBoolean();
 
-  Claim(QemuFolder folder, Runnable onLost) throws IOException {
+  public Claim(Path folder, Runnable onLost) throws IOException {
     this.onLost = onLost;
-    file = folder.path().resolve(FILE);
-    Path partial = Files.writeString(folder.path().resolve("agent-" + token), token);
+    file = folder.resolve(FILE);
+    Path partial = Files.writeString(folder.resolve("agent-" + token), token);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -33,14 +33,14 @@ final class Claim {
     return Files.exists(folder.resolve(FILE));
   }
 
-  void require() throws IOException {
+  public void require() throws IOException {
     if (!holds()) {
       throw new IOException("this agent no longer has charge of " + file.getParent());
     }
   }
 
   /** Reports the loss, the first time that it is seen. */
-  boolean holds() {
+  public boolean holds() {
     boolean ours;
     try {
       ours = token.equals(Files.readString(file));
@@ -53,7 +53,7 @@ final class Claim {
     return !over.get();
   }
 
-  void release() {
+  public void release() {
     over.set(true);
   }
 }

@@ -21,8 +21,7 @@ final class DirtyRate {
   private DirtyRate() {}
 
   /** The distinct bytes written in a window, over its length. */
-  static double bytesPerS(Monitor monitor, Qmp qmp, long memoryBytes, double windowS)
-      throws IOException {
+  static double bytesPerS(QemuCommands qmp, long memoryBytes, double windowS) throws IOException {
     long windowMs = Math.round(windowS * 1000);
     Map<String, Object> window =
         Map.of(
@@ -36,9 +35,12 @@ final class DirtyRate {
     double sum = 0;
     for (int i = 0; i < windows; i++) {
       qmp.call("calc-dirty-rate", window);
-      Monitor.sleep(Duration.ofMillis(windowMs));
-      monitor.await(
-          ANSWER_LIMIT, "finish a sample", () -> qmp.call("query-dirty-rate").has("dirty-rate"));
+      Polling.sleep(Duration.ofMillis(windowMs));
+      Polling.await(
+          ANSWER_LIMIT,
+          qmp,
+          "finish a sample",
+          () -> qmp.call("query-dirty-rate").has("dirty-rate"));
       // QEMU rounds down to whole MiB a second.
       sum += qmp.call("query-dirty-rate").path("dirty-rate").asDouble() + 0.5;
     }

@@ -5,7 +5,7 @@ import java.nio.channels.SocketChannel;
 import waves.net.SecureSocket;
 
 /** The agent's end of a migration stream. Closing it ends the migration. */
-abstract sealed class MigrationSocket implements Channel permits Incoming, Outgoing {
+public abstract sealed class MigrationSocket implements Channel permits Incoming, Outgoing {
   final SocketChannel socket;
 
   MigrationSocket(SocketChannel socket) {

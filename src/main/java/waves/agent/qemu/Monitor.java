@@ -2,7 +2,6 @@ package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +17,8 @@ import org.slf4j.LoggerFactory;
 final class Monitor {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
-  private static final Duration POLL = Duration.ofMillis(2);
   private static final Duration EXIT_POLL = Duration.ofMillis(50);
   private static final int EXIT_POLLS = 20;
-
-  /** Something that QEMU sends no event for. */
-  interface Condition {
-    boolean holds() throws IOException;
-  }
 
   private final String vm;
   private final QemuFolder folder;
@@ -82,28 +75,13 @@ final class Monitor {
       if (!listens()) {
         return true;
       }
-      sleep(EXIT_POLL);
+      Polling.sleep(EXIT_POLL);
     }
     return false;
   }
 
-  void await(Duration most, String what, Condition condition) throws IOException {
-    long endNanos = System.nanoTime() + most.toNanos();
-    while (!condition.holds()) {
-      if (System.nanoTime() - endNanos > 0) {
-        throw new IOException("%s did not %s within %d s".formatted(this, what, most.toSeconds()));
-      }
-      sleep(POLL);
-    }
-  }
-
-  static void sleep(Duration time) throws IOException {
-    try {
-      Thread.sleep(time);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for QEMU");
-    }
+  void await(Duration most, String what, Polling.Condition condition) throws IOException {
+    Polling.await(most, this, what, condition);
   }
 
   void close() {

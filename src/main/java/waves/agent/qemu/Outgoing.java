@@ -13,8 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -32,8 +30,9 @@ import waves.agent.hypervisor.Progress;
  * once. QEMU then never stops or restarts the guest by itself, and completes after the agent's
  * stop.
  */
-final class Outgoing extends MigrationSocket implements ReadableByteChannel {
+public final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   static final String AUTO_CONVERGE = "auto-converge";
+  static final String SWITCHOVER_ACK = "switchover-ack";
 
   /** The return path's last message: type SHUT, four bytes long, no error. */
   private static final byte[] END_OF_RETURN_PATH = {0, 1, 0, 4, 0, 0, 0, 0};
@@ -67,7 +66,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
-  private final Qmp qmp;
+  private final QemuCommands qmp;
   private final Rounds rounds;
   private final AtomicLong readBytes = new AtomicLong();
   private final CountDownLatch stopOrdered = new CountDownLatch(1);
@@ -77,44 +76,59 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   private volatile boolean sparing;
   private volatile @Nullable Process watchdog;
 
-  private Outgoing(Qmp qmp, SocketChannel socket, Rounds rounds) {
+  private Outgoing(QemuCommands qmp, SocketChannel socket, Rounds rounds) {
     super(socket);
     this.qmp = qmp;
     this.rounds = rounds;
   }
 
+  /** Has QEMU begin a migration to a socket. */
+  public interface Launch {
+    /** It turns on {@code switchover-ack}, and {@code auto-converge} for a throttle. */
+    void begin(boolean mayThrottle) throws IOException;
+
+    /** Throws if the migration is known to have failed since. */
+    default void check() throws IOException {}
+  }
+
   /**
-   * Begins the migration.
+   * Begins the migration. Nothing is read from it until it is known to be held.
    *
-   * @param watchdog null for a copy that will not be throttled
+   * @param path where to listen for it
+   * @param watchdog started if the copy may be throttled
    */
-  static Outgoing start(
-      Monitor monitor, Qmp qmp, Path path, @Nullable Watchdog watchdog, Rounds rounds)
+  public static Outgoing start(
+      QemuCommands qmp,
+      Path path,
+      Launch launch,
+      Pacing pacing,
+      long memoryBytes,
+      Watchdog watchdog)
       throws IOException {
-    boolean canThrottle = watchdog != null;
-    List<String> capabilities = new ArrayList<>(List.of("return-path", "switchover-ack"));
-    if (canThrottle) {
-      capabilities.add(AUTO_CONVERGE);
-    }
-    Capabilities.only(qmp, capabilities);
-    qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
-    setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
-    setThrottle(qmp, 1, 1);
-    var outgoing = new Outgoing(qmp, migrate(monitor, qmp, path), rounds);
+    boolean canThrottle = pacing.expectsThrottle();
+    Rounds rounds = pacing.rounds(memoryBytes);
+    var outgoing = new Outgoing(qmp, accept(qmp, path, launch, canThrottle), rounds);
     try {
+      if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
+        throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
+      }
+      qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
+      setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
+      setThrottle(qmp, 1, 1);
       outgoing.socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
-      if (watchdog != null) {
+      if (canThrottle) {
         outgoing.guardWith(watchdog.start());
       }
     } catch (IOException e) {
       outgoing.close();
       throw e;
     }
+    pacing.expectThrottle(false);
     return outgoing;
   }
 
   /** After the stop QEMU is not asked, since it answers nothing during the final copy. */
-  Progress progress() throws IOException {
+  public Progress progress() throws IOException {
     requireOpen();
     if (stopping) {
       return rounds.afterStop(readBytes.get());
@@ -152,7 +166,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   }
 
   /** QEMU multiplies the time by the bandwidth that it is given, or with 0, by the stream's. */
-  private static void setNear(Qmp qmp, int ms) throws IOException {
+  private static void setNear(QemuCommands qmp, int ms) throws IOException {
     long bytesPerS = ms == ALWAYS_NEAR_MS ? ALWAYS_NEAR_BYTES_PER_S : 0;
     qmp.call(
         "migrate-set-parameters",
@@ -160,7 +174,7 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
   }
 
   /** A throttled copy is spared most of its looks. */
-  double sweepS() {
+  public double sweepS() {
     return canThrottle() ? 0 : NEAR_MS / 1000.0;
   }
 
@@ -178,10 +192,15 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
     setThrottle(qmp, throttlePct, 1);
   }
 
-  void stopAndFinish() throws IOException {
+  /** Comes just before the guest is stopped. The stream may then end. */
+  public void expectStop() throws IOException {
     requireOpen();
     stopping = true;
     stopOrdered.countDown();
+  }
+
+  void stopAndFinish() throws IOException {
+    expectStop();
     qmp.call("stop");
   }
 
@@ -208,17 +227,20 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
     return read;
   }
 
-  private static SocketChannel migrate(Monitor monitor, Qmp qmp, Path path) throws IOException {
+  private static SocketChannel accept(
+      QemuCommands qmp, Path path, Launch launch, boolean mayThrottle) throws IOException {
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
       // QEMU may run as another user of the folder's group.
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
-      qmp.call("migrate", Map.of("uri", "unix:" + path));
+      launch.begin(mayThrottle);
       var accepted = new AtomicReference<SocketChannel>();
-      monitor.await(
+      Polling.await(
           CONNECT_LIMIT,
+          qmp,
           "connect to " + path,
           () -> {
+            launch.check();
             accepted.set(server.accept());
             return accepted.get() != null;
           });
@@ -232,7 +254,8 @@ final class Outgoing extends MigrationSocket implements ReadableByteChannel {
    * QEMU raises its throttle whenever the guest has twice dirtied more than a share of what was
    * sent. With the first step and the last set alike, that makes it go to one figure.
    */
-  private static void setThrottle(Qmp qmp, int percent, int triggerPercent) throws IOException {
+  private static void setThrottle(QemuCommands qmp, int percent, int triggerPercent)
+      throws IOException {
     qmp.call(
         "migrate-set-parameters",
         Map.of(

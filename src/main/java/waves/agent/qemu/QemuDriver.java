@@ -2,7 +2,6 @@ package waves.agent.qemu;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import waves.agent.hypervisor.Hypervisor;
@@ -11,38 +10,23 @@ import waves.site.BadInput;
 
 /** Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&only=TEXT]}. */
 public final class QemuDriver implements HypervisorDriver {
-  private static final String SCHEME = "qemu";
-  private static final String START = "start=";
-
-  private static final String ONLY = "&only=";
+  private static final HostUri.Form FORM = new HostUri.Form("qemu", "FOLDER", "start", "PROGRAM");
 
   /** For one of several hosts on a machine. */
   public static URI uri(Path folder, Path start, String only) {
-    try {
-      return new URI(SCHEME, null, folder.toString(), START + start + ONLY + only, null);
-    } catch (URISyntaxException e) {
-      throw new IllegalArgumentException(e);
-    }
+    return FORM.write(new HostUri(folder, start, only));
   }
 
   @Override
   public String scheme() {
-    return SCHEME;
+    return FORM.scheme();
   }
 
   @Override
   public Hypervisor attach(URI uri, String host, Runnable onLost) throws IOException {
-    String query = uri.getQuery();
-    if (uri.isOpaque()
-        || uri.getAuthority() != null
-        || query == null
-        || !query.startsWith(START + "/")) {
-      throw new BadInput(
-          "%s should be qemu:FOLDER?start=PROGRAM, with two absolute paths".formatted(uri));
-    }
-    var folder = new QemuFolder(Path.of(uri.getPath()));
-    String[] values = query.substring(START.length()).split(ONLY, 2);
-    Path start = Path.of(values[0]);
+    HostUri given = FORM.read(uri);
+    var folder = new QemuFolder(given.path());
+    Path start = given.option();
     if (!Files.isRegularFile(start) || !Files.isExecutable(start)) {
       throw new BadInput(start + ", which should start a destination's QEMU, cannot be run");
     }
@@ -50,8 +34,7 @@ public final class QemuDriver implements HypervisorDriver {
       throw new IOException("there is no folder " + folder.path());
     }
     var undriven =
-        new UndrivenGuests(
-            values.length > 1 ? values[1] : "", "has no monitor for the agent in " + folder.path());
+        new UndrivenGuests(given.only(), "has no monitor for the agent in " + folder.path());
     return QemuHost.attach(folder, start, undriven, onLost);
   }
 }

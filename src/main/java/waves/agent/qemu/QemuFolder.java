@@ -52,11 +52,11 @@ public record QemuFolder(Path path) {
     return "waves-" + kind;
   }
 
-  /** The VMs that have a monitor here, whether or not their QEMU still lives. */
-  List<String> vms() throws IOException {
+  /** The VMs that have a file of this kind here, whether or not their QEMU still lives. */
+  public List<String> vms(String kind) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
-          .filter(file -> file.toString().endsWith("." + MONITOR))
+          .filter(file -> file.toString().endsWith("." + kind))
           .map(QemuFolder::vmOf)
           .sorted()
           .toList();

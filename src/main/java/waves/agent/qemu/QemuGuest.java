@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Guest;
@@ -30,14 +32,13 @@ final class QemuGuest {
   private final String vm;
   private final QemuFolder folder;
   private final Monitor monitor;
+  private final Pacing pacing = new Pacing();
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
 
   /** The copy whose QEMU is being started, and may answer nothing until it has its memory. */
   private volatile @Nullable Guest starting;
 
-  private volatile boolean throttleExpected;
-  private volatile double sampledBytesPerS;
   private volatile @Nullable Instant turnedAt;
 
   /** False once a cancel has seen QEMU idle, which spares the resume that follows from asking. */
@@ -116,28 +117,45 @@ final class QemuGuest {
 
   long sample(double windowS) throws IOException {
     Qmp qmp = requireRunning();
-    long memoryBytes = memoryBytes(qmp);
-    double bytesPerS = DirtyRate.bytesPerS(monitor, qmp, memoryBytes, windowS);
-    sampledBytesPerS = windowS <= 1 ? bytesPerS : Math.max(sampledBytesPerS, bytesPerS);
-    return Math.min(memoryBytes, Math.round(bytesPerS * windowS));
+    return pacing.sample(qmp, memoryBytes(qmp), windowS);
+  }
+
+  /** QEMU can only write them to a file, so the folder should be in memory. */
+  byte[] samplePages(int mostBytes) throws IOException {
+    Qmp qmp = requireRunning();
+    Path file = folder.file(vm, "pages-" + UUID.randomUUID());
+    PageSample.Memory memory =
+        (address, bytes) -> {
+          try {
+            qmp.call(
+                "pmemsave", Map.of("val", address, "size", bytes, "filename", file.toString()));
+            return Files.readAllBytes(file);
+          } finally {
+            Files.deleteIfExists(file);
+          }
+        };
+    return PageSample.take(qmp, memory, mostBytes);
   }
 
   void expectThrottle() {
-    throttleExpected = true;
+    pacing.expectThrottle(true);
   }
 
   ReadableByteChannel send() throws IOException {
     Qmp qmp = requireRunning();
-    var rounds = new Rounds(memoryBytes(qmp), throttleExpected, sampledBytesPerS, Outgoing.nowS());
+    Path socket = streamSocket();
     maySend = true;
+    Outgoing.Launch launch =
+        mayThrottle -> {
+          List<String> wanted = new ArrayList<>(List.of("return-path", Outgoing.SWITCHOVER_ACK));
+          if (mayThrottle) {
+            wanted.add(Outgoing.AUTO_CONVERGE);
+          }
+          Capabilities.only(qmp, wanted);
+          qmp.call("migrate", Map.of("uri", "unix:" + socket));
+        };
     var started =
-        Outgoing.start(
-            monitor,
-            qmp,
-            streamSocket(),
-            throttleExpected ? new Watchdog(folder, vm) : null,
-            rounds);
-    throttleExpected = false;
+        Outgoing.start(qmp, socket, launch, pacing, memoryBytes(qmp), QemuWatchdog.of(folder, vm));
     outgoing = started;
     return started;
   }
@@ -151,14 +169,7 @@ final class QemuGuest {
   }
 
   void throttle(double percent) throws IOException {
-    Outgoing under = outgoing();
-    throttleExpected |= percent > 0; // Of the next attempt, should this one fail.
-    if (under.canThrottle()) {
-      under.throttle(percent);
-    } else if (percent > 0) {
-      throw new IOException(
-          "QEMU throttles only a copy that was begun for it, as the next will be");
-    }
+    pacing.throttle(outgoing(), percent);
   }
 
   /** Closing the stream comes first: QEMU answers nothing while a final copy is stuck. */
@@ -248,7 +259,7 @@ final class QemuGuest {
       }
     }
     incoming = null;
-    throttleExpected = false;
+    pacing.expectThrottle(false);
   }
 
   void detach() {

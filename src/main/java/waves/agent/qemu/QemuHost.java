@@ -32,9 +32,9 @@ final class QemuHost implements Hypervisor {
 
   static QemuHost attach(QemuFolder folder, Path start, UndrivenGuests undriven, Runnable onLost)
       throws IOException {
-    var host = new QemuHost(folder, start, undriven, new Claim(folder, onLost));
+    var host = new QemuHost(folder, start, undriven, new Claim(folder.path(), onLost));
     try {
-      for (String vm : folder.vms()) {
+      for (String vm : folder.vms(QemuFolder.MONITOR)) {
         host.of(vm).takeOver();
       }
       return host;
@@ -48,7 +48,7 @@ final class QemuHost implements Hypervisor {
   public List<Guest> guests() throws IOException {
     claim.require();
     List<Guest> found = new ArrayList<>();
-    for (String vm : folder.vms()) {
+    for (String vm : folder.vms(QemuFolder.MONITOR)) {
       of(vm).describe().ifPresent(found::add);
     }
     found.addAll(undriven.list(process -> isDriven(process, found)));
@@ -84,6 +84,11 @@ final class QemuHost implements Hypervisor {
   @Override
   public long sampleDirtyBytes(String vm, double windowS) throws IOException {
     return of(vm).sample(windowS);
+  }
+
+  @Override
+  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+    return Optional.of(of(vm).samplePages(mostBytes));
   }
 
   @Override

@@ -22,7 +22,7 @@ public record QemuProcess(long pid, List<String> words) {
   private static final Pattern PART = Pattern.compile("(?:[^,]|,,)++");
 
   /** Every QEMU that has this text in its command line. */
-  static List<QemuProcess> all(String text) throws IOException {
+  public static List<QemuProcess> all(String text) throws IOException {
     List<QemuProcess> found = new ArrayList<>();
     try (DirectoryStream<Path> folders = Files.newDirectoryStream(PROC, "[0-9]*")) {
       for (Path folder : folders) {
@@ -54,6 +54,11 @@ public record QemuProcess(long pid, List<String> words) {
         .filter(_ -> parts("chardev").anyMatch(("id=" + QemuFolder.chardev("qmp"))::equals))
         .map(part -> Path.of(part.substring("path=".length())))
         .findFirst();
+  }
+
+  /** libvirt starts one with no machine, to ask what it can do. */
+  boolean hasGuest() {
+    return parts("machine").noneMatch("none"::equals);
   }
 
   boolean hasThread(long thread) {

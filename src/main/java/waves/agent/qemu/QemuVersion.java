@@ -1,9 +1,17 @@
 package waves.agent.qemu;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
 
 /** A release of QEMU. */
 public record QemuVersion(int major, int minor, int micro) {
+  /** From what {@code query-version} returns. */
+  public static QemuVersion of(JsonNode version) {
+    JsonNode said = version.path("qemu");
+    return new QemuVersion(
+        said.path("major").asInt(), said.path("minor").asInt(), said.path("micro").asInt());
+  }
+
   /**
    * Why it may not move guests, if so. An older one has been seen to deliver wrong memory. From
    * 11.1 it would stop a guest without waiting for the agent.

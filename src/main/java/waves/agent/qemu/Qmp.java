@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -24,7 +23,7 @@ import waves.net.SecureSocket;
 import waves.site.Json;
 
 /** One connection to a QEMU monitor. Safe for many threads. */
-public final class Qmp implements Closeable {
+public final class Qmp implements QemuCommands {
   private final SocketChannel socket;
   private final String label;
   private final Duration patience;
@@ -73,23 +72,15 @@ public final class Qmp implements Closeable {
         time.path("seconds").asLong(), 1000 * time.path("microseconds").asLong());
   }
 
-  public JsonNode call(String command) throws IOException {
-    return call(command, Map.of());
-  }
-
   /** A command that is not answered in time ends the connection, so that none queues behind it. */
+  @Override
   public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
     long id = lastId.incrementAndGet();
     var answer = new CompletableFuture<JsonNode>();
     awaited.put(id, answer);
     try {
       send(Map.of("execute", command, "arguments", arguments, "id", id));
-      JsonNode reply = await(answer, command);
-      if (reply.has("error")) {
-        throw new IOException(
-            "%s refused %s: %s".formatted(label, command, reply.at("/error/desc").asText()));
-      }
-      return reply.path("return");
+      return QemuCommands.result(await(answer, command), label, command);
     } finally {
       awaited.remove(id);
     }
@@ -105,14 +96,17 @@ public final class Qmp implements Closeable {
   }
 
   QemuVersion version() {
-    JsonNode said = greeting.join().at("/version/qemu");
-    return new QemuVersion(
-        said.path("major").asInt(), said.path("minor").asInt(), said.path("micro").asInt());
+    return QemuVersion.of(greeting.join().path("version"));
   }
 
   @Override
   public void close() {
     SecureSocket.closeQuietly(socket);
+  }
+
+  @Override
+  public String toString() {
+    return label;
   }
 
   private synchronized void send(Map<String, ?> message) throws IOException {

@@ -24,12 +24,12 @@ public record UndrivenGuests(String only, String why) {
   public List<Guest> list(Test test) throws IOException {
     List<QemuProcess> suspects = new ArrayList<>();
     for (QemuProcess process : QemuProcess.all(only)) {
-      if (!test.isDriven(process)) {
+      if (process.hasGuest() && !test.isDriven(process)) {
         suspects.add(process);
       }
     }
     if (!suspects.isEmpty()) {
-      Monitor.sleep(EXIT_TIME);
+      Polling.sleep(EXIT_TIME);
     }
     return suspects.stream().filter(QemuProcess::isAlive).map(this::guest).toList();
   }

@@ -3,13 +3,12 @@ package waves.agent.qemu;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels a copy that can be throttled, once it stands still.
@@ -18,28 +17,23 @@ import java.util.Set;
  * look, and waits for a lock that a blocked stream holds. The guest freezes. If the stream then
  * breaks, that timer can outlive the migration and abort QEMU. A frozen agent blocks its stream, so
  * this is a process of its own. It ends with the migration.
+ *
+ * @param main calls {@link #watch}, and exits with what that returns
+ * @param log takes what the process prints
  */
-public final class Watchdog {
+public record Watchdog(Class<?> main, List<String> arguments, Path log) {
+  /** A QEMU answers nothing during a final copy, however long that takes. */
+  public static final Duration PATIENCE = Duration.ofDays(1);
+
   static final Duration LONGEST_STALL = Duration.ofMillis(3500);
   static final int CANCELLED = 3;
 
   private static final Duration POLL = Duration.ofMillis(200);
 
-  private final QemuFolder folder;
-  private final String vm;
-
-  Watchdog(QemuFolder folder, String vm) {
-    this.folder = folder;
-    this.vm = vm;
-  }
-
-  /** Takes one of the VM's files, whose name is ASCII in any locale. */
-  public static void main(String[] args) throws IOException {
-    Path file = Path.of(args[0]);
-    var watchdog =
-        new Watchdog(
-            new QemuFolder(Objects.requireNonNull(file.getParent())), QemuFolder.vmOf(file));
-    System.exit(watchdog.watch() ? CANCELLED : 0);
+  /** Reaches the QEMU that is watched. */
+  public interface Line {
+    /** Null if it has ended. */
+    @Nullable QemuCommands open() throws IOException;
   }
 
   /**
@@ -60,40 +54,39 @@ public final class Watchdog {
             "-Xmx32m",
             "-cp",
             System.getProperty("java.class.path"),
-            Watchdog.class.getName(),
-            folder.file(vm, QemuFolder.FENCE).toString()));
+            main.getName()));
+    command.addAll(arguments);
     return new ProcessBuilder(command)
         .redirectInput(Redirect.DISCARD.file())
         .redirectOutput(Redirect.DISCARD)
-        .redirectError(folder.file(vm, "watchdog").toFile())
+        .redirectError(log.toFile())
         .start();
   }
 
-  /** It lets go of the second monitor between polls, since a new agent needs that. */
-  private boolean watch() throws IOException {
+  /** It hangs up between polls, since a new agent may need the same monitor. */
+  public static int watch(Line line) throws IOException {
     long looks = -1;
     long lookedAtNanos = 0;
     while (true) {
-      SocketChannel socket = folder.connect(vm, QemuFolder.FENCE);
-      if (socket == null) {
-        return false;
-      }
-      try (Qmp qmp = Qmp.over(socket, "the QEMU of " + vm, Duration.ofDays(1), _ -> {})) {
+      try (QemuCommands qmp = line.open()) {
+        if (qmp == null) {
+          return 0;
+        }
         JsonNode migration = qmp.call("query-migrate");
         String status = migration.path("status").asText();
         if (!Set.of("setup", "active").contains(status)
             || !Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
-          return false;
+          return 0;
         } else if (status.equals("setup")
             || migration.at("/ram/dirty-sync-count").asLong() != looks) {
           looks = migration.at("/ram/dirty-sync-count").asLong();
           lookedAtNanos = System.nanoTime();
         } else if (System.nanoTime() - lookedAtNanos > LONGEST_STALL.toNanos()) {
           qmp.call("migrate_cancel");
-          return true;
+          return CANCELLED;
         }
       }
-      Monitor.sleep(POLL);
+      Polling.sleep(POLL);
     }
   }
 }

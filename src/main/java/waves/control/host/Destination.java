@@ -33,6 +33,10 @@ final class Destination extends Side {
     }
   }
 
+  void neverResumed() {
+    mayHaveRun = false;
+  }
+
   void arrived(double atS) {
     arrivedAtS = atS;
   }

@@ -271,6 +271,20 @@ public final class HostAgent {
     }
   }
 
+  /** The hypervisor has proof that no agent has told this attempt's copy to run. */
+  public void neverResumed(long attempt) {
+    if (sides.get(attempt) instanceof Destination destination) {
+      destination.neverResumed();
+    }
+  }
+
+  /** The attempt, if this host is its source and may yet send. */
+  public @Nullable Attempt sending(long attempt) {
+    return sides.get(attempt) instanceof Source source && source.streaming()
+        ? source.attempt
+        : null;
+  }
+
   public void progressed(long attempt, Progress progress, double nowS) {
     if (member != null && sides.get(attempt) instanceof Source source) {
       source.progressed(progress, nowS);

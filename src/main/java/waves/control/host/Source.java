@@ -57,7 +57,7 @@ final class Source extends Side {
     meter = new Meter(attempt.getId());
   }
 
-  private boolean streaming() {
+  boolean streaming() {
     return !streamClosed && outcome == Outcome.UNDECIDED;
   }
 

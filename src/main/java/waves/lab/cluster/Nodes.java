@@ -150,12 +150,11 @@ public final class Nodes {
     option(command, "--host", agent.host().name());
     option(command, "--cluster", insideClusterFile);
     Path hypervisor = sockets.resolve(agent.hypervisor());
+    Emulation qemu = plan.qemu();
     option(
         command,
         "--hypervisor",
-        plan.qemu() == null
-            ? StandInDriver.uri(hypervisor)
-            : QemuMain.uri(hypervisor, agent.host().name()));
+        qemu == null ? StandInDriver.uri(hypervisor) : qemu.uri(hypervisor, agent.host().name()));
     option(command, "--listen", agent.listen());
     option(command, "--local-address", agent.dialsFrom());
     agent.byLink().forEach((link, address) -> option(command, "--advertise", link + "=" + address));
@@ -174,6 +173,8 @@ public final class Nodes {
       option(command, "--scale", plan.scale());
     } else {
       option(command, "--empty-share", qemu.emptyShare());
+      option(command, "--libvirt", qemu.libvirt());
+      qemu.linuxVms().forEach(vm -> option(command, "--linux", vm));
     }
     option(command, "--witness", hypervisor.name());
     hypervisor.hosts().forEach(host -> option(command, "--host", host));

@@ -34,6 +34,7 @@ final class Damage {
   private final Cluster cluster;
   private final Processes processes;
   private final Multiset<String> dead = HashMultiset.create();
+  private final Multiset<String> withoutLibvirt = HashMultiset.create();
   private final Multiset<String> frozen = HashMultiset.create();
   private final Multiset<String> full = HashMultiset.create();
   private final List<Cut> cuts = new ArrayList<>();
@@ -49,6 +50,14 @@ final class Damage {
     dead.addAll(nodes);
     processes.kill(nodes);
     return locked(() -> revive(release(dead, nodes)));
+  }
+
+  synchronized Repair killLibvirt(List<String> hosts) {
+    withoutLibvirt.addAll(hosts);
+    hosts.forEach(host -> cluster.consoles().tellAll("kill-libvirt", host));
+    return locked(() ->
+        release(withoutLibvirt, hosts)
+            .forEach(host -> cluster.consoles().tellAll("start-libvirt", host)));
   }
 
   synchronized Repair freeze(List<String> nodes) throws IOException {

@@ -180,6 +180,7 @@ public final class Injector implements AutoCloseable {
         }
         yield restart;
       }
+      case KILL_LIBVIRT -> damage.killLibvirt(aim.names());
       case KILL_HYPERVISOR -> {
         aim.names().forEach(host -> crash(host, aim.copy()));
         yield () -> {};
@@ -222,7 +223,7 @@ public final class Injector implements AutoCloseable {
   private static Scope scope(Fault fault) {
     return switch (fault.action()) {
       case CUT_HALLS -> Scope.NETWORK;
-      case KILL_HYPERVISOR -> Scope.HYPERVISORS;
+      case KILL_HYPERVISOR, KILL_LIBVIRT -> Scope.HYPERVISORS;
       default -> fault.target().kind().isScheduler() ? Scope.SCHEDULERS : Scope.AGENTS;
     };
   }

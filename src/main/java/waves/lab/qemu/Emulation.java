@@ -2,11 +2,12 @@ package waves.lab.qemu;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,8 +22,10 @@ import waves.world.World;
  * A lab whose guests are real.
  *
  * @param emptyShare how much of each guest's memory is never written
+ * @param libvirt each host has a libvirt daemon, which runs its guests
+ * @param linuxVms those that run Linux, with a disk, in place of the lab's firmware
  */
-public record Emulation(double emptyShare) {
+public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms) {
   static final String QEMU = "qemu-system-x86_64";
 
   /** What an emulated guest takes beside its memory. */
@@ -35,20 +38,39 @@ public record Emulation(double emptyShare) {
     if (!(emptyShare >= 0 && emptyShare <= 0.9)) {
       throw new BadInput("--empty-pct must be from 0 to 90");
     }
+    if (!libvirt && !linuxVms.isEmpty()) {
+      throw new BadInput("--linux needs --hypervisor libvirt");
+    }
+  }
+
+  /** With bare QEMUs. */
+  public Emulation(double emptyShare) {
+    this(emptyShare, false, Set.of());
+  }
+
+  /** What a host's agent is given as its hypervisor. */
+  public URI uri(Path root, String host) {
+    return libvirt ? LibvirtHosts.uri(root, host) : QemuHosts.uri(root, host);
   }
 
   /** What this machine lacks to run the guests, in words. */
-  static List<String> missing() throws IOException {
+  List<String> missing() throws IOException {
+    List<String> programs = new ArrayList<>(List.of(QEMU, "as", "objcopy"));
+    programs.addAll(libvirt ? List.of("libvirtd", "unshare") : List.of());
+    programs.addAll(linuxVms.isEmpty() ? List.of() : List.of("gcc", "modprobe"));
+    String path = System.getenv("PATH") + File.pathSeparator + "/usr/sbin";
     List<String> missing = new ArrayList<>();
-    for (String program : List.of(QEMU, "as", "objcopy")) {
-      if (Stream.of(Objects.toString(System.getenv("PATH"), "").split(File.pathSeparator))
+    for (String program : programs) {
+      if (Stream.of(path.split(File.pathSeparator))
           .noneMatch(folder -> Files.isExecutable(Path.of(folder, program)))) {
-        missing.add(
-            "--hypervisor qemu needs %s on the PATH; see docs/hypervisors.md".formatted(program));
+        missing.add("these guests need %s on the PATH; see docs/hypervisors.md".formatted(program));
       }
     }
+    if (!linuxVms.isEmpty() && LinuxImage.findKernel().isEmpty()) {
+      missing.add("--linux needs a kernel that it can read in /boot, with its modules");
+    }
     if (missing.isEmpty()) {
-      Matcher said = VERSION.matcher(Firmware.run(List.of(QEMU, "--version")));
+      Matcher said = VERSION.matcher(Programs.run(List.of(QEMU, "--version")));
       if (said.find()) {
         new QemuVersion(
                 Integer.parseInt(said.group(1)),
@@ -66,6 +88,12 @@ public record Emulation(double emptyShare) {
     List<String> problems = new ArrayList<>(missing());
     if (!world.defects().equals(Defects.NONE)) {
       problems.add("lab/defects.csv is for stand-ins: give a real QEMU its defect by hand");
+    }
+    for (String name : linuxVms) {
+      if (world.site().vms().stream()
+          .noneMatch(vm -> vm.name().equals(name) && vm.memoryBytes() >= LinuxImage.LEAST_BYTES)) {
+        problems.add("--linux %s: the site has no such VM of 128 MiB or more".formatted(name));
+      }
     }
     for (Vm vm : world.site().vms()) {
       long bytes = vm.memoryBytes();

@@ -1,10 +1,6 @@
 package waves.lab.qemu;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +31,7 @@ final class Firmware {
     long hotPages = Math.clamp(load.hotBytes() / PAGE_BYTES, 1, filledPages);
     double pagesPerS = load.totalBytesPerS() / PAGE_BYTES;
     double tickS = Math.clamp(PAGES_A_TICK / pagesPerS, SHORTEST_TICK_S, LONGEST_TICK_S);
-    Path source = image.resolveSibling(image.getFileName() + ".s");
-    try (InputStream text = requireNonNull(Firmware.class.getResourceAsStream("guest.s"))) {
-      Files.copy(text, source);
-    }
+    Path source = Programs.unpack("guest.s", image.resolveSibling(image.getFileName() + ".s"));
     List<String> assemble = new ArrayList<>(List.of("as", "--32", "-o", image.toString()));
     Map.of(
             "TOP",
@@ -61,17 +54,7 @@ final class Firmware {
             Math.round(pagesPerS * tickS * 65_536))
         .forEach((name, value) -> assemble.addAll(List.of("--defsym", name + "=" + value)));
     assemble.add(source.toString());
-    run(assemble);
-    run(List.of("objcopy", "-O", "binary", "-j", ".text", image.toString()));
-  }
-
-  /** Returns what a short program prints. */
-  static String run(List<String> command) throws IOException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String said = String.join("\n", process.inputReader().readAllLines());
-    if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(command.getFirst() + " failed: " + said);
-    }
-    return said;
+    Programs.run(assemble);
+    Programs.run(List.of("objcopy", "-O", "binary", "-j", ".text", image.toString()));
   }
 }

@@ -3,19 +3,13 @@ package waves.lab.qemu;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.Closeable;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.StandardProtocolFamily;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,29 +17,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import waves.agent.qemu.QemuDriver;
 import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
 import waves.audit.evidence.Event;
 import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
 
-/**
- * Hosts whose guests are QEMU processes. It boots them, and the agents start their destinations.
- * Every one of them also connects a monitor to this witness, which no agent can use.
- */
-final class QemuHosts implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(QemuHosts.class);
+/** Hosts whose QEMUs are bare processes. The agents start their destinations. */
+final class QemuHosts implements RealHosts {
   private static final String START = "start";
   private static final String HOST_PREFIX = "@";
 
   private final Path root;
-  private final Consumer<Event> evidence;
   private volatile @Nullable Traps traps;
-  private final ServerSocketChannel server;
   private final Map<Path, String> hostsByFolder = new ConcurrentHashMap<>();
-  private final Map<String, Witness> witnesses = new ConcurrentHashMap<>();
+  private final Witnesses witnesses;
 
   /**
    * Makes the hosts, with no guests yet.
@@ -55,21 +42,14 @@ final class QemuHosts implements Closeable {
    */
   QemuHosts(Path root, List<String> hosts, Path log, Consumer<Event> evidence) throws IOException {
     this.root = root;
-    this.evidence = evidence;
     for (String host : hosts) {
       hostsByFolder.put(Files.createDirectories(folder(root, host)), host);
     }
-    try (InputStream script = requireNonNull(QemuHosts.class.getResourceAsStream(START))) {
-      Files.copy(script, root.resolve(START));
-    }
-    Files.setPosixFilePermissions(
-        root.resolve(START), PosixFilePermissions.fromString("rwx------"));
+    Programs.unpack(START, root.resolve(START));
     Files.write(root.resolve("blank"), new byte[Firmware.IMAGE_BYTES]);
     Files.writeString(root.resolve("witness.pid"), ProcessHandle.current().pid() + "\n");
     Files.createSymbolicLink(root.resolve("qemu.log"), log.toAbsolutePath());
-    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    server.bind(UnixDomainSocketAddress.of(root.resolve("witness")));
-    Thread.startVirtualThread(this::accept);
+    witnesses = new Witnesses(root.resolve("witness"), evidence, this::find, this::met);
   }
 
   static URI uri(Path root, String host) {
@@ -77,19 +57,19 @@ final class QemuHosts implements Closeable {
   }
 
   /** Puts a {@link Tap} on every QEMU that starts from now on. */
-  void tap(Traps traps) throws IOException {
+  @Override
+  public void tap(Traps traps) throws IOException {
     this.traps = traps;
     Files.createFile(root.resolve("tapped"));
   }
 
-  /** Completes once the guest has filled its memory and checked it. */
-  CompletableFuture<Boolean> boot(
+  @Override
+  public CompletableFuture<Boolean> boot(
       String vm, String host, long memoryBytes, double emptyShare, GuestLoad load)
       throws IOException {
-    Path image = root.resolve("firmware-" + witnesses.size());
+    Path image = root.resolve("firmware-" + witnesses.count());
     Firmware.build(image, memoryBytes, emptyShare, load);
-    var witness = new Witness(vm, evidence);
-    witnesses.put(vm, witness);
+    Witness witness = witnesses.add(vm);
     List<String> command = new ArrayList<>();
     // The kernel shares cores by session, and on a real host each guest has its own.
     command.addAll(
@@ -107,48 +87,39 @@ final class QemuHosts implements Closeable {
     return witness.booted();
   }
 
-  /** Kills one copy of a guest, as a fault. */
-  void crash(String vm, String host) {
-    requireNonNull(witnesses.get(vm), vm).crash(host);
+  @Override
+  public void crash(String vm, String host) {
+    witnesses.crash(vm, host);
   }
 
-  /** Finishes the record, and then ends every QEMU. */
   @Override
   public void close() throws IOException {
-    server.close();
-    witnesses.values().forEach(Witness::close);
+    witnesses.close();
   }
 
   private static Path folder(Path root, String host) {
     return root.resolve(HOST_PREFIX + URLEncoder.encode(host, UTF_8));
   }
 
-  private void accept() {
-    try {
-      while (true) {
-        SocketChannel socket = server.accept();
-        Thread.startVirtualThread(() -> meet(socket));
-      }
-    } catch (IOException closed) {
-      LOG.debug("no more QEMUs are taken", closed);
-    }
+  private Watched.Place find(Qmp qmp) throws IOException {
+    Path monitor = Watched.socketOf(qmp, QemuFolder.chardev(QemuFolder.MONITOR));
+    Path serial = Watched.socketOf(qmp, "serial");
+    // The start script names that socket after its own process.
+    long script = Long.parseLong(MoreFiles.getNameWithoutExtension(serial));
+    return new Watched.Place(
+        QemuFolder.vmOf(monitor),
+        requireNonNull(hostsByFolder.get(monitor.getParent())),
+        serial,
+        () -> ProcessHandle.of(script).stream().flatMap(ProcessHandle::children).toList());
   }
 
-  private void meet(SocketChannel socket) {
-    try {
-      Watched copy = new Watched(socket, hostsByFolder);
-      Witness witness = witnesses.get(copy.vm);
-      if (witness == null) {
-        copy.quit();
-        return;
-      }
-      Traps set = traps;
-      if (set != null) {
-        Tap.open(copy, set);
-      }
-      witness.watch(copy);
-    } catch (IOException e) {
-      LOG.warn("a QEMU ended as it started: {}", e.toString());
+  private void met(Watched copy) throws IOException {
+    Traps set = traps;
+    if (set != null) {
+      Tap.open(copy, set);
+    }
+    if (!copy.incoming) {
+      copy.call("cont");
     }
   }
 }

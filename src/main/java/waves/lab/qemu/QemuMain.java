@@ -6,11 +6,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine;
@@ -35,6 +36,12 @@ public final class QemuMain implements Callable<Integer> {
   @Option(names = "--empty-share", description = "Of each guest's memory.")
   private double emptyShare;
 
+  @Option(names = "--libvirt", arity = "1", description = "Whether each host has a daemon.")
+  private boolean libvirt;
+
+  @Option(names = "--linux", description = "A guest that runs Linux.")
+  private Set<String> linuxVms = new HashSet<>();
+
   @Option(names = "--witness", required = true, description = "Its name in the evidence.")
   private String witness;
 
@@ -45,17 +52,15 @@ public final class QemuMain implements Callable<Integer> {
     System.exit(new CommandLine(new QemuMain()).execute(args));
   }
 
-  /** What a host's agent is given as its hypervisor. */
-  public static URI uri(Path root, String host) {
-    return QemuHosts.uri(root, host);
-  }
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     World world = WorldReader.read(runDir.resolve("site"));
     Path log = runDir.resolve("logs").resolve(witness + "-qemu.log");
     var evidence = new EvidenceWriter(runDir, witness);
-    var qemu = new QemuHosts(root, hosts, log, evidence);
+    RealHosts qemu =
+        libvirt
+            ? new LibvirtHosts(root, hosts, linuxVms, root.resolve("probes"), log, evidence)
+            : new QemuHosts(root, hosts, log, evidence);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(qemu, evidence)));
     var traps = new Traps(words -> System.out.println(ConsoleLine.of(words)));
     if (world.faults().stream().anyMatch(fault -> fault.step() != null)) {
@@ -71,15 +76,15 @@ public final class QemuMain implements Callable<Integer> {
       }
     }
     System.out.println("ready");
-    new BufferedReader(new InputStreamReader(System.in, UTF_8))
-        .lines()
-        .map(ConsoleLine::words)
-        .forEach(words -> obey(words, qemu, traps));
+    var console = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = console.readLine(); line != null; line = console.readLine()) {
+      obey(ConsoleLine.words(line), qemu, traps);
+    }
     new CountDownLatch(1).await();
     return CommandLine.ExitCode.OK;
   }
 
-  private static void obey(List<String> words, QemuHosts qemu, Traps traps) {
+  private void obey(List<String> words, RealHosts qemu, Traps traps) throws IOException {
     switch (words.getFirst()) {
       case "trap" -> traps.arm(Traps.Step.valueOf(words.get(1).toUpperCase(Locale.ROOT)));
       case "go" -> traps.release(words.get(1));
@@ -87,11 +92,21 @@ public final class QemuMain implements Callable<Integer> {
         qemu.crash(words.get(1), words.get(2));
         traps.release(words.get(1));
       }
+      case "kill-libvirt", "start-libvirt" -> {
+        if (qemu instanceof LibvirtHosts daemons && hosts.contains(words.get(1))) {
+          LibvirtDaemon daemon = daemons.daemon(words.get(1));
+          if (words.getFirst().equals("kill-libvirt")) {
+            daemon.kill();
+          } else {
+            daemon.start();
+          }
+        }
+      }
       default -> {}
     }
   }
 
-  private static void close(QemuHosts qemu, EvidenceWriter evidence) {
+  private static void close(RealHosts qemu, EvidenceWriter evidence) {
     try (evidence) {
       qemu.close();
     } catch (IOException e) {

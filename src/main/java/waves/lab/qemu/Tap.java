@@ -1,12 +1,12 @@
 package waves.lab.qemu;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
-import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.qemu.QemuFolder;
 import waves.lab.hypervisor.Traps;
 import waves.lab.hypervisor.Traps.Step;
+import waves.net.SecureSocket;
 import waves.site.Json;
 
 /**
@@ -30,9 +31,11 @@ final class Tap {
 
   private final Watched copy;
   private final Traps traps;
+  private final Path monitor;
   private volatile boolean unrun;
 
-  private Tap(Watched copy, Traps traps) {
+  private Tap(Watched copy, Path monitor, Traps traps) {
+    this.monitor = monitor;
     this.copy = copy;
     this.traps = traps;
     unrun = copy.incoming;
@@ -40,28 +43,17 @@ final class Tap {
 
   /** Listens where the agent expects the QEMU, for as long as that lives. */
   static void open(Watched copy, Traps traps) throws IOException {
-    Path path = new QemuFolder(copy.folder).file(copy.vm, QemuFolder.MONITOR);
+    Path monitor = copy.socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
+    Path path =
+        new QemuFolder(requireNonNull(monitor.getParent())).file(copy.vm, QemuFolder.MONITOR);
     Files.deleteIfExists(path);
-    var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    server.bind(UnixDomainSocketAddress.of(path));
-    Thread accepting = Thread.startVirtualThread(() -> new Tap(copy, traps).accept(server));
-    copy.endedAtS.thenRun(accepting::interrupt);
-  }
-
-  private void accept(ServerSocketChannel server) {
-    try (server) {
-      while (true) {
-        SocketChannel agent = server.accept();
-        Thread.startVirtualThread(() -> serve(agent));
-      }
-    } catch (IOException ended) {
-      LOG.debug("no more agents reach {}", copy.vm, ended);
-    }
+    ServerSocketChannel server = Witnesses.serve(path, new Tap(copy, monitor, traps)::serve);
+    copy.endedAtS.thenRun(() -> SecureSocket.closeQuietly(server));
   }
 
   private void serve(SocketChannel agent) {
     try (agent;
-        var qemu = SocketChannel.open(UnixDomainSocketAddress.of(copy.monitor))) {
+        var qemu = SocketChannel.open(UnixDomainSocketAddress.of(monitor))) {
       Thread.startVirtualThread(() -> relay(agent, qemu));
       relay(qemu, agent);
     } catch (IOException ended) {

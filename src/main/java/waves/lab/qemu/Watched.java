@@ -1,9 +1,6 @@
 package waves.lab.qemu;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -18,7 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import waves.agent.qemu.QemuFolder;
+import java.util.function.Supplier;
 import waves.agent.qemu.Qmp;
 import waves.audit.evidence.EvidenceWriter;
 import waves.net.SecureSocket;
@@ -30,38 +27,40 @@ final class Watched {
 
   private static final Duration CHECK_LIMIT = Duration.ofSeconds(60);
 
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(2);
+
   /** A check takes a core, which the rest of the guest's group may need for their resumes. */
   private static final Duration CHECK_DELAY = Duration.ofMillis(200);
 
   /** A {@code STOP} or a {@code RESUME}, at QEMU's own time. */
   record Turn(Watched copy, double atS, boolean running) {}
 
+  /** Whose copy a QEMU is, and how to reach it. */
+  record Place(String vm, String host, Path serial, Supplier<List<ProcessHandle>> process) {}
+
+  /** Asks a QEMU that has just connected. */
+  interface Finder {
+    Place find(Qmp qmp) throws IOException;
+  }
+
   final double startedAtS = EvidenceWriter.nowS();
   final String vm;
   final String host;
-  final Path monitor;
-  final Path folder;
   final boolean incoming;
   final Queue<Turn> turns = new ConcurrentLinkedQueue<>();
   final CompletableFuture<Double> endedAtS;
 
   private final Qmp qmp;
-  private final Path serial;
-  private final List<ProcessHandle> process;
+  private final Place place;
   private volatile boolean killed;
   private volatile Runnable onTurn = () -> {};
 
-  Watched(SocketChannel socket, Map<Path, String> hostsByFolder) throws IOException {
+  Watched(SocketChannel socket, Finder finder) throws IOException {
     qmp = Qmp.over(socket, "a QEMU", PATIENCE, this::heard);
     endedAtS = qmp.ended().thenApply(_ -> EvidenceWriter.nowS());
-    monitor = socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
-    vm = QemuFolder.vmOf(monitor);
-    folder = requireNonNull(monitor.getParent());
-    host = requireNonNull(hostsByFolder.get(folder));
-    serial = socketOf("serial");
-    // The start script names that socket after its own process.
-    long script = Long.parseLong(MoreFiles.getNameWithoutExtension(serial));
-    process = ProcessHandle.of(script).stream().flatMap(ProcessHandle::children).toList();
+    place = finder.find(qmp);
+    vm = place.vm();
+    host = place.host();
     incoming = !qmp.call("query-status").path("status").asText().equals("prelaunch");
   }
 
@@ -77,21 +76,33 @@ final class Watched {
   /** Has the running guest check all of its memory. Silence counts as wrong. */
   boolean saysItIsIntact() {
     Uninterruptibles.sleepUninterruptibly(CHECK_DELAY);
-    try (var port = SocketChannel.open(UnixDomainSocketAddress.of(serial))) {
+    try (var port = SocketChannel.open(UnixDomainSocketAddress.of(place.serial()))) {
       CompletableFuture.delayedExecutor(CHECK_LIMIT.toSeconds(), TimeUnit.SECONDS)
           .execute(() -> SecureSocket.closeQuietly(port));
-      var one = ByteBuffer.wrap(new byte[] {'?'});
-      port.write(one);
-      return port.read(one.clear()) == 1 && one.get(0) == 'Y';
+      Thread.startVirtualThread(() -> keepAsking(port));
+      var one = ByteBuffer.allocate(1);
+      return port.read(one) == 1 && one.get(0) == 'Y';
     } catch (IOException silent) {
       return false;
+    }
+  }
+
+  /** A guest that is still booting hears nothing. */
+  private static void keepAsking(SocketChannel port) {
+    try {
+      while (true) {
+        port.write(ByteBuffer.wrap(new byte[] {'?'}));
+        Uninterruptibles.sleepUninterruptibly(ASK_AGAIN);
+      }
+    } catch (IOException answered) {
+      // The port is closed.
     }
   }
 
   /** Ends it with {@code SIGKILL}, and returns once it has hung up. */
   void kill() {
     killed = true;
-    process.forEach(ProcessHandle::destroyForcibly);
+    place.process().get().forEach(ProcessHandle::destroyForcibly);
     endedAtS.join();
   }
 
@@ -109,7 +120,11 @@ final class Watched {
     endedAtS.join();
   }
 
-  private Path socketOf(String chardev) throws IOException {
+  Path socketOf(String chardev) throws IOException {
+    return socketOf(qmp, chardev);
+  }
+
+  static Path socketOf(Qmp qmp, String chardev) throws IOException {
     Map<String, String> address = Map.of("path", "/chardevs/" + chardev, "property", "addr");
     return Path.of(qmp.call("qom-get", address).path("path").asText());
   }

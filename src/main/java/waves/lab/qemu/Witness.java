@@ -61,13 +61,10 @@ final class Witness {
     return booted;
   }
 
-  void watch(Watched copy) throws IOException {
+  void watch(Watched copy) {
     copy.onNews(news::release);
     newcomers.add(copy);
     news.release();
-    if (!copy.incoming) {
-      copy.call("cont");
-    }
   }
 
   void crash(String host) {

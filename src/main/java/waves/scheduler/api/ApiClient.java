@@ -132,6 +132,10 @@ public final class ApiClient implements AutoCloseable {
         transport.toLeader("/v1/paths", post("application/json", new byte[0])), Paths.class);
   }
 
+  public Cpus cpus() throws IOException {
+    return read(transport.toLeader("/v1/cpus", post("application/json", new byte[0])), Cpus.class);
+  }
+
   public Night night() throws IOException {
     return get("/v1/night", Night.class);
   }

@@ -8,6 +8,7 @@ import waves.control.proto.Command;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.net.Revocations;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -40,6 +41,9 @@ public interface Backend {
 
   /** Has the agents try the paths between the halls. */
   CompletableFuture<Optional<Paths>> paths();
+
+  /** Asks the destinations about the processors that the guests need. */
+  CompletableFuture<Optional<Cpus>> cpus();
 
   Replica replica();
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.control.proto.PastEvacuation;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.VmStatus;
@@ -46,6 +47,10 @@ final class Leading {
 
   Paths paths() {
     return led(backend.paths());
+  }
+
+  Cpus cpus() {
+    return led(backend.cpus());
   }
 
   private static <T> T led(CompletableFuture<Optional<T>> read) {

@@ -11,6 +11,7 @@ import waves.control.proto.Command;
 import waves.report.Report;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.Action;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Night;
@@ -114,6 +115,12 @@ final class Routes {
             null,
             Paths.class,
             steering::paths),
+        steer(
+            "/v1/cpus",
+            "Asks the destinations about the processors that the guests need.",
+            null,
+            Cpus.class,
+            steering::cpus),
         read(
             "/v1/replica",
             "This scheduler's own view of itself.",

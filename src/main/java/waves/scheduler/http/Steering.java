@@ -10,6 +10,7 @@ import waves.control.proto.Reply;
 import waves.planner.Fit;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Preview;
 import waves.scheduler.view.StatusSnapshot;
@@ -72,6 +73,11 @@ final class Steering {
   Paths paths(Context context) {
     Bodies.requireJson(context);
     return leader.paths();
+  }
+
+  Cpus cpus(Context context) {
+    Bodies.requireJson(context);
+    return leader.cpus();
   }
 
   /** Why the evacuation would not fit. None if it would, or the log has the answer. */

@@ -43,6 +43,11 @@ public abstract class HypervisorContract {
 
   protected abstract long memoryBytes();
 
+  /** False for a hypervisor that kills a received copy when its agent goes away. */
+  protected boolean keepsReceivedCopies() {
+    return true;
+  }
+
   @BeforeEach
   final void attachToBoth() throws Exception {
     startHosts();
@@ -126,6 +131,7 @@ public abstract class HypervisorContract {
 
   @Test
   final void aStoppedGuestStaysStoppedWhenItsStreamBreaks() throws Exception {
+    shakeHands(source, destination);
     try (ReadableByteChannel stream = source.startSending(VM, 1)) {
       assertThat(stream.read(ByteBuffer.allocate(1024))).isPositive();
       source.stopAndFinish(VM);
@@ -138,13 +144,13 @@ public abstract class HypervisorContract {
 
   @Test
   final void refusesToReceiveOverACopy() throws Exception {
-    assertThatIOException().isThrownBy(() -> source.startReceiving(VM, 1, memoryBytes()));
+    assertThatIOException().isThrownBy(() -> receive(source, source));
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
   }
 
   @Test
   final void destroyingACopyEndsTheWaitForIt() throws Exception {
-    try (WritableByteChannel _ = destination.startReceiving(VM, 1, memoryBytes())) {
+    try (WritableByteChannel _ = receive(source, destination)) {
       Future<?> waiting = beside(() -> destination.awaitFullState(VM));
       destination.destroy(VM);
       assertFails(waiting);
@@ -173,10 +179,33 @@ public abstract class HypervisorContract {
     source = attach(SOURCE, () -> {});
     destination = attach(DESTINATION, () -> {});
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
-    assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
-    destination.resume(VM);
+    if (keepsReceivedCopies()) {
+      assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
+      destination.resume(VM);
+    } else {
+      assertThat(destination.guests()).isEmpty();
+      assertThat(destination.neverResumed(VM, 1)).isTrue();
+      assertThat(destination.neverResumed(VM, 2)).isFalse();
+      source.cancel(VM);
+      source.resume(VM);
+      move(source, destination);
+    }
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+    assertThat(destination.neverResumed(VM, 1)).isFalse();
     assertThat(sourceLost).isFalse();
+  }
+
+  /** Does nothing for a driver that has no handshake. */
+  protected static void shakeHands(Hypervisor from, Hypervisor to) throws IOException {
+    if (from.handshake().isPresent()) {
+      Handshake sender = from.handshake().get();
+      sender.accept(VM, to.handshake().orElseThrow().prepare(VM, 1, sender.describe(VM)));
+    }
+  }
+
+  protected final WritableByteChannel receive(Hypervisor from, Hypervisor to) throws IOException {
+    shakeHands(from, to);
+    return to.startReceiving(VM, 1, memoryBytes());
   }
 
   protected final Hypervisor attach(String host, Runnable onLost) throws IOException {
@@ -185,7 +214,7 @@ public abstract class HypervisorContract {
 
   /** Returns once round one is over, with the relay that goes on. */
   protected final Future<?> copyAndHold(Hypervisor from, Hypervisor to) throws IOException {
-    WritableByteChannel in = to.startReceiving(VM, 1, memoryBytes());
+    WritableByteChannel in = receive(from, to);
     ReadableByteChannel out = from.startSending(VM, 1);
     Future<?> relay =
         beside(() -> {

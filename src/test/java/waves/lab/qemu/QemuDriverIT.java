@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.audit.evidence.Event;
 import waves.lab.hypervisor.Traps;
@@ -39,7 +41,7 @@ final class QemuDriverIT extends HypervisorContract {
   private QemuHosts hosts;
 
   static boolean installed() throws IOException {
-    return Emulation.missing().isEmpty();
+    return new Emulation(0).missing().isEmpty();
   }
 
   @Override
@@ -75,6 +77,25 @@ final class QemuDriverIT extends HypervisorContract {
     assertThat(arrival().state()).isZero();
     assertThat(destination.turnedAt(VM).orElseThrow().toEpochMilli() / 1000.0)
         .isCloseTo(arrival().atS(), within(0.002));
+  }
+
+  @Test
+  void samplesPagesThatAreNotEmpty() throws IOException {
+    assertSamplesPages(source);
+  }
+
+  /** Every word of a filled page but its first holds the page's address. */
+  static void assertSamplesPages(Hypervisor host) throws IOException {
+    var sample = ByteBuffer.wrap(host.samplePages(VM, 2 << 20).orElseThrow());
+    assertThat(sample.capacity()).isBetween(1 << 20, 2 << 20);
+    List<Integer> addresses =
+        IntStream.range(0, sample.capacity() / 4096)
+            .mapToObj(page -> Integer.reverseBytes(sample.getInt(4096 * page + 4092)))
+            .filter(address -> address > 0 && address % 4096 == 0)
+            .sorted()
+            .toList();
+    assertThat(addresses).hasSizeGreaterThan(200).doesNotHaveDuplicates();
+    assertThat(addresses.getLast() - addresses.getFirst()).isGreaterThan(4 << 20);
   }
 
   @Test

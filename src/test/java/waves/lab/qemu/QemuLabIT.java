@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,9 +28,25 @@ import waves.world.WorldReader;
 @Timeout(400)
 class QemuLabIT {
   @TempDir Path scratch;
+  private Path example = Path.of("examples/qemu");
 
   @Test
   void eightGuestsCrossWithEveryPromiseHeldWhileALeaderAndAnAgentAreKilled() throws Exception {
+    crossWithFaults(2, "--hypervisor=qemu");
+  }
+
+  @Test
+  @EnabledIf(value = "hasLibvirtAndLinux", disabledReason = "needs libvirt, gcc and a kernel")
+  void soDoLibvirtsWithALinuxGuestAmongThemWhileADaemonIsKilledToo() throws Exception {
+    example = Path.of("examples/libvirt");
+    crossWithFaults(3, "--hypervisor=libvirt", "--linux=search");
+  }
+
+  static boolean hasLibvirtAndLinux() throws IOException {
+    return new Emulation(0, true, Set.of("search")).missing().isEmpty();
+  }
+
+  private void crossWithFaults(int faults, String... options) throws Exception {
     // A pause limit that a busy machine can keep, and a writer that is too fast even for that.
     Path site = scratch.resolve("site");
     copy("site.yaml", "max_downtime_ms: 300", "max_downtime_ms: 1000");
@@ -38,8 +55,9 @@ class QemuLabIT {
     copy("lab/faults.csv", "", "");
     Path out = scratch.resolve("out");
     List<String> command = Nodes.java("-Dwaves.test", List.of(), Nodes.MAIN);
-    Stream.of("lab", "run", site, "--out", out, "--hypervisor=qemu", "--empty-pct=25", "--shrink=2")
+    Stream.of("lab", "run", site, "--out", out, "--empty-pct=25", "--shrink=2")
         .forEach(word -> command.add(word.toString()));
+    command.addAll(List.of(options));
     Process lab = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {
       String said = String.join("\n", lab.inputReader().readAllLines());
@@ -51,7 +69,7 @@ class QemuLabIT {
     assertThat(Json.MAPPER.readTree(out.resolve("summary.json").toFile()).get("moved").asInt())
         .isEqualTo(8);
     List<Event> events = EvidenceFiles.read(out).stream().flatMap(List::stream).toList();
-    assertThat(events).filteredOn(Event.FaultBegan.class::isInstance).hasSize(2);
+    assertThat(events).filteredOn(Event.FaultBegan.class::isInstance).hasSize(faults);
     assertThat(events)
         .anyMatch(
             e -> e instanceof Event.Throttled t && t.vm().equals("build") && t.throttle() > 0.5)
@@ -68,7 +86,7 @@ class QemuLabIT {
   }
 
   private void copy(String name, String from, String to) throws IOException {
-    String text = Files.readString(Path.of("examples/qemu", name));
+    String text = Files.readString(example.resolve(name));
     assertThat(text).contains(from);
     Path file = scratch.resolve("site").resolve(name);
     Files.createDirectories(file.getParent());

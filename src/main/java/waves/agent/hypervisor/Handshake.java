@@ -1,0 +1,22 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+
+/**
+ * What two hypervisors must tell each other before a copy, in this order. The agents carry the
+ * bytes, and do not read them.
+ */
+public interface Handshake {
+  /** At the source. It changes nothing there. */
+  byte[] describe(String vm) throws IOException;
+
+  /**
+   * At the destination, just before {@link Hypervisor#startReceiving}, whose copy it may make.
+   *
+   * @return the answer
+   */
+  byte[] prepare(String vm, long attempt, byte[] description) throws IOException;
+
+  /** At the source, just before {@link Hypervisor#startSending}. */
+  void accept(String vm, byte[] answer) throws IOException;
+}

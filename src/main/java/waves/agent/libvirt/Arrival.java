@@ -1,0 +1,152 @@
+package waves.agent.libvirt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import waves.net.SecureSocket;
+
+/** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
+final class Arrival implements WritableByteChannel {
+  /** The return path's last message. Its body is 0 if all was loaded. */
+  private static final int SHUT = 1;
+
+  private static final int MOST_NOTE_BYTES = 4 << 20;
+
+  private final String vm;
+  private final ArrivalNotes notes;
+  private final SocketChannel socket;
+  private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+  private final CompletableFuture<byte[]> cookie = new CompletableFuture<>();
+  private int left;
+
+  /** Connects to the QEMU that Prepare has started. */
+  Arrival(String vm, Libvirt libvirt, Path path, ArrivalNotes notes) throws IOException {
+    this.vm = vm;
+    this.notes = notes;
+    try {
+      socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    } finally {
+      Files.deleteIfExists(path);
+    }
+    Thread.startVirtualThread(this::readReturnPath);
+    // The copy is doomed without this connection, so it must not be confirmed.
+    var _ = libvirt.connection.ended().thenRun(this::close);
+  }
+
+  boolean isWhole() {
+    return loaded.getNow(false) && cookie.state() == Future.State.SUCCESS;
+  }
+
+  /** Returns Perform's cookie, once all has arrived. */
+  byte[] awaitFullState() throws IOException {
+    if (!loaded.join() || cookie.exceptionally(_ -> null).join() == null) {
+      throw notLoaded();
+    }
+    return cookie.join();
+  }
+
+  @Override
+  public int write(ByteBuffer from) throws IOException {
+    int start = from.position();
+    while (from.hasRemaining()) {
+      if (header.hasRemaining()) {
+        header.put(from.get());
+        left = header.hasRemaining() ? 0 : length();
+      } else {
+        ByteBuffer part = from.slice(from.position(), Math.min(left, from.remaining()));
+        from.position(from.position() + part.remaining());
+        left -= part.remaining();
+        take(part);
+      }
+      if (!header.hasRemaining() && left == 0) {
+        endRecord();
+      }
+    }
+    return from.position() - start;
+  }
+
+  private int length() throws ProtocolException {
+    int length = header.getInt(1);
+    if (length < 0 || (!is(StreamRecord.MEMORY) && length > MOST_NOTE_BYTES)) {
+      throw foreign();
+    }
+    return length;
+  }
+
+  private void take(ByteBuffer part) throws IOException {
+    if (!is(StreamRecord.MEMORY)) {
+      Channels.newChannel(body).write(part);
+      return;
+    }
+    try {
+      while (part.hasRemaining()) {
+        socket.write(part);
+      }
+    } catch (IOException e) {
+      throw notLoaded();
+    }
+  }
+
+  private void endRecord() throws IOException {
+    if (is(StreamRecord.DEFINITION)) {
+      notes.keepDefinition(body.toString(UTF_8));
+    } else if (is(StreamRecord.PERFORMED)) {
+      cookie.complete(body.toByteArray());
+    } else if (!is(StreamRecord.MEMORY)) {
+      throw foreign();
+    }
+    body.reset();
+    header.clear();
+  }
+
+  private boolean is(StreamRecord kind) {
+    return header.get(0) == kind.code();
+  }
+
+  /** Each message is a type, a length and a body. QEMU's acknowledgement is never passed on. */
+  private void readReturnPath() {
+    try {
+      var in = new DataInputStream(Channels.newInputStream(socket));
+      while (in.readUnsignedShort() != SHUT) {
+        in.skipNBytes(in.readUnsignedShort());
+      }
+      loaded.complete(in.readUnsignedShort() == Integer.BYTES && in.readInt() == 0);
+    } catch (IOException ended) {
+      loaded.complete(false);
+    }
+  }
+
+  private IOException notLoaded() {
+    return new IOException(
+        "the QEMU of %s did not load the whole state; libvirt's log of it says why".formatted(vm));
+  }
+
+  private ProtocolException foreign() {
+    return new ProtocolException("the stream of " + vm + " does not come from a libvirt host");
+  }
+
+  @Override
+  public boolean isOpen() {
+    return socket.isOpen();
+  }
+
+  @Override
+  public void close() {
+    SecureSocket.closeQuietly(socket);
+    cookie.cancel(false);
+  }
+}

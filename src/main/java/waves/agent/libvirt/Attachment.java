@@ -1,0 +1,120 @@
+package waves.agent.libvirt;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.qemu.Claim;
+import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Watchdog;
+
+/**
+ * One agent's charge of one run of a daemon, and every connection made under it. They all end
+ * together, when the daemon dies or another agent attaches.
+ */
+final class Attachment implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Attachment.class);
+  private static final Duration CLAIM_POLL = Duration.ofMillis(250);
+
+  /** For the agent alone: a definition can hold passwords. */
+  final QemuFolder notes;
+
+  /** For the calls that concern no one guest. Its end is the daemon's. */
+  final Libvirt daemon;
+
+  private final Path socket;
+  private final Path streams;
+  private final Runnable onLost;
+  private final Claim claim;
+  private final HostLock lock;
+  private final Set<Libvirt> clients = new HashSet<>();
+  private boolean over;
+
+  Attachment(Path socket, Path folder, Runnable onLost) throws IOException {
+    this.socket = socket;
+    this.onLost = onLost;
+    streams = Files.createDirectories(folder.resolve("streams"));
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    notes = new QemuFolder(Files.createDirectories(folder.resolve("notes"), ownerOnly));
+    // It comes first, so that an agent with the wrong socket leaves a working one alone.
+    daemon = Libvirt.connect(socket, Watchdog.PATIENCE);
+    try {
+      claim = new Claim(folder, this::lose);
+      lock = new HostLock(folder);
+    } catch (IOException e) {
+      daemon.close();
+      throw e;
+    }
+    var _ = daemon.connection.ended().thenRun(this::lose);
+    Thread.startVirtualThread(this::watchClaim);
+  }
+
+  Libvirt connect() throws IOException {
+    require();
+    Libvirt client = Libvirt.connect(socket);
+    synchronized (this) {
+      if (over) {
+        client.close();
+      }
+      clients.removeIf(other -> !other.connection.isOpen());
+      clients.add(client);
+    }
+    return client;
+  }
+
+  void require() throws IOException {
+    if (!daemon.connection.isOpen()) {
+      throw new IOException("this agent no longer has charge of the libvirt at " + socket);
+    }
+  }
+
+  /** A new path for a migration's socket, short whatever the VM's name. */
+  Path streamSocket() {
+    return streams.resolve(Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
+  }
+
+  Watchdog watchdog(String vm) {
+    return LibvirtWatchdog.of(socket, notes.file(vm, "watchdog"));
+  }
+
+  @Override
+  public void close() {
+    var _ = end();
+  }
+
+  private void lose() {
+    if (end()) {
+      onLost.run();
+    }
+  }
+
+  private synchronized boolean end() {
+    if (over) {
+      return false;
+    }
+    over = true;
+    daemon.close();
+    clients.forEach(Libvirt::close);
+    lock.close();
+    return true;
+  }
+
+  private void watchClaim() {
+    try {
+      while (daemon.connection.isOpen() && claim.holds()) {
+        Polling.sleep(CLAIM_POLL);
+      }
+    } catch (IOException e) {
+      LOG.warn("stopped watching for a later agent", e);
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package waves.agent.libvirt;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuVersion;
+import waves.site.Json;
+
+/** A client of one libvirt daemon. */
+public final class Libvirt implements Closeable {
+  /** libvirt waits 30 s for a domain that is busy, and then says with what. */
+  static final Duration PATIENCE = Duration.ofSeconds(35);
+
+  static final int XML_SECURE = 1;
+  static final int XML_INACTIVE = 2;
+  static final int XML_MIGRATABLE = 8;
+
+  private static final int AUTH_POLKIT = 2;
+  private static final int LIST_ACTIVE = 1;
+  private static final int CREATE_PAUSED = 1;
+  private static final int MEMORY_PHYSICAL = 2;
+
+  /** Before this, libvirt is not known to turn on {@code switchover-ack}. */
+  private static final long LEAST_VERSION = 11_003_000;
+
+  /** What a domain is doing. */
+  enum State {
+    RUNNING,
+    /** Starting, or paused at either end of a migration that libvirt has not finished. */
+    IN_MIGRATION,
+    PAUSED,
+    /** Asleep, crashed or shutting down. It has a QEMU, which a resume would not run. */
+    HALTED,
+    OFF
+  }
+
+  record Size(long memoryBytes, int vcpus) {}
+
+  final RpcConnection connection;
+  private final Duration patience;
+
+  private Libvirt(RpcConnection connection, Duration patience) {
+    this.connection = connection;
+    this.patience = patience;
+  }
+
+  public static Libvirt connect(Path socket) throws IOException {
+    return connect(socket, PATIENCE);
+  }
+
+  static Libvirt connect(Path socket, Duration patience) throws IOException {
+    var libvirt = new Libvirt(new RpcConnection(socket), patience);
+    try {
+      XdrReader ways = libvirt.call(Procedure.AUTH_LIST, new XdrWriter());
+      if (ways.integer() > 0 && ways.integer() == AUTH_POLKIT) {
+        libvirt.call(Procedure.AUTH_POLKIT, new XdrWriter());
+      }
+      // With no URI, the daemon opens its own hypervisor.
+      libvirt.call(Procedure.OPEN, new XdrWriter().optional("").integer(0));
+      return libvirt;
+    } catch (IOException e) {
+      libvirt.close();
+      throw e;
+    }
+  }
+
+  /** Why this host may move no guest, if so. A guest may still run under an earlier QEMU. */
+  Optional<String> objection() throws IOException {
+    long own = call(Procedure.LIBVIRT_VERSION, new XdrWriter()).hyper();
+    if (own < LEAST_VERSION) {
+      return Optional.of(
+          "libvirt %d.%d, which is too old: moving a guest needs libvirt 11.3 or later"
+              .formatted(own / 1_000_000, own / 1000 % 1000));
+    }
+    int qemu = (int) call(Procedure.QEMU_VERSION, new XdrWriter()).hyper();
+    return new QemuVersion(qemu / 1_000_000, qemu / 1000 % 1000, qemu % 1000).objection();
+  }
+
+  /** The domains that have a QEMU. */
+  List<Domain> active() throws IOException {
+    XdrReader reply = call(Procedure.LIST_DOMAINS, new XdrWriter().integer(1).integer(LIST_ACTIVE));
+    List<Domain> domains = new ArrayList<>();
+    for (int left = reply.integer(); left > 0; left--) {
+      domains.add(reply.domain());
+    }
+    return domains;
+  }
+
+  public Optional<Domain> find(String name) throws IOException {
+    Optional<XdrReader> reply =
+        unless(Refused.NO_DOMAIN, Procedure.LOOK_UP, new XdrWriter().string(name));
+    return reply.isPresent() ? Optional.of(reply.get().domain()) : Optional.empty();
+  }
+
+  State state(Domain domain) throws IOException {
+    Optional<XdrReader> reply = unless(Refused.NO_DOMAIN, Procedure.STATE, on(domain).integer(0));
+    if (reply.isEmpty()) {
+      return State.OFF;
+    }
+    int state = reply.get().integer();
+    int reason = reply.get().integer();
+    // virDomainState, and for a paused domain, virDomainPausedReason.
+    return switch (state) {
+      case 1, 2 -> State.RUNNING;
+      case 3 -> reason == 2 || reason == 11 ? State.IN_MIGRATION : State.PAUSED;
+      case 5 -> State.OFF;
+      default -> State.HALTED;
+    };
+  }
+
+  Size size(Domain domain) throws IOException {
+    XdrReader info = call(Procedure.INFO, on(domain));
+    info.integer();
+    long memoryKib = info.hyper();
+    info.hyper();
+    return new Size(memoryKib << 10, info.integer());
+  }
+
+  /** Whether a long job, such as a migration or a backup, keeps other changes out. */
+  boolean hasJob(Domain domain) throws IOException {
+    return call(Procedure.JOB_INFO, on(domain)).integer() != 0;
+  }
+
+  String xml(Domain domain, int flags) throws IOException {
+    return call(Procedure.XML, on(domain).integer(flags)).string();
+  }
+
+  public Domain define(String xml) throws IOException {
+    return call(Procedure.DEFINE, new XdrWriter().string(xml)).domain();
+  }
+
+  public void setAutostart(Domain domain, boolean on) throws IOException {
+    call(Procedure.SET_AUTOSTART, on(domain).integer(on ? 1 : 0));
+  }
+
+  public boolean autostarts(Domain domain) throws IOException {
+    return call(Procedure.AUTOSTART, on(domain)).integer() != 0;
+  }
+
+  public void startPaused(Domain domain) throws IOException {
+    call(Procedure.CREATE, on(domain).integer(CREATE_PAUSED));
+  }
+
+  void suspend(Domain domain) throws IOException {
+    call(Procedure.SUSPEND, on(domain));
+  }
+
+  public void resume(Domain domain) throws IOException {
+    call(Procedure.RESUME, on(domain));
+  }
+
+  byte[] peek(Domain domain, long address, int bytes) throws IOException {
+    XdrWriter range = on(domain).hyper(address).integer(bytes).integer(MEMORY_PHYSICAL);
+    return call(Procedure.MEMORY_PEEK, range).opaque();
+  }
+
+  /** The domain's monitor. Closing it closes this client. */
+  public QemuCommands monitor(Domain domain) {
+    return new QemuCommands() {
+      @Override
+      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+        String line =
+            Json.MAPPER.writeValueAsString(Map.of("execute", command, "arguments", arguments));
+        XdrReader reply =
+            Libvirt.this.call(Procedure.MONITOR_COMMAND, on(domain).string(line).integer(0));
+        return QemuCommands.result(Json.MAPPER.readTree(reply.string()), toString(), command);
+      }
+
+      @Override
+      public void close() {
+        Libvirt.this.close();
+      }
+
+      @Override
+      public String toString() {
+        return "the QEMU of " + domain.name();
+      }
+    };
+  }
+
+  @CanIgnoreReturnValue
+  XdrReader call(Procedure procedure, XdrWriter arguments) throws IOException {
+    return await(connection.send(procedure, arguments));
+  }
+
+  XdrReader await(CompletableFuture<Packet> reply) throws IOException {
+    return connection.await(reply, patience);
+  }
+
+  /** A call that may be refused with this code, and then gives nothing. */
+  Optional<XdrReader> unless(int code, Procedure procedure, XdrWriter arguments)
+      throws IOException {
+    try {
+      return Optional.of(call(procedure, arguments));
+    } catch (Refused e) {
+      if (e.code != code) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  static XdrWriter on(Domain domain) {
+    return new XdrWriter().domain(domain);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

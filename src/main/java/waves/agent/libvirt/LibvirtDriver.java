@@ -1,0 +1,37 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.qemu.HostUri;
+import waves.agent.qemu.UndrivenGuests;
+
+/** Reaches one host's libvirt daemon, as {@code libvirt:SOCKET?folder=FOLDER[&only=TEXT]}. */
+public final class LibvirtDriver implements HypervisorDriver {
+  private static final HostUri.Form FORM =
+      new HostUri.Form("libvirt", "SOCKET", "folder", "FOLDER");
+
+  /** For one of several hosts on a machine. */
+  public static URI uri(Path socket, Path folder, String only) {
+    return FORM.write(new HostUri(socket, folder, only));
+  }
+
+  @Override
+  public String scheme() {
+    return FORM.scheme();
+  }
+
+  @Override
+  public Hypervisor attach(URI uri, String host, Runnable onLost) throws IOException {
+    HostUri given = FORM.read(uri);
+    if (!Files.isDirectory(given.option())) {
+      throw new IOException("there is no folder " + given.option());
+    }
+    return LibvirtHost.attach(
+        new Attachment(given.path(), given.option(), onLost),
+        new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
+  }
+}

@@ -1,0 +1,191 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Progress;
+import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.UndrivenGuests;
+import waves.site.Json;
+
+/** The domains of one libvirt daemon. One that is only defined is no guest. */
+final class LibvirtHost implements Hypervisor, Handshake {
+  private final Attachment attachment;
+  private final UndrivenGuests undriven;
+  private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
+
+  private LibvirtHost(Attachment attachment, UndrivenGuests undriven) {
+    this.attachment = attachment;
+    this.undriven = undriven;
+  }
+
+  static LibvirtHost attach(Attachment attachment, UndrivenGuests undriven) throws IOException {
+    var host = new LibvirtHost(attachment, undriven);
+    try {
+      for (String vm : attachment.notes.vms(ArrivalNotes.MARK)) {
+        host.of(vm).awaitEndOfEarlierArrival();
+      }
+      return host;
+    } catch (IOException e) {
+      host.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public List<Guest> guests() throws IOException {
+    Optional<String> objection = attachment.daemon.objection();
+    List<Guest> found = new ArrayList<>();
+    for (Domain domain : attachment.daemon.active()) {
+      of(domain.name()).examine(objection).ifPresent(found::add);
+    }
+    found.sort(Comparator.comparing(Guest::vm));
+    found.addAll(undriven.list(process -> isDriven(process, found)));
+    return found;
+  }
+
+  /** A domain may have started since the listing began. */
+  private boolean isDriven(QemuProcess process, List<Guest> listed) throws IOException {
+    String name = process.vm().orElse("");
+    return listed.stream().anyMatch(guest -> guest.vm().equals(name))
+        || attachment.daemon.find(name).filter(Domain::isActive).isPresent();
+  }
+
+  @Override
+  public Optional<Guest> guest(String vm) throws IOException {
+    return of(vm).look();
+  }
+
+  @Override
+  public long sampleDirtyBytes(String vm, double windowS) throws IOException {
+    return of(vm).sample(windowS);
+  }
+
+  @Override
+  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+    return Optional.of(of(vm).samplePages(mostBytes));
+  }
+
+  @Override
+  public Map<String, List<String>> guestsByCpu() throws IOException {
+    Map<String, List<String>> byCpu = new TreeMap<>();
+    for (Domain domain : attachment.daemon.active()) {
+      String cpu = Json.MAPPER.writeValueAsString(Cpu.of(attachment.daemon, domain));
+      byCpu.computeIfAbsent(cpu, _ -> new ArrayList<>()).add(domain.name());
+    }
+    return byCpu;
+  }
+
+  @Override
+  public Optional<String> cpuObjection(String cpu) throws IOException {
+    return Json.MAPPER.readValue(cpu, Cpu.class).objection(attachment.daemon);
+  }
+
+  @Override
+  public Optional<Handshake> handshake() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public byte[] describe(String vm) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(of(vm).describe());
+  }
+
+  @Override
+  public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
+    Description read = Json.MAPPER.readValue(description, Description.class);
+    return Json.MAPPER.writeValueAsBytes(of(vm).prepare(attempt, read));
+  }
+
+  @Override
+  public void accept(String vm, byte[] answer) throws IOException {
+    of(vm).accept(Json.MAPPER.readValue(answer, Description.Answer.class));
+  }
+
+  @Override
+  public void expectThrottle(String vm) {
+    of(vm).pacing.expectThrottle(true);
+  }
+
+  @Override
+  public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
+    return of(vm).send();
+  }
+
+  @Override
+  public Progress progress(String vm) throws IOException {
+    return of(vm).departure().copy.progress();
+  }
+
+  @Override
+  public double sweepS(String vm) throws IOException {
+    return of(vm).departure().copy.sweepS();
+  }
+
+  @Override
+  public void throttle(String vm, double percent) throws IOException {
+    of(vm).pacing.throttle(of(vm).departure().copy, percent);
+  }
+
+  @Override
+  public void stopAndFinish(String vm) throws IOException {
+    of(vm).stopAndFinish();
+  }
+
+  @Override
+  public void cancel(String vm) throws IOException {
+    of(vm).cancel();
+  }
+
+  @Override
+  public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
+      throws IOException {
+    return of(vm).arrival();
+  }
+
+  @Override
+  public void awaitFullState(String vm) throws IOException {
+    var _ = of(vm).arrival().awaitFullState();
+  }
+
+  @Override
+  public void resume(String vm) throws IOException {
+    of(vm).resume();
+  }
+
+  @Override
+  public boolean neverResumed(String vm, long attempt) throws IOException {
+    attachment.require();
+    return new ArrivalNotes(attachment.notes, vm).provesUnrun(attempt);
+  }
+
+  @Override
+  public Optional<Instant> turnedAt(String vm) {
+    return of(vm).turnedAt();
+  }
+
+  @Override
+  public void destroy(String vm) throws IOException {
+    of(vm).destroy();
+  }
+
+  @Override
+  public void close() {
+    attachment.close();
+  }
+
+  private LibvirtGuest of(String vm) {
+    return guests.computeIfAbsent(vm, _ -> new LibvirtGuest(vm, attachment));
+  }
+}

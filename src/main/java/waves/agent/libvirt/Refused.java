@@ -1,0 +1,30 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+
+/**
+ * The daemon has answered a call with an error. After any other failure, the outcome is unknown.
+ */
+final class Refused extends IOException {
+  static final int NO_DOMAIN = 42;
+  static final int NO_METADATA = 80;
+
+  private static final long serialVersionUID = 1;
+  private static final int MOST_CHARS = 600;
+
+  final int code;
+
+  private Refused(int code, String words) {
+    super("libvirt says \"%s\"".formatted(words));
+    this.code = code;
+  }
+
+  /** Its message may hold all that a QEMU printed, and the cause comes last. */
+  static Refused read(XdrReader error) throws IOException {
+    int code = error.integer();
+    error.integer();
+    String words = error.optional().strip().replaceAll("\\s*\n\\s*", "; ");
+    int excess = words.length() - MOST_CHARS;
+    return new Refused(code, excess > 0 ? "..." + words.substring(excess) : words);
+  }
+}

@@ -1,0 +1,100 @@
+package waves.agent.libvirt;
+
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import waves.net.SecureSocket;
+
+/** One connection to a libvirt daemon. Safe for many threads, whose calls may overlap. */
+final class RpcConnection implements Closeable {
+  private final SocketChannel socket;
+  private final Map<Integer, CompletableFuture<Packet>> awaited = new ConcurrentHashMap<>();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private int lastSerial;
+
+  RpcConnection(Path path) throws IOException {
+    socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    Thread.startVirtualThread(this::listen);
+  }
+
+  /** Completes with the reply, or exceptionally if the connection ends first. */
+  synchronized CompletableFuture<Packet> send(Procedure procedure, XdrWriter arguments) {
+    var reply = new CompletableFuture<Packet>();
+    int serial = ++lastSerial;
+    awaited.put(serial, reply);
+    try {
+      new Packet(
+              procedure.program(),
+              procedure.number,
+              Packet.CALL,
+              serial,
+              Packet.OK,
+              arguments.toBytes())
+          .write(socket);
+    } catch (IOException e) {
+      close();
+      reply.completeExceptionally(e);
+    }
+    return reply;
+  }
+
+  /** A call that is not answered in time ends the connection, so that none queues behind it. */
+  XdrReader await(CompletableFuture<Packet> reply, Duration patience) throws IOException {
+    try {
+      Packet packet = reply.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      if (!packet.isOk()) {
+        throw Refused.read(packet.reader());
+      }
+      return packet.reader();
+    } catch (ExecutionException e) {
+      throw new IOException("the connection to libvirt has ended", e);
+    } catch (TimeoutException e) {
+      close();
+      throw new IOException("libvirt did not answer within " + patience.toSeconds() + " s", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for libvirt");
+    }
+  }
+
+  CompletableFuture<Boolean> ended() {
+    return ended;
+  }
+
+  boolean isOpen() {
+    return socket.isOpen();
+  }
+
+  @Override
+  public void close() {
+    SecureSocket.closeQuietly(socket);
+  }
+
+  private void listen() {
+    try (var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket)))) {
+      while (true) {
+        Packet packet = Packet.read(in);
+        if (packet.type() == Packet.REPLY
+            && awaited.remove(packet.serial()) instanceof CompletableFuture<Packet> reply) {
+          reply.complete(packet);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      awaited.values().forEach(reply -> reply.completeExceptionally(e));
+      ended.complete(true);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Map;
+
+/** A way to give one QEMU its monitor's commands, directly or through libvirt. */
+public interface QemuCommands extends Closeable {
+  /** Returns what the command returns, and throws if QEMU refuses it. */
+  JsonNode call(String command, Map<String, ?> arguments) throws IOException;
+
+  default JsonNode call(String command) throws IOException {
+    return call(command, Map.of());
+  }
+
+  /** The result in a reply. {@code who} names the QEMU in an error. */
+  static JsonNode result(JsonNode reply, String who, String command) throws IOException {
+    if (reply.has("error")) {
+      throw new IOException(
+          "%s refused %s: %s".formatted(who, command, reply.at("/error/desc").asText()));
+    }
+    return reply.path("return");
+  }
+}
