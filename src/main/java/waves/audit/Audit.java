@@ -47,6 +47,8 @@ public final class Audit {
     checks.put("affinity", inEach(night, AffinityCheck::check));
     checks.put("tenants", TenantsCheck.check(night));
     checks.put("safe-racks", inEach(night, SafeRacksCheck::check));
+    checks.put("placement", PlacementCheck.check(night));
+    checks.put("windows", inEach(night, WindowsCheck::check));
     Map<String, Verdict> verdicts = new LinkedHashMap<>();
     Map<String, List<String>> grounds = new LinkedHashMap<>();
     checks.forEach((promise, findings) -> {

@@ -39,6 +39,9 @@ final class Hindsight {
   /** Time enough to notice that a hypervisor no longer refuses a guest. */
   private static final double NOTICE_S = 60;
 
+  /** A window that closes this soon may leave too little time for a copy. */
+  private static final double WINDOW_S = 60;
+
   private final Night night;
   private final Limits limits;
   private final double sinceS;
@@ -58,7 +61,9 @@ final class Hindsight {
   boolean couldHaveMoved(List<GuestHistory> unit) {
     return answers.computeIfAbsent(
         unit.getFirst().vm().name(),
-        _ -> judge(unit.stream().filter(guest -> night.behind(guest.host())).toList()));
+        _ ->
+            WindowsCheck.isOpen(night, unit, sinceS, night.endS + WINDOW_S)
+                && judge(unit.stream().filter(guest -> night.behind(guest.host())).toList()));
   }
 
   private boolean judge(List<GuestHistory> members) {
@@ -146,8 +151,17 @@ final class Hindsight {
     return others.stream().mapToLong(Vm::memoryBytes).sum() + vm.memoryBytes() <= host.memoryBytes()
         && others.stream().mapToDouble(Vm::vcpus).sum() + vm.vcpus()
             <= host.cores() * limits.vcpusPerCore()
-        && (vm.spreadGroup().isEmpty()
-            || others.stream().noneMatch(other -> other.spreadGroup().equals(vm.spreadGroup())));
+        && host.labels().containsAll(vm.rules().needs())
+        && !hasMateNear(host, vm, residents)
+        && !hasMateNear(host, vm, placed);
+  }
+
+  private boolean hasMateNear(Host host, Vm vm, ListMultimap<String, Vm> byHost) {
+    return !vm.spreadGroup().isEmpty()
+        && byHost.keySet().stream()
+            .filter(other -> PlacementCheck.areNear(vm, host, night.host(other)))
+            .flatMap(other -> byHost.get(other).stream())
+            .anyMatch(other -> other.spreadGroup().equals(vm.spreadGroup()));
   }
 
   private boolean failed(Host host) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import waves.control.proto.Evacuate;
 import waves.lab.LabSettings;
 import waves.lab.cluster.RunFolder;
 import waves.world.World;
@@ -41,7 +42,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path folder = out == null ? Files.createTempDirectory("waves-demo") : out;
     var settings = new LabSettings(bundled(), folder, 1, 3, null, 0, null, null);
-    int status = LabCommand.runAndReport(settings, null, output);
+    int status = LabCommand.runAndReport(settings, Evacuate.getDefaultInstance(), null, output);
     System.err.println("The site, the logs and the records are in " + folder);
     return status;
   }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import waves.control.ledger.Inventories;
@@ -40,6 +41,8 @@ final class EvacuateCommand extends SteeringCommand {
       description = "Let a declared group cross in several commits, if it must.")
   boolean allowStaging;
 
+  @Mixin Like like;
+
   @Option(names = "--watch", description = "Then show the progress, as `status --watch` does.")
   boolean watch;
 
@@ -57,7 +60,11 @@ final class EvacuateCommand extends SteeringCommand {
   int run(ApiClient client) throws IOException, InterruptedException {
     var known = anyway ? null : new Ahead<>(() -> Knowledge.of(client));
     Site site = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
-    request.addAllRacks(racks).addAllHosts(hosts).setAllowStaging(allowStaging);
+    request
+        .mergeFrom(like.request(site))
+        .addAllRacks(racks)
+        .addAllHosts(hosts)
+        .setAllowStaging(allowStaging);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }

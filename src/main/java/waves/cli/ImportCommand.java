@@ -75,6 +75,9 @@ final class ImportCommand {
         description = "server group list --all-projects --long")
     @Nullable Path groups;
 
+    @Option(names = "--aggregates", paramLabel = "FILE", description = "aggregate list --long")
+    @Nullable Path aggregates;
+
     @Option(
         names = "--instance-storage",
         paramLabel = "shared|local",
@@ -88,7 +91,8 @@ final class ImportCommand {
     @Override
     public Integer call() throws IOException {
       Consumer<String> notes = options.spec.commandLine().getErr()::println;
-      return options.write(OpenStack.read(servers, flavors, hypervisors, groups, storage, notes));
+      return options.write(
+          OpenStack.read(servers, flavors, hypervisors, groups, aggregates, storage, notes));
     }
   }
 

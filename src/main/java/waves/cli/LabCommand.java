@@ -15,6 +15,7 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.proto.Evacuate;
 import waves.lab.Keeper;
 import waves.lab.Lab;
 import waves.lab.LabSettings;
@@ -54,6 +55,7 @@ final class LabCommand {
               paramLabel = "SECONDS",
               description = "The mean gap between drawn faults, or 0 for none. Default: 8.")
           @Nullable Double faultGapS,
+      @Mixin Like like,
       @Mixin Output output)
       throws IOException {
     if (faultGapS != null && (seed == null || !(faultGapS == 0 || faultGapS >= 0.1))) {
@@ -61,11 +63,13 @@ final class LabCommand {
     }
     Chaos chaos =
         seed == null ? null : new Chaos(seed, faultGapS == null ? DEFAULT_FAULT_GAP_S : faultGapS);
+    LabSettings settings = options.settings();
+    Evacuate request = like.request(settings.world().site());
     if (options.spanning == null) {
-      return runAndReport(options.settings(), chaos, output);
+      return runAndReport(settings, request, chaos, output);
     }
     try (var progress = new Progress()) {
-      Lab.run(options.settings(), chaos, watcher(progress));
+      Lab.run(settings, request, chaos, watcher(progress));
     }
     System.err.printf(
         "The night is over, and its promises are unknown until the records are together. Run"
@@ -144,12 +148,13 @@ final class LabCommand {
     return Exit.OK;
   }
 
-  static int runAndReport(LabSettings settings, @Nullable Chaos chaos, Output output)
+  static int runAndReport(
+      LabSettings settings, Evacuate request, @Nullable Chaos chaos, Output output)
       throws IOException {
     Night night;
     Summary summary;
     try (var progress = new Progress()) {
-      Lab.run(settings, chaos, watcher(progress));
+      Lab.run(settings, request, chaos, watcher(progress));
       progress.update(1, "auditing");
       night = Audit.read(settings.out());
       summary = Audit.judge(night);

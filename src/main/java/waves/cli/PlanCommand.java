@@ -3,6 +3,7 @@ package waves.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +14,15 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.PastMoves;
+import waves.report.AppWindows;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Preview;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -32,6 +36,7 @@ import waves.site.SiteReader;
 final class PlanCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
+  @Mixin Like like;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -45,9 +50,15 @@ final class PlanCommand implements Callable<Integer> {
   boolean allowStaging;
 
   @Option(
+      names = "--start",
+      paramLabel = "WHEN",
+      description = "When it would begin: " + When.FORMS)
+  @Nullable String start;
+
+  @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Also write the plan there, as report.html and report.csv.")
+      description = "Also write the plan there, as report.html, report.csv and apps.csv.")
   @Nullable Path outDir;
 
   @Override
@@ -55,15 +66,22 @@ final class PlanCommand implements Callable<Integer> {
     var known = cluster.file == null ? null : new Ahead<>(this::ask);
     Site read = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
     Site site = allowStaging ? read.withStaging() : read;
+    long nowEpochMs = System.currentTimeMillis();
+    Evacuate.Builder request = like.request(site).toBuilder();
+    if (start != null) {
+      request.setStartEpochMs(When.epochMs(start));
+    }
     Assessment plan =
         known == null
             ? Assessment.of(
-                Backlog.of(site, System.currentTimeMillis()),
+                Preview.like(
+                    Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs())),
+                    request.build()),
                 Map.of(),
                 Map.of(),
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
-            : known.get().appliedTo(site).ofHall();
+            : known.get().appliedTo(site).ofHall(request.build());
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.pretty(plan));
@@ -72,7 +90,8 @@ final class PlanCommand implements Callable<Integer> {
     }
     out.flush();
     if (outDir != null) {
-      Path page = ReportFiles.write(PlanReport.of(plan, System.currentTimeMillis()), outDir);
+      Path page = ReportFiles.write(PlanReport.of(plan, nowEpochMs), outDir);
+      AppWindows.write(plan, ZoneId.systemDefault(), outDir);
       System.err.println("The report is " + page);
     }
     return plan.fits() ? Exit.OK : Exit.DOES_NOT_FIT;

@@ -19,6 +19,7 @@ import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceFiles;
+import waves.control.proto.Evacuate;
 import waves.report.ReportFiles;
 import waves.simulation.Order;
 import waves.simulation.Parts;
@@ -29,6 +30,7 @@ import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Site;
 import waves.site.Times;
+import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.FaultDraw;
 import waves.world.World;
@@ -45,6 +47,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin RoundTrip roundTrip;
   @Mixin FlowSampling flowSampling;
+  @Mixin Like like;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -112,11 +115,15 @@ final class SimulateCommand implements Callable<Integer> {
     }
     var setup = new Setup(seed, schedulers, shrink, scale, parts()).apart(roundTrip.seconds());
     World world = flowSampling.appliedTo(world());
+    Evacuate options = like.request(world.site());
+    if (like.file != null && !(policy.equals("waves") && order == Order.GRAPH)) {
+      throw new BadInput("--like gives the order, so it goes with no other --policy or --order");
+    }
     requireOwnFolder();
     Summary summary;
     Path page;
     try (var record = new SimulationRecord(world, outDir)) {
-      List<Event> evidence = simulate(world, setup, record);
+      List<Event> evidence = simulate(world, setup, options, record);
       record.write(evidence);
       var night = new Night(world, List.of(evidence));
       summary = Audit.judge(night);
@@ -151,8 +158,13 @@ final class SimulateCommand implements Callable<Integer> {
       faults.addAll(FaultDraw.draw(world.site(), seed, troubleS(world), faultGapS));
       world = world.withFaults(faults);
     }
-    Evacuation evacuation = world.site().evacuation().countedFrom(System.currentTimeMillis());
-    Site site = world.site().withEvacuation(evacuation);
+    long nowMs = System.currentTimeMillis();
+    Evacuation evacuation = world.site().evacuation().countedFrom(nowMs);
+    List<Vm> vms =
+        world.site().vms().stream()
+            .map(vm -> vm.withRules(vm.rules().countedFrom(nowMs, 1)))
+            .toList();
+    Site site = world.site().withEvacuation(evacuation).withVms(vms);
     return world.withSite(allowStaging || !policy.equals("waves") ? site.withStaging() : site);
   }
 
@@ -173,7 +185,7 @@ final class SimulateCommand implements Callable<Integer> {
     ReportFiles.delete(outDir);
   }
 
-  private List<Event> simulate(World world, Setup setup, SimulationRecord record)
+  private List<Event> simulate(World world, Setup setup, Evacuate options, SimulationRecord record)
       throws IOException {
     int vms = world.site().moving().size();
     try (Writer schedule = Files.newBufferedWriter(outDir.resolve(SCHEDULE));
@@ -182,12 +194,15 @@ final class SimulateCommand implements Callable<Integer> {
       if (faultGapS != null) {
         simulation.troubleNetwork(troubleS(world), 3 * faultGapS);
       }
-      return simulation.run((nightS, left) -> {
-        record.follow(simulation.evidence());
-        progress.update(
-            1 - (double) left / vms,
-            () -> "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS)));
-      });
+      return simulation.run(
+          options,
+          (nightS, left) -> {
+            record.follow(simulation.evidence());
+            progress.update(
+                1 - (double) left / vms,
+                () ->
+                    "%d of %d VMs moved after %s".formatted(vms - left, vms, Times.words(nightS)));
+          });
     }
   }
 }

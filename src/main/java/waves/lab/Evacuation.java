@@ -60,11 +60,11 @@ final class Evacuation {
     site = world.site();
   }
 
-  void run() throws IOException, InterruptedException {
+  void run(Evacuate options) throws IOException, InterruptedException {
     observer.declareRun(shrink);
     try (Client client = observer.client(REQUEST_PATIENCE);
         ApiClient api = cluster.client(READ_PATIENCE)) {
-      evacuate(client);
+      evacuate(client, options);
       if (chaos != null) {
         startChurn(chaos.seed());
       }
@@ -75,8 +75,8 @@ final class Evacuation {
     }
   }
 
-  private void evacuate(Client client) throws IOException {
-    var request = Evacuate.newBuilder().setInventory(Inventories.encode(site)).setAnyway(true);
+  private void evacuate(Client client, Evacuate options) throws IOException {
+    var request = options.toBuilder().setInventory(Inventories.encode(site)).setAnyway(true);
     Client.Answer answer = client.request(Command.newBuilder().setEvacuate(request));
     if (!answer.ack().accepted()) {
       throw new BadInput("the evacuation was refused: " + answer.ack().message());
@@ -112,6 +112,7 @@ final class Evacuation {
   private void watch(ApiClient api, Injector faults) throws IOException, InterruptedException {
     double unblockedS = nowS();
     double advancedS = nowS();
+    double lastOpeningS = site.lastOpeningS(Math.round(zeroS * 1000));
     int moved = 0;
     while (true) {
       cluster.check();
@@ -133,7 +134,7 @@ final class Evacuation {
       if (disturbed || status == null || !blockedForGood(status)) {
         unblockedS = nowS();
       }
-      advancedS = disturbed ? nowS() : advancedS;
+      advancedS = disturbed || nowS() - zeroS < lastOpeningS ? nowS() : advancedS;
       if (nowS() - unblockedS > BLOCKED_S) {
         return;
       }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.Evacuate;
 import waves.lab.LabSettings.Chaos;
 import waves.lab.cluster.Cluster;
 import waves.lab.cluster.LabPlan;
@@ -25,7 +26,8 @@ public final class Lab {
   private Lab() {}
 
   /** Starts every process, empties the hall under its faults, and stops everything. */
-  public static void run(LabSettings settings, @Nullable Chaos chaos, Watcher watcher)
+  public static void run(
+      LabSettings settings, Evacuate options, @Nullable Chaos chaos, Watcher watcher)
       throws IOException {
     LabPlan plan = settings.plan(chaos);
     if (!plan.world().faults().isEmpty() && plan.layout().schedulersHere().isEmpty()) {
@@ -43,7 +45,7 @@ public final class Lab {
           cluster.awaitReady();
           watcher.note("Ready after %.0f s.".formatted(nowS() - startedS));
           try (var observer = new Observer(cluster)) {
-            new Evacuation(cluster, observer, watcher, settings.shrink(), chaos).run();
+            new Evacuation(cluster, observer, watcher, settings.shrink(), chaos).run(options);
           }
         });
   }

@@ -53,6 +53,10 @@ final class Advice {
     if (strict > 0) {
       binds.add("guests: %s held back by a pause limit that cannot be kept".formatted(vms(strict)));
     }
+    int late = blocked(Cause.WINDOW).size();
+    if (late > 0) {
+      binds.add("windows: those of %s cannot be kept".formatted(vms(late)));
+    }
     for (Unit unit : splitTooLong()) {
       binds.add(
           "group %s: it starts split, and stays so for %s, past the max_split_s of %.0f"
@@ -67,6 +71,10 @@ final class Advice {
           shut().isEmpty()
               ? "the links: they are down, or tenants leave no room on them"
               : "the links: those with room have a budget of 0");
+    } else if (!forecast.bounds().isEmpty()
+        && forecast.bounds().getFirst().kind() == Forecast.Kind.WINDOW) {
+      Bound bound = forecast.bounds().getFirst();
+      binds.add("%s: it opens after %s".formatted(subject(bound), Times.words(bound.timeS())));
     } else if (!forecast.bounds().isEmpty()) {
       Bound bound = forecast.bounds().getFirst();
       binds.add(
@@ -96,6 +104,12 @@ final class Advice {
       remedies.add(
           "raise max_split_s to %.0f, or make %s whole beforehand, or give the rest of it a faster path"
               .formatted(Math.ceil(split.getFirst().endS()), "group " + split.getFirst().name()));
+    }
+    int late = blocked(Cause.WINDOW).size();
+    if (late > 0) {
+      remedies.add(
+          "widen the windows of %s, or those of others that must move in them"
+              .formatted(vms(late)));
     }
     int stuck = blocked(Cause.CANNOT_MOVE_LIVE).size();
     if (stuck > 0) {
@@ -149,6 +163,12 @@ final class Advice {
           .map(host -> requireNonNull(plan.backlog().impediments().closing(host.name())).words())
           .limit(MOST_GUESTS_NAMED)
           .forEach(remedies::add);
+      String needs =
+          homeless.stream()
+              .flatMap(vm -> vm.rules().needs().stream())
+              .distinct()
+              .limit(MOST_GUESTS_NAMED)
+              .collect(Collectors.joining(" "));
       List<String> cordoned =
           plan.backlog().cordoned().stream()
               .filter(host -> host.hall().equals(site.evacuation().to()))
@@ -163,10 +183,11 @@ final class Advice {
                     Shell.command("waves cordon --undo", cordoned.getFirst())));
       }
       remedies.add(
-          "%sadd hosts to %s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
+          "%sadd hosts to %s%s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
               .formatted(
                   cordoned.isEmpty() ? "" : "or ",
                   site.evacuation().to(),
+                  needs.isEmpty() ? "" : ", with the labels " + needs + ",",
                   Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),
                   Math.ceil(
@@ -209,6 +230,7 @@ final class Advice {
       case RACK, HOST ->
           "give %s %.1f Gbps for migration, or spare it %,.0f GiB"
               .formatted(subject(bound), gbps, excessGib);
+      case WINDOW -> "open %s sooner".formatted(subject(bound));
       case GUEST -> "let %s move at %.1f Gbps".formatted(bound.name(), gbps);
     };
   }
@@ -247,6 +269,7 @@ final class Advice {
       case LINKS -> "the links";
       case RACK -> "rack " + bound.name();
       case HOST -> "host " + bound.name();
+      case WINDOW -> "the window of " + bound.name();
       case GUEST -> "guest " + bound.name();
     };
   }

@@ -57,7 +57,8 @@ public record Assessment(
     @JsonIgnore Basis basis) {
 
   /** What a report needs besides: the site as it was planned, and its links through the night. */
-  public record Basis(Site site, LinkForecast links) {}
+  public record Basis(
+      Site site, LinkForecast links, long beginsEpochMs, long acknowledgedEpochMs) {}
 
   /**
    * VMs that move together.
@@ -146,7 +147,11 @@ public record Assessment(
         plan.units().stream().filter(Unit::throttled).map(Unit::name).toList(),
         groups(plan),
         plan.waves().stream().map(wave -> view(wave, ranged)).toList(),
-        new Basis(backlog.site(), new LinkForecast(trunk, forecast.spells())));
+        new Basis(
+            backlog.site(),
+            new LinkForecast(trunk, forecast.spells()),
+            backlog.beginsEpochMs(),
+            backlog.controls().acknowledgedEpochMs()));
   }
 
   private static @Nullable Double rounded(double seconds) {

@@ -37,6 +37,15 @@ public record Backlog(
     return new Backlog(site, goals, inFlight, controls, epochMs, known);
   }
 
+  public Backlog withGoals(Map<String, Goal> others) {
+    return new Backlog(site, others, inFlight, controls, epochMs, impediments);
+  }
+
+  /** What a plan's times count from. */
+  public long beginsEpochMs() {
+    return Math.max(epochMs, controls.startEpochMs());
+  }
+
   /** With these hosts at the rates that they have been found to carry. */
   public Backlog slowedTo(Map<String, Double> bytesPerSByHost) {
     if (bytesPerSByHost.isEmpty()) {
@@ -71,6 +80,11 @@ public record Backlog(
 
   /** A site's whole evacuation, as if acknowledged at the given time. */
   public static Backlog of(Site site, long epochMs) {
+    return of(site, epochMs, epochMs);
+  }
+
+  /** The same where it begins later. */
+  public static Backlog of(Site site, long acknowledgedEpochMs, long epochMs) {
     Set<String> leaving =
         site.hosts().stream()
             .filter(host -> host.hall().equals(site.evacuation().from()))
@@ -81,7 +95,9 @@ public record Backlog(
         .filter(vm -> leaving.contains(vm.host()))
         .forEach(vm -> goals.put(vm.name(), new Goal(site.evacuation().to(), vm.host(), 0)));
     long deadline = site.evacuation().deadlineEpochMs(epochMs);
-    Controls controls = new Controls(false, 0, deadline, Map.of(), Set.of(), Set.of());
+    Controls controls =
+        new Controls(
+            false, 0, deadline, Map.of(), Set.of(), Set.of(), Set.of(), false, acknowledgedEpochMs);
     return new Backlog(site, goals, Map.of(), controls, epochMs);
   }
 }

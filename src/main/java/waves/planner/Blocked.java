@@ -20,6 +20,8 @@ public record Blocked(String vm, Cause cause, @JsonIgnore Obstacle obstacle) {
     /** No switchover keeps its pause limit, or that of another VM of its declared group. */
     PAUSE_TOO_SHORT,
     /** Its hypervisor will not move it live, or another VM of its declared group. */
-    CANNOT_MOVE_LIVE
+    CANNOT_MOVE_LIVE,
+    /** It cannot switch over within its window, or within that of its declared group. */
+    WINDOW
   }
 }

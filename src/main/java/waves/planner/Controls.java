@@ -15,6 +15,7 @@ import waves.site.Site;
  * @param off hosts that were declared off, which take none either
  * @param stagingGroups declared groups that may be staged though the site does not allow it
  * @param stagingAll so may all the others
+ * @param acknowledgedEpochMs what windows in seconds count from, or 0 before an evacuation
  */
 public record Controls(
     boolean paused,
@@ -24,7 +25,8 @@ public record Controls(
     Set<String> cordoned,
     Set<String> stagingGroups,
     Set<String> off,
-    boolean stagingAll) {
+    boolean stagingAll,
+    long acknowledgedEpochMs) {
 
   public static final Controls NONE = new Controls(false, 0, 0, Map.of(), Set.of(), Set.of());
 
@@ -36,12 +38,29 @@ public record Controls(
       Map<String, Double> budgets,
       Set<String> cordoned,
       Set<String> stagingGroups) {
-    this(paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, Set.of(), false);
+    this(
+        paused,
+        startEpochMs,
+        deadlineEpochMs,
+        budgets,
+        cordoned,
+        stagingGroups,
+        Set.of(),
+        false,
+        0);
   }
 
   public Controls withOff(Set<String> hosts) {
     return new Controls(
-        paused, startEpochMs, deadlineEpochMs, budgets, cordoned, stagingGroups, hosts, stagingAll);
+        paused,
+        startEpochMs,
+        deadlineEpochMs,
+        budgets,
+        cordoned,
+        stagingGroups,
+        hosts,
+        stagingAll,
+        acknowledgedEpochMs);
   }
 
   public boolean takesVms(String host) {

@@ -1,5 +1,7 @@
 package waves.planner;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.site.Constraint.Placed;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -33,9 +36,11 @@ public final class Destinations {
   Destinations(Backlog backlog, Map<String, String> planned) {
     this.backlog = backlog;
     Site site = backlog.site();
+    Map<String, ListMultimap<String, Placed>> racks = new HashMap<>();
     for (Host host : site.hosts()) {
+      var rack = racks.computeIfAbsent(host.rackKey(), _ -> ArrayListMultimap.create());
       boolean open = backlog.takesVms(host.name());
-      HostCapacity capacity = new HostCapacity(host, site.limits().vcpusPerCore(), open);
+      HostCapacity capacity = new HostCapacity(host, site.limits().vcpusPerCore(), open, rack);
       capacities.put(host.name(), capacity);
       if (open) {
         halls.computeIfAbsent(host.hall(), _ -> new ArrayList<>()).add(capacity);
@@ -74,7 +79,12 @@ public final class Destinations {
     }
     drop(mover);
     List<Vm> displaced = new ArrayList<>();
-    while (capacity.lack(mover, null, null) > 0 && !capacity.planned.isEmpty()) {
+    for (Vm rival : capacity.rivals(mover)) {
+      if (!isPinned(rival) && !rival.equals(mover) && drop(rival) != null) {
+        displaced.add(rival);
+      }
+    }
+    while (!capacity.hasRoom(mover) && !capacity.planned.isEmpty()) {
       Vm other =
           capacity.planned.stream()
               .min(
@@ -112,8 +122,8 @@ public final class Destinations {
         choices(mover).stream()
             .filter(capacity -> capacity.fits(mover) && usable.test(capacity.host))
             .min(
-                Comparator.comparingDouble(
-                    capacity -> slowness(capacity) + capacity.fillWith(mover)))
+                Comparator.comparingDouble(capacity ->
+                    slowness(capacity) + capacity.fillWith(mover) + capacity.crowding(mover)))
             .orElse(null);
     if (found == null) {
       BiPredicate<Vm, Host> suits = (other, host) -> !other.equals(mover) || usable.test(host);
@@ -124,6 +134,13 @@ public final class Destinations {
       plan(mover, kept);
     }
     return found == null ? null : found.host;
+  }
+
+  /** Whether the VM is booked on the host that it prefers. */
+  public boolean isAsPreferred(String vm) {
+    Goal goal = backlog.goals().get(vm);
+    Host host = hostOf(vm);
+    return goal != null && host != null && host.name().equals(goal.home());
   }
 
   /** The open hosts of the hall that a VM is due in. */

@@ -33,7 +33,7 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
   /** From the start; infinite where there is none. */
   static double deadlineS(Backlog backlog) {
     long deadlineEpochMs = backlog.controls().deadlineEpochMs();
-    long startEpochMs = Math.max(backlog.epochMs(), backlog.controls().startEpochMs());
+    long startEpochMs = backlog.beginsEpochMs();
     return deadlineEpochMs == 0 ? Double.POSITIVE_INFINITY : (deadlineEpochMs - startEpochMs) / 1e3;
   }
 }

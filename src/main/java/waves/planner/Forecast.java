@@ -38,6 +38,8 @@ public record Forecast(
     LINKS,
     RACK,
     HOST,
-    GUEST
+    GUEST,
+    /** The last to open. */
+    WINDOW
   }
 }

@@ -1,14 +1,19 @@
 package waves.planner;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
 import waves.site.Limits;
+import waves.site.SwitchWindow;
 import waves.site.Vm;
 
 /** A {@link Unit} while it is being planned. Each step of the planner fills in its own fields. */
@@ -50,6 +55,9 @@ final class Job {
     }
   }
 
+  /** The share by which a copy may outlast its prediction. */
+  private static final double COPY_DOUBT = 0.5;
+
   private record Key(String group, String hall) {}
 
   final String name;
@@ -61,6 +69,15 @@ final class Job {
 
   boolean inFlight;
   int priority;
+  SwitchWindow window = SwitchWindow.ALWAYS;
+
+  /** Its window's first and last moments for a stop, on the plan's clock. */
+  double opensS = Double.NEGATIVE_INFINITY;
+
+  double closesS = Double.POSITIVE_INFINITY;
+
+  /** Its {@link #obstacle} is its window. */
+  boolean late;
 
   // Predict. Bytes and rates are on the wire, but for the memory that those bytes carry.
   double bytes;
@@ -117,6 +134,16 @@ final class Job {
       job.priority = Math.max(job.priority, goal.priority());
     }
     groups.forEach((key, job) -> job.split = present.contains(key));
+    var timed =
+        Multimaps.index(Iterables.filter(vms, vm -> vm.rules().hasWindow()), Vm::affinityGroup);
+    for (Job job : timed.isEmpty() ? List.<Job>of() : jobs) {
+      job.window =
+          SwitchWindow.of(
+              job.declared ? timed.get(job.name) : job.vms(),
+              backlog.controls().acknowledgedEpochMs());
+      job.opensS = job.window.opensInS(backlog.beginsEpochMs());
+      job.closesS = job.window.closesInS(backlog.beginsEpochMs());
+    }
     return jobs;
   }
 
@@ -131,6 +158,8 @@ final class Job {
     copy.split = split;
     copy.inFlight = inFlight;
     copy.priority = priority;
+    copy.opensS = opensS;
+    copy.closesS = closesS;
     for (PlannedMove move : moves) {
       var same = new PlannedMove(move.vm, move.from, move.goal, move.node);
       same.to = move.to;
@@ -140,13 +169,39 @@ final class Job {
     return copy;
   }
 
+  /** When a published plan has its last VM switch over. */
+  OptionalDouble publishedS() {
+    return moves.stream()
+        .map(move -> move.goal.publishedS())
+        .filter(Objects::nonNull)
+        .mapToDouble(Double::doubleValue)
+        .max();
+  }
+
   /** Whether it goes ahead of the order that traffic would give it. */
   boolean urgent() {
     return split || inFlight || priority > 0;
   }
 
+  /**
+   * When it may begin to copy, so as to be ready once its window opens. Where that is brief beside
+   * the copy, it had better be early and wait. A staged group's first commit comes soon.
+   */
+  double releaseS() {
+    double spareS = Math.max(0, COPY_DOUBT * timeS - Math.max(0, closesS - opensS) / 2);
+    return Double.isInfinite(opensS) || staged ? opensS : opensS - timeS - spareS;
+  }
+
+  /** How long its window must stay open, as it has been rehearsed. */
+  double latestS() {
+    return staged && !split ? Math.max(endS, startS + WindowMisses.STAGED_TIMES * timeS) : endS;
+  }
+
   /** What its {@link #obstacle} is, if it has one. */
   Blocked.Cause cause() {
+    if (late) {
+      return Blocked.Cause.WINDOW;
+    }
     return moves.stream().allMatch(move -> PauseBudget.canKeep(move.vm.maxDowntimeS()))
         ? Blocked.Cause.WRITES_TOO_FAST
         : Blocked.Cause.PAUSE_TOO_SHORT;

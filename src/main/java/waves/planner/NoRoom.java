@@ -1,8 +1,11 @@
 package waves.planner;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import waves.site.Constraint;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Units;
@@ -10,8 +13,15 @@ import waves.site.Vm;
 
 /** Says why a job has no destination. */
 final class NoRoom {
-  /** How many hosts could hold a shape when empty, and how many have none of its spread group. */
-  private record Hosts(long largeEnough, long apart) {}
+  /**
+   * What the hall's hosts are to one shape.
+   *
+   * @param suitable those that no constraint bars while they are empty
+   * @param largeEnough those of them that could then hold it
+   * @param apart the hosts, or racks, among them that have none of its spread group
+   * @param inTheWay the constraints that bar those with room, if all of those are barred
+   */
+  private record Hosts(long suitable, long largeEnough, long apart, List<Constraint> inTheWay) {}
 
   private final Map<Map.Entry<String, Shape>, Hosts> byShape = new HashMap<>();
   private final Backlog backlog;
@@ -55,29 +65,55 @@ final class NoRoom {
     }
     Hosts hosts =
         byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(capacities, misfit));
+    String needs = String.join(" ", misfit.rules().needs());
+    String where = needs.isEmpty() ? hall : hall + " with the labels " + needs;
+    if (hosts.suitable == 0) {
+      return "%s needs the labels %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"
+          .formatted(who, needs, hall);
+    }
     if (hosts.largeEnough == 0) {
       return "%s needs %s, more than any host in %s has; add a larger host, or shrink the VM"
-          .formatted(who, size, hall);
+          .formatted(who, size, where);
     }
     if (!misfit.spreadGroup().isEmpty() && spreadMembers(job, misfit) > hosts.apart) {
-      return "%s has no host left in %s apart from spread group %s; add a host, or split that group"
-          .formatted(who, hall, misfit.spreadGroup());
+      return "%s has no %s left in %s apart from spread group %s; add a %2$s, or split that group"
+          .formatted(
+              who, misfit.rules().spreadByRack() ? "rack" : "host", where, misfit.spreadGroup());
+    }
+    if (!hosts.inTheWay.isEmpty()) {
+      return "%s is kept off every host with room in %s by %s; add hosts, or loosen that rule"
+          .formatted(
+              who,
+              hall,
+              hosts.inTheWay.stream().map(rule -> rule.words(misfit)).collect(joining(" or ")));
     }
     return job.declared
         ? "%s has no room left for all of group %s; add hosts there, or free some"
-            .formatted(hall, job.name)
-        : "%s has no room left for its %s; add hosts there, or free some".formatted(hall, size);
+            .formatted(where, job.name)
+        : "%s has no room left for its %s; add hosts there, or free some".formatted(where, size);
   }
 
   private boolean couldHold(Host host, Vm vm) {
     return host.memoryBytes() >= vm.memoryBytes()
+        && Constraint.broken(vm, host, List.of()) == null
         && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
   }
 
   private Hosts count(List<HostCapacity> capacities, Vm vm) {
+    List<HostCapacity> roomy = capacities.stream().filter(host -> host.hasRoom(vm)).toList();
+    boolean allBarred = roomy.stream().noneMatch(capacity -> capacity.fits(vm));
     return new Hosts(
+        capacities.stream().filter(capacity -> capacity.suits(vm)).count(),
         capacities.stream().filter(capacity -> couldHold(capacity.host, vm)).count(),
-        capacities.stream().filter(capacity -> !capacity.clashes(vm)).count());
+        capacities.stream()
+            .filter(capacity -> capacity.broken(vm) == null)
+            .map(free -> vm.rules().spreadByRack() ? free.host.rack() : free.host.name())
+            .distinct()
+            .count(),
+        Constraint.HARD.stream()
+            .filter(
+                rule -> allBarred && roomy.stream().anyMatch(host -> rule.equals(host.broken(vm))))
+            .toList());
   }
 
   private static long spreadMembers(Job job, Vm vm) {

@@ -1,9 +1,11 @@
 package waves.planner;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import waves.planner.Job.PlannedMove;
 import waves.planner.graph.Arrangement;
 import waves.planner.graph.Clustering;
@@ -17,6 +19,9 @@ import waves.planner.graph.Partition;
 final class Ordering {
   /** A cluster holds at most the bytes of this many average VMs. */
   private static final int CLUSTER_VMS = 100;
+
+  /** A job is planned to end this share of its window before that closes. */
+  private static final double WINDOW_IN_HAND = 0.3;
 
   private static final Comparator<Job> MOST_URGENT_FIRST =
       Comparator.<Job, Boolean>comparing(job -> !job.split)
@@ -56,17 +61,77 @@ final class Ordering {
     for (int i = 0; i < order.size(); i++) {
       order.get(i).cluster = clusters.count() + i;
     }
+    List<Job> arranged = new ArrayList<>();
     for (int node : Arrangement.of(graph)) {
       Job job = free.get(node);
       job.cluster = clusters.of(node);
-      order.add(job);
+      arranged.add(job);
     }
+    order.addAll(asPublished(arranged));
+    return withEnds(withinWindows(withEnds(order, roomBytesPerS), roomBytesPerS), roomBytesPerS);
+  }
+
+  private static List<Job> withEnds(List<Job> order, double roomBytesPerS) {
     double sent = 0;
     for (Job job : order) {
       sent += job.bytes;
       job.endS = sent / roomBytesPerS;
     }
     return order;
+  }
+
+  /** A job that the published plan lacks follows the one that it follows in the arrangement. */
+  private static List<Job> asPublished(List<Job> arranged) {
+    double atS = Double.POSITIVE_INFINITY;
+    for (Job job : arranged.reversed()) {
+      atS = job.publishedS().orElse(atS);
+    }
+    for (Job job : arranged) {
+      atS = job.publishedS().orElse(atS);
+      job.endS = atS;
+    }
+    return arranged.stream().sorted(Comparator.comparingDouble(job -> job.endS)).toList();
+  }
+
+  /**
+   * The nearest order that keeps the windows. It is laid from the end of the night: each place goes
+   * to the latest job that may end so late, or else to the one whose window closes last.
+   */
+  private static List<Job> withinWindows(List<Job> byEnd, double roomBytesPerS) {
+    var waiting =
+        new ArrayDeque<>(
+            byEnd.stream().sorted(Comparator.comparingDouble(job -> -aimS(job))).toList());
+    var allowed =
+        new PriorityQueue<Job>(
+            Comparator.<Job>comparingDouble(job -> Math.max(job.endS, job.opensS))
+                .thenComparingDouble(job -> job.endS)
+                .reversed());
+    List<Job> laid = new ArrayList<>();
+    double atS = byEnd.isEmpty() ? 0 : byEnd.getLast().endS;
+    while (laid.size() < byEnd.size()) {
+      double latestS = allowed.isEmpty() ? Math.min(atS, aimS(waiting.element())) : atS;
+      while (!waiting.isEmpty() && aimS(waiting.element()) >= latestS) {
+        allowed.add(waiting.remove());
+      }
+      laid.add(allowed.remove());
+      atS -= laid.getLast().bytes / roomBytesPerS;
+    }
+    return new ArrayList<>(laid.reversed());
+  }
+
+  /** The latest end that leaves a part of its window in hand. */
+  private static double aimS(Job job) {
+    return Double.isInfinite(job.closesS)
+        ? job.closesS
+        : job.closesS - WINDOW_IN_HAND * Math.max(0, job.closesS - Math.max(0, job.opensS));
+  }
+
+  static List<Job> earliestCloseFirst(List<Job> jobs) {
+    return jobs.stream()
+        .sorted(
+            Comparator.<Job, Boolean>comparing(job -> !job.split)
+                .thenComparingDouble(job -> job.closesS))
+        .toList();
   }
 
   static List<Job> sortedByStart(List<Job> jobs) {

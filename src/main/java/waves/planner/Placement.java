@@ -21,10 +21,11 @@ import waves.site.Host;
 import waves.site.Vm;
 
 /**
- * The place step, for one hall. The hardest VMs choose first, each among a few hosts that fit it,
- * by how fast the host is, how busy it and its rack are, and how full it is. Where racks are thin,
- * it first looks in the one that the {@link RackBalancer} gave it. Hosts so fill evenly, {@link
- * Repacker} finds room for the last few, and {@link SlowHosts} has the last word.
+ * The place step, for one hall. VMs get the hosts that they prefer. Then the hardest choose first,
+ * each among a few hosts that fit it, by how fast the host is, how busy it and its rack are, and
+ * how full it is. Where racks are thin, it first looks in the one that the {@link RackBalancer}
+ * gave it. Hosts so fill evenly, {@link Repacker} finds room for the last few, and {@link
+ * SlowHosts} has the last word.
  */
 final class Placement {
   private static final int CANDIDATES = 12;
@@ -34,13 +35,16 @@ final class Placement {
 
   private static final double GOOD_COST = 1.5;
 
+  /** All hosts are looked at while the best so far holds a VM of the same soft group. */
+  private static final double CROWDED_COST = 50;
+
   /** A busy writer wants a host with this much more than the rate at which it just converges. */
   private static final double RATE_MARGIN = 2;
 
   private static final long LEAST_TRIALS = 20_000_000;
   private static final long TRIALS_PER_VM = 4_000;
 
-  private record Item(Job job, PlannedMove move, boolean choosy, double size) {}
+  private record Item(Job job, PlannedMove move, long options, boolean choosy, double size) {}
 
   private final Destinations book;
   private final List<HostCapacity> hall;
@@ -134,12 +138,7 @@ final class Placement {
     for (Job job : deserving) {
       if (job.obstacle == null && earlier.containsKey(job.moves.getFirst().vm.name())) {
         kept.add(job);
-        for (PlannedMove move : waiting(job)) {
-          HostCapacity capacity = book.capacity(earlier.getOrDefault(move.vm.name(), ""));
-          if (capacity != null && capacity.fits(move.vm)) {
-            book.plan(move.vm, capacity);
-          }
-        }
+        waiting(job).forEach(move -> bookOn(move, earlier.getOrDefault(move.vm.name(), "")));
       }
     }
     Map<Job, Vm> homeless = new LinkedHashMap<>();
@@ -167,10 +166,12 @@ final class Placement {
         homeless.put(job, job.moves.getFirst().vm);
       }
     }
+    taken.forEach(job -> waiting(job).forEach(move -> bookOn(move, move.goal.home())));
     List<List<PlannedMove>> byEnd =
         jobs.stream()
             .filter(job -> byRacks && !homeless.containsKey(job))
-            .map(this::waiting)
+            .map(this::unbooked)
+            .filter(moves -> !moves.isEmpty())
             .toList();
     var racks = new RackBalancer(hall, byEnd, rackBytesPerS, jobs.getLast().endS);
     allotted = !racks.isEmpty();
@@ -216,9 +217,15 @@ final class Placement {
     jobs.forEach(
         job -> job.moves.forEach(move -> spread.merge(move.vm.spreadGroup(), 1, Integer::sum)));
     spread.remove("");
+    long racks = hall.stream().map(capacity -> capacity.host.rack()).distinct().count();
+    Map<List<String>, Long> suitable = new HashMap<>();
     List<Item> items = new ArrayList<>();
     for (Job job : jobs) {
-      for (PlannedMove move : waiting(job)) {
+      for (PlannedMove move : unbooked(job)) {
+        long options =
+            suitable.computeIfAbsent(
+                move.vm.rules().needs(),
+                _ -> hall.stream().filter(capacity -> capacity.suits(move.vm)).count());
         double wanted = Math.min(RATE_MARGIN * move.leastBytesPerS, move.topBytesPerS);
         boolean needsSpeed = wanted > rates.getMin();
         if (needsSpeed) {
@@ -227,15 +234,16 @@ final class Placement {
         boolean choosy =
             needsSpeed
                 || job.split
-                || 2 * spread.getOrDefault(move.vm.spreadGroup(), 0) > hall.size();
+                || 2L * spread.getOrDefault(move.vm.spreadGroup(), 0)
+                    > (move.vm.rules().spreadByRack() ? racks : options);
         double size = Math.max(move.vm.memoryBytes() / bytes, move.vm.vcpus() / vcpus);
-        items.add(new Item(job, move, choosy, size));
+        items.add(new Item(job, move, options, choosy, size));
       }
     }
-    items.sort((one, other) ->
-        one.choosy != other.choosy
-            ? Boolean.compare(other.choosy, one.choosy)
-            : Double.compare(other.size, one.size));
+    items.sort(
+        Comparator.comparingLong(Item::options)
+            .thenComparing(item -> !item.choosy)
+            .thenComparingDouble(item -> -item.size));
     return items;
   }
 
@@ -243,13 +251,11 @@ final class Placement {
     if (misfits.contains(Shape.of(move.vm))) {
       return false;
     }
-    HostCapacity capacity = book.capacity(move.goal.home());
-    if (capacity == null
-        || !capacity.host.hall().equals(move.goal.hall())
-        || !capacity.fits(move.vm)) {
-      capacity = choose(move, racks.hostsFor(move), racks.nightS);
+    if (bookOn(move, move.goal.home())) {
+      return true;
     }
-    if (capacity == null) {
+    HostCapacity capacity = choose(move, racks.hostsFor(move), racks.nightS);
+    if (capacity == null || capacity.crowding(move.vm) > 0) {
       capacity = choose(move, hall, racks.nightS);
     }
     if (capacity == null && mayRepack) {
@@ -267,20 +273,36 @@ final class Placement {
     return true;
   }
 
+  private boolean bookOn(PlannedMove move, String host) {
+    HostCapacity capacity = book.capacity(host);
+    if (capacity == null
+        || !capacity.host.hall().equals(move.goal.hall())
+        || !capacity.fits(move.vm)) {
+      return false;
+    }
+    book.plan(move.vm, capacity);
+    arrivals.add(capacity, move);
+    return true;
+  }
+
   private @Nullable HostCapacity choose(PlannedMove move, List<HostCapacity> hosts, double nightS) {
     double wanted = wantedBytesPerS.getOrDefault(move.vm.name(), 0.0);
     HostCapacity best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     int found = 0;
     for (int tried = 0; tried < hosts.size(); tried++) {
-      if (found >= (bestCost < GOOD_COST ? CANDIDATES : MOST_CANDIDATES)) {
+      boolean crowded = best != null && bestCost >= CROWDED_COST && best.crowding(move.vm) > 0;
+      if (!crowded && found >= (bestCost < GOOD_COST ? CANDIDATES : MOST_CANDIDATES)) {
         break;
       }
       cursor = (cursor + 1) % hosts.size();
       HostCapacity capacity = hosts.get(cursor);
       if (capacity.fits(move.vm) && capacity.host.migrationBytesPerS() >= wanted) {
         found++;
-        double cost = arrivals.cost(capacity, move, nightS) + capacity.fillWith(move.vm);
+        double cost =
+            arrivals.cost(capacity, move, nightS)
+                + capacity.fillWith(move.vm)
+                + GOOD_COST * capacity.crowding(move.vm);
         if (cost < bestCost) {
           best = capacity;
           bestCost = cost;
@@ -298,6 +320,10 @@ final class Placement {
     return job.inFlight
         ? job.moves.stream().filter(move -> !book.isPinned(move.vm)).toList()
         : job.moves;
+  }
+
+  private List<PlannedMove> unbooked(Job job) {
+    return job.moves.stream().filter(move -> book.hostOf(move.vm.name()) == null).toList();
   }
 
   /** Returns where the VMs were to go. */

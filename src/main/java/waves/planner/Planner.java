@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Job.PlannedMove;
 import waves.site.Host;
 import waves.site.Site;
@@ -77,8 +78,44 @@ public final class Planner {
     book = place(byEnd, earlier);
     List<Job> placed = byEnd.stream().filter(job -> !homeless.containsKey(job)).toList();
 
-    Rehearsal.playBackwards(placed, traffic, trunk, resources);
-    byStart = Ordering.sortedByStart(placed);
+    byStart = start(placed);
+  }
+
+  /**
+   * Sorts the jobs by their starts. Where the order misses a window, the earliest to close go first
+   * instead, and those that miss theirs even so are blocked.
+   */
+  private List<Job> start(List<Job> byEnd) {
+    for (Job job : byEnd) {
+      block(
+          job,
+          WindowMisses.hopeless(job.window, backlog.beginsEpochMs(), job.inFlight ? 0 : job.timeS));
+    }
+    Rehearsal.playBackwards(byEnd, traffic, trunk, resources);
+    List<Job> order = Ordering.sortedByStart(byEnd);
+    if (late(order).isEmpty()) {
+      return order;
+    }
+    order = Ordering.earliestCloseFirst(order);
+    late(order).forEach(job -> block(job, WindowMisses.forecast(job)));
+    return order;
+  }
+
+  private List<Job> late(List<Job> order) {
+    if (order.stream().allMatch(job -> Double.isInfinite(job.closesS))
+        || Double.isInfinite(rehearse(order).timeS())) {
+      return List.of();
+    }
+    return order.stream()
+        .filter(job -> job.obstacle == null && job.latestS() > job.closesS)
+        .toList();
+  }
+
+  private static void block(Job job, @Nullable Obstacle miss) {
+    if (miss != null && job.obstacle == null) {
+      job.obstacle = miss;
+      job.late = true;
+    }
   }
 
   /**
@@ -267,7 +304,10 @@ public final class Planner {
         job.cluster,
         job.memoryBytes,
         Math.max(0, job.startS),
-        job.endS);
+        job.endS,
+        job.window,
+        job.releaseS(),
+        job.timeS);
   }
 
   /** Cuts the night into equal stretches, none shorter than a typical move. */

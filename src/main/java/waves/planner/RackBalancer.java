@@ -48,7 +48,9 @@ final class RackBalancer {
       return vm.memoryBytes() <= Math.min(freeBytes, roomiestBytes)
           && vm.vcpus() <= freeVcpus
           && (vm.spreadGroup().isEmpty()
-              || spreadGroups.getOrDefault(vm.spreadGroup(), 0) < capacities.size());
+              || spreadGroups.getOrDefault(vm.spreadGroup(), 0)
+                  < (vm.rules().spreadByRack() ? 1 : capacities.size()))
+          && capacities.stream().anyMatch(capacity -> capacity.suits(vm));
     }
   }
 

@@ -1,11 +1,14 @@
 package waves.planner;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
@@ -65,6 +68,17 @@ final class Rehearsal {
 
   private final Load left = new Load();
   private final Deque<Transfer> queue = new ArrayDeque<>();
+
+  /** Those whose turn came before their window did. They then go first, by when it closes. */
+  private final PriorityQueue<Job> early =
+      new PriorityQueue<>(Comparator.comparingDouble(Job::releaseS));
+
+  private final PriorityQueue<Job> released =
+      new PriorityQueue<>(
+          Comparator.<Job>comparingDouble(job -> job.closesS).thenComparingDouble(job -> job.endS));
+  private final ListMultimap<Job, Transfer> held = ArrayListMultimap.create();
+  private boolean forwards;
+
   private final List<Transfer> hungry = new ArrayList<>();
   private final PriorityQueue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingDouble(Ending::atS));
@@ -104,6 +118,7 @@ final class Rehearsal {
       double startS) {
     Rehearsal night = new Rehearsal(traffic, trunk, resources, BUSY_SHARE);
     List<Job> movable = byStart.stream().filter(job -> job.obstacle == null).toList();
+    night.forwards = true;
     movable.forEach(night::enqueue);
     night.run();
     double bytes = movable.stream().mapToDouble(job -> job.bytes).sum();
@@ -115,11 +130,15 @@ final class Rehearsal {
     double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
       job.startS = leadS + end.at(job.startS);
-      job.endS = leadS + end.at(job.endS);
+      job.endS = Math.max(job.opensS, leadS + end.at(job.endS));
     }
     night.spells.replaceAll(spell -> end.of(spell).delayed(leadS));
     return new Forecast(
-        stopped ? Double.POSITIVE_INFINITY : leadS + end.at(night.nowS),
+        stopped
+            ? Double.POSITIVE_INFINITY
+            : movable.stream()
+                .mapToDouble(job -> job.endS)
+                .reduce(leadS + end.at(night.nowS), Math::max),
         floorS,
         movable.stream().mapToDouble(job -> job.memoryBytes).sum(),
         night.chatterBytes,
@@ -180,7 +199,16 @@ final class Rehearsal {
         .filter(resource -> resource.kind() == Resource.Kind.RACK)
         .forEach(rack -> busiest.add(new Queued(leftS(rack), rack)));
     feed();
-    while (!endings.isEmpty()) {
+    while (!endings.isEmpty() || !early.isEmpty()) {
+      if (!early.isEmpty()
+          && (endings.isEmpty() || early.element().releaseS() < endings.element().atS)) {
+        pass(early.element().releaseS() - nowS);
+        while (!early.isEmpty() && early.element().releaseS() <= nowS + NEGLIGIBLE) {
+          released.add(early.remove());
+        }
+        feed();
+        continue;
+      }
       Ending ending = endings.remove();
       if (ending.bytesPerS == ending.stream.bytesPerS) {
         pass(ending.atS - nowS);
@@ -230,12 +258,30 @@ final class Rehearsal {
     passed = 0;
     noteLinks();
     hungry.removeIf(this::topUp);
-    while (!queue.isEmpty() && hungry.size() < LOOKAHEAD && linksHaveRoom) {
-      Transfer stream = queue.remove();
+    while (hungry.size() < LOOKAHEAD && linksHaveRoom && next() instanceof Transfer stream) {
       if (!topUp(stream)) {
         hungry.add(stream);
       }
     }
+  }
+
+  /** The next move whose window lets it begin. */
+  private @Nullable Transfer next() {
+    if (released.peek() instanceof Job job) {
+      if (held.get(job).size() == 1) {
+        released.remove();
+      }
+      return held.get(job).removeFirst();
+    }
+    while (forwards
+        && queue.peek() instanceof Transfer first
+        && first.job.releaseS() > nowS + NEGLIGIBLE) {
+      if (!held.containsKey(first.job)) {
+        early.add(first.job);
+      }
+      held.put(first.job, queue.remove());
+    }
+    return queue.poll();
   }
 
   private void noteLinks() {
@@ -295,6 +341,10 @@ final class Rehearsal {
     bounds.add(new Bound(Kind.GUEST, longest.vm.name(), longest.bytes, longest.timeS()));
     bounds.add(busiest(Kind.HOST, Resource.Kind.HOST));
     bounds.add(busiest(Kind.RACK, Resource.Kind.RACK));
+    jobs.stream()
+        .filter(job -> job.opensS > 0)
+        .max(Comparator.comparingDouble(job -> job.opensS))
+        .ifPresent(job -> bounds.add(new Bound(Kind.WINDOW, job.name, job.bytes, job.opensS)));
     bounds.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     return List.copyOf(bounds);
   }

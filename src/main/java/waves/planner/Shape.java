@@ -1,10 +1,11 @@
 package waves.planner;
 
+import java.util.List;
 import waves.site.Vm;
 
 /** All that decides whether a VM fits a host. */
-record Shape(long memoryBytes, double vcpus, String spreadGroup) {
+record Shape(long memoryBytes, double vcpus, String spreadGroup, List<String> needs) {
   static Shape of(Vm vm) {
-    return new Shape(vm.memoryBytes(), vm.vcpus(), vm.spreadGroup());
+    return new Shape(vm.memoryBytes(), vm.vcpus(), vm.spreadGroup(), vm.rules().needs());
   }
 }

@@ -116,7 +116,7 @@ final class SlowHosts {
       if (capacity != null) {
         nightBytes += move.bytes;
         busyS.merge(capacity, guest.portS(capacity), Double::sum);
-        if (!capacity.host.name().equals(move.goal.home())) {
+        if (!book.isAsPreferred(move.vm.name()) && move.vm.rules().softSpreadGroup().isEmpty()) {
           guests.put(move.vm.name(), guest);
         }
       }

@@ -1,6 +1,7 @@
 package waves.planner;
 
 import java.util.List;
+import waves.site.SwitchWindow;
 import waves.site.Vm;
 
 /**
@@ -14,6 +15,8 @@ import waves.site.Vm;
  * @param cluster shared by units that talk mostly to each other
  * @param bytes predicted, resent pages included
  * @param startS forecast, from the moment of the backlog
+ * @param releaseS on the same clock, when its window lets it begin
+ * @param timeS how long it takes with the links to itself
  */
 public record Unit(
     String name,
@@ -25,4 +28,7 @@ public record Unit(
     int cluster,
     double bytes,
     double startS,
-    double endS) {}
+    double endS,
+    SwitchWindow window,
+    double releaseS,
+    double timeS) {}

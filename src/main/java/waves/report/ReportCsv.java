@@ -65,7 +65,8 @@ final class ReportCsv {
                 text(vm.reason())));
   }
 
-  private static String text(String text) {
+  /** Text that no spreadsheet takes for a formula. */
+  static String text(String text) {
     return FORMULA.matcher(text).replaceAll("'");
   }
 

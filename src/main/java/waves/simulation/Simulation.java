@@ -45,6 +45,8 @@ public final class Simulation {
   final Injector injector;
   final Operator operator;
 
+  private final double lastOpeningS;
+
   private Runnable trouble = () -> {};
   private double switchedAtS;
   private double busyAtS;
@@ -60,6 +62,7 @@ public final class Simulation {
                 .formatted(fault.target(), setup.schedulers()));
       }
     }
+    lastOpeningS = world.site().lastOpeningS(Scene.EPOCH_MS);
     scene = new Scene(world, setup.seed());
     scene.record(new Event.Opened(0, WITNESS, EvidenceFiles.VERSION));
     scene.record(
@@ -98,7 +101,12 @@ public final class Simulation {
 
   /** Evacuates the hall, and returns the evidence as one witness's record. */
   public List<Event> run(Watcher watcher) {
-    begin(evacuation());
+    return run(Evacuate.getDefaultInstance(), watcher);
+  }
+
+  /** The same, with these options in the request. */
+  public List<Event> run(Evacuate options, Watcher watcher) {
+    begin(evacuation().mergeEvacuate(options));
     return finish(watcher);
   }
 
@@ -172,6 +180,9 @@ public final class Simulation {
     }
     if (ledger != null && ledger.fleet().vmsLeft() == 0 && ledger.attempts().all().isEmpty()) {
       return true;
+    } else if (scene.nightS() < lastOpeningS) {
+      switchedAtS = nowS;
+      busyAtS = nowS;
     }
     long deadlineMs = scene.world.site().evacuation().deadlineEpochMs(Scene.EPOCH_MS);
     return nowS - switchedAtS > Math.max(FRUITLESS_S, (deadlineMs - Scene.EPOCH_MS) / 1000.0)

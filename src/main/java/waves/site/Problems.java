@@ -26,6 +26,7 @@ public final class Problems {
   private record Problem(Place place, String text) {}
 
   private final List<Problem> listed = new ArrayList<>();
+  private final List<String> ignoredColumns = new ArrayList<>();
   private final int mostKept;
   private int count;
 
@@ -60,6 +61,17 @@ public final class Problems {
     Optional<String> meant = count < MOST_LISTED ? resembling(name, known) : Optional.empty();
     String hint = meant.map(other -> "; did you mean " + quote(other) + "?").orElse("");
     add(place, "unknown " + what + " " + quote(name) + hint);
+  }
+
+  /** Notes a file's columns that nothing reads, which is no problem. */
+  void ignore(Place place, List<String> headings) {
+    List<String> named = headings.stream().limit(MOST_LISTED).map(Problems::quote).toList();
+    ignoredColumns.add(String.join(", ", named) + " in " + place.file());
+  }
+
+  /** A phrase for each file that has any. */
+  List<String> ignoredColumns() {
+    return ignoredColumns;
   }
 
   public boolean isEmpty() {

@@ -12,6 +12,7 @@ public record Site(
     List<Host> hosts,
     List<Vm> vms,
     List<Flow> traffic) {
+  private static final double DAY_MS = 86_400_000;
 
   /** The links that join the two halls of the evacuation. */
   public List<Link> crossings() {
@@ -63,6 +64,15 @@ public record Site(
             .map(Host::name)
             .collect(Collectors.toSet());
     return vms.stream().filter(vm -> leaving.contains(vm.host())).toList();
+  }
+
+  /** How long after its acknowledgement the last window opens, or a day if that is less. */
+  public double lastOpeningS(long acknowledgedEpochMs) {
+    double lastMs =
+        Math.max(
+            (double) acknowledgedEpochMs,
+            SwitchWindow.of(moving(), acknowledgedEpochMs).opensEpochMs());
+    return (Math.min(lastMs - (double) acknowledgedEpochMs, DAY_MS)) / 1e3;
   }
 
   /** The same site, where declared groups may cross in several commits if they must. */

@@ -29,6 +29,7 @@ public final class SiteCheck {
   private final Set<String> halls = new LinkedHashSet<>();
   private final Set<String> hostNames = new LinkedHashSet<>();
   private final Set<String> vmNames = new LinkedHashSet<>();
+  private final Map<String, Boolean> rackSpread = new HashMap<>();
   private final Map<String, Spellings> spellings = new HashMap<>();
 
   SiteCheck(Problems problems, Places places) {
@@ -121,6 +122,11 @@ public final class SiteCheck {
       label(place, "cold_move_reason", Strings.nullToEmpty(vm.coldMoveReason()));
       figures(place, vm);
       rules(place, vm.rules());
+      boolean byRack = vm.rules().spreadByRack();
+      if (!vm.spreadGroup().isEmpty()
+          && rackSpread.computeIfAbsent(vm.spreadGroup(), _ -> byRack) != byRack) {
+        problems.add(place, "spread_by differs within spread_group " + quote(vm.spreadGroup()));
+      }
     }
   }
 
@@ -186,6 +192,7 @@ public final class SiteCheck {
 
   private void rules(Place place, VmRules rules) {
     labels(place, "needs", rules.needs());
+    group(place, "soft_spread_group", rules.softSpreadGroup());
     Moment opens = rules.notBefore();
     Moment closes = rules.notAfter();
     moment(place, "not_before", opens);

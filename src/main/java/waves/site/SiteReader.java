@@ -47,7 +47,8 @@ public final class SiteReader {
               "needs",
               "spread_by",
               "not_before",
-              "not_after"));
+              "not_after",
+              "soft_spread_group"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -88,11 +89,15 @@ public final class SiteReader {
     var apps = new Spellings();
     var vms =
         rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> vm(row, defaults, apps));
+    vms = vms.map(SiteReader::spreadAlike);
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
     check.traffic(traffic, false);
 
     problems.throwIfAny();
+    if (!problems.ignoredColumns().isEmpty()) {
+      warnings.accept("Columns ignored: " + String.join("; ", problems.ignoredColumns()) + ".");
+    }
     Settings read = settings.orElseThrow();
     return new Site(
         read.links(),
@@ -101,6 +106,23 @@ public final class SiteReader {
         hosts.orElseThrow(),
         vms.orElseThrow(),
         betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
+  }
+
+  /** One member that is spread by rack makes its whole group so. */
+  private static List<Vm> spreadAlike(List<Vm> vms) {
+    Set<String> byRack =
+        vms.stream()
+            .filter(vm -> vm.rules().spreadByRack() && !vm.spreadGroup().isEmpty())
+            .map(Vm::spreadGroup)
+            .collect(Collectors.toSet());
+    return vms.stream()
+        .map(vm ->
+            byRack.contains(vm.spreadGroup())
+                ? vm.withRules(
+                    vm.rules()
+                        .withPlacement(vm.rules().needs(), true, vm.rules().softSpreadGroup()))
+                : vm)
+        .toList();
   }
 
   /** Traffic is measured before the night, and VMs are deleted meanwhile. */
@@ -194,6 +216,7 @@ public final class SiteReader {
         new VmRules(
             words(row, "needs"),
             row.parsed("spread_by", SiteReader::byRack, false),
+            row.text("soft_spread_group"),
             moment(row, "not_before"),
             moment(row, "not_after")));
   }

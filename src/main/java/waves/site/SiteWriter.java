@@ -62,6 +62,7 @@ public final class SiteWriter {
         String.join(" ", vm.rules().needs()),
         vm.rules().spreadByRack() ? "rack" : "",
         Objects.toString(vm.rules().notBefore(), ""),
-        Objects.toString(vm.rules().notAfter(), ""));
+        Objects.toString(vm.rules().notAfter(), ""),
+        vm.rules().softSpreadGroup());
   }
 }

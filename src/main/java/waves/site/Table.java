@@ -166,6 +166,11 @@ public record Table(List<String> required, List<String> optional) {
         unknown.add(key);
       }
     }
+    List<String> ignored =
+        headings.stream().filter(cell -> !cell.isBlank() && unknown.contains(key(cell))).toList();
+    if (!ignored.isEmpty()) {
+      problems.ignore(place, ignored);
+    }
     // Other columns are ignored, but a mistyped affinity_group must not lose its promise silently.
     for (String key : unknown) {
       if (Problems.resembling(key, absent).isPresent()) {

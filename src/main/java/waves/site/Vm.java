@@ -93,6 +93,26 @@ public record Vm(
     return with(ips, coldMoveReason, stated, rules);
   }
 
+  /** The same VM, which any host with room may take. */
+  public Vm withoutConstraints() {
+    return new Vm(
+        name,
+        host,
+        memoryBytes,
+        vcpus,
+        app,
+        affinityGroup,
+        "",
+        maxDowntimeS,
+        maxThrottle,
+        dirtyBytesPerS,
+        hotBytes,
+        ips,
+        coldMoveReason,
+        compression,
+        rules.withPlacement(List.of(), false, ""));
+  }
+
   public Vm withRules(VmRules own) {
     return with(ips, coldMoveReason, compression, own);
   }

@@ -8,13 +8,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needs the labels that its destination must have
  * @param spreadByRack whether it keeps off the racks of its spread group, and not only their hosts
+ * @param softSpreadGroup the VMs that it keeps apart from as far as there is room, or empty
  * @param notBefore the earliest time for its switchover
  * @param notAfter the latest time for its switchover
  */
 public record VmRules(
     List<String> needs,
     boolean spreadByRack,
+    String softSpreadGroup,
     @Nullable Moment notBefore,
     @Nullable Moment notAfter) {
-  public static final VmRules NONE = new VmRules(List.of(), false, null, null);
+  public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
+
+  public boolean hasWindow() {
+    return notBefore != null || notAfter != null;
+  }
+
+  public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
+    return new VmRules(labels, byRack, softGroup, notBefore, notAfter);
+  }
+
+  public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
+    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes);
+  }
+
+  /** The same for a rehearsal: its window in seconds from that time, on a night so much shorter. */
+  public VmRules countedFrom(long epochMs, int shrink) {
+    Moment opens = secondsFrom(notBefore, epochMs, shrink);
+    return withWindow(
+        Moment.after(0).equals(opens) ? null : opens, secondsFrom(notAfter, epochMs, shrink));
+  }
+
+  private static @Nullable Moment secondsFrom(@Nullable Moment moment, long epochMs, int shrink) {
+    return moment == null
+        ? null
+        : Moment.after(Math.max(0, moment.epochMs(epochMs) - epochMs) / 1000.0 / shrink);
+  }
 }

@@ -2,14 +2,11 @@ package waves.world;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Host;
-import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
-import waves.site.VmRules;
 
 /** Makes a night shorter by a factor. Guests round down and hosts up, so what fitted still fits. */
 record Shrink(int factor, long nowMs) {
@@ -59,18 +56,7 @@ record Shrink(int factor, long nowMs) {
   private Vm of(Vm vm) {
     return vm.withMemory(Math.max(1, vm.memoryBytes() / factor))
         .withGuesses(vm.dirtyBytesPerS(), vm.hotBytes() == null ? null : vm.hotBytes() / factor)
-        .withRules(of(vm.rules()));
-  }
-
-  private VmRules of(VmRules rules) {
-    return new VmRules(
-        rules.needs(), rules.spreadByRack(), of(rules.notBefore()), of(rules.notAfter()));
-  }
-
-  private @Nullable Moment of(@Nullable Moment moment) {
-    return moment == null
-        ? null
-        : Moment.after(Math.max(0, moment.epochMs(nowMs) - nowMs) / 1000.0 / factor);
+        .withRules(vm.rules().countedFrom(nowMs, factor));
   }
 
   private GuestLoad of(GuestLoad load) {

@@ -277,7 +277,54 @@ class ImportCommandTest {
     assertThat(site().vms())
         .extracting(Vm::affinityGroup, Vm::spreadGroup)
         .containsExactly(tuple("", ""));
-    assertThat(said.toString()).contains("Soft server groups left out", "webs-g1");
+    boolean spreads = policy.contains("anti");
+    assertThat(site().vms().getFirst().rules().softSpreadGroup())
+        .isEqualTo(spreads ? "webs-g1" : "");
+    assertThat(said.toString().contains("Soft affinity groups left out")).isEqualTo(!spreads);
+  }
+
+  @Test
+  void aVmNeedsItsEvcModeWhichLaterCpusOfItsVendorOffer() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Host|min Required EVC Mode Key
+        web|poweredOn|2|4096|esx-1|intel-cascadelake
+        old|poweredOn|2|4096|esx-1|
+        """,
+        """
+        Host|# Cores|# Memory|Current EVC|Max EVC
+        esx-1|32|262144||intel-cascadelake
+        esx-2|32|262144||intel-icelake
+        esx-3|32|262144|intel-haswell|intel-icelake
+        esx-4|32|262144||amd-zen3
+        """);
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    List<String> mode = List.of("intel-cascadelake");
+    assertThat(site().vms()).extracting(vm -> vm.rules().needs()).containsExactly(mode, List.of());
+    assertThat(site().hosts())
+        .extracting(Host::labels)
+        .containsExactly(mode, mode, List.of(), List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"az-1, tier=gold HW_CPU_X86_AVX2 zone=az-1", "az-2, tier=gold HW_CPU_X86_AVX2"})
+  void aServerNeedsItsFlavorsAggregateAndTraitsAndItsZoneUnlessItIsToLeaveThat(
+      String zone, String needs) throws IOException {
+    writeCloud(
+        "'Flavor': 'odd'",
+        ", 'RAM': 1024, 'Properties': {'aggregate_instance_extra_specs:tier': 'gold',"
+            + " 'hw:cpu_policy': 'shared', 'trait:HW_CPU_X86_AVX2': 'required'}");
+    write(
+        "aggregates",
+        """
+        [{'Name': 'old', 'Availability Zone': 'az-1', 'Properties': {}, 'Hosts': ['c1']},
+         {'Name': 'new', 'Availability Zone': '%s', 'Properties': {'tier': 'silver,gold', 'ssd': 'true'}, 'Hosts': ['c2']}]
+        """
+            .formatted(zone));
+    assertThat(waves(CLOUD + "old --aggregates @aggregates")).isZero();
+    assertThat(site().moving().getFirst().rules().needs()).containsExactly(needs.split(" "));
+    assertThat(site().hosts().get(1).labels()).contains("tier=gold").doesNotContain("ssd=true");
+    assertThat(said.toString()).contains("no destination is known to meet", "\"HW_CPU_X86_AVX2\"");
   }
 
   @ParameterizedTest

@@ -9,6 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,60 @@ class PlanCommandTest {
   @Test
   void aFolderWithNoSiteIsStatus2() {
     assertThat(plan()).isEqualTo(2);
+  }
+
+  @Test
+  void ignoredColumnsAreNotedOnce() throws IOException {
+    write("10m", "", "");
+    Files.writeString(
+        site.resolve("vms.csv"),
+        "vm,host,Owner,memory_gib,vcpus,Cost centre\nx,a1,me,1,1,7\ny,a1,me,1,1,7\n");
+    assertThat(plan()).isZero();
+    assertThat(said).containsOnlyOnce("Columns ignored: \"Owner\", \"Cost centre\" in");
+  }
+
+  @Test
+  void aPlanLikeAnotherKeepsItsOrderAndRefusesWhatIsNoPlan() throws IOException {
+    write("10m", "", "x,a1,16,1,,\ny,a1,16,1,,\n");
+    Path published = site.resolve("plan.json");
+    String moves =
+        "{'waves': [{'moves': [{'vm': '%s', 'to': 'b1', 'end_s': 9}, {'vm': '%s', 'to': 'b1',"
+            + " 'end_s': 1}]}]}";
+    for (List<String> names : List.of(List.of("x", "y"), List.of("y", "x"))) {
+      Files.writeString(published, moves.formatted(names.toArray()).replace('\'', '"'));
+      plan("--json", "--like", published.toString());
+      assertThat(Json.MAPPER.readTree(said.substring(said.indexOf('{'))).findValuesAsText("vm"))
+          .isEqualTo(names.reversed());
+    }
+    for (String other :
+        List.of("{}", "[", moves.formatted("p", "q"), moves.replace("end_s", "end"))) {
+      Files.writeString(published, other.replace('\'', '"'));
+      assertThat(plan("--like", published.toString())).isEqualTo(2);
+      assertThat(said).contains("plan.json");
+    }
+  }
+
+  @Test
+  void eachAppsWindowIsWrittenInClockTimeAndWithinItsOwn() throws IOException {
+    write("2h", "", "");
+    Files.writeString(
+        site.resolve("vms.csv"),
+        """
+        vm,host,memory_gib,vcpus,app,not_before,not_after
+        x,a1,1,1,=shop,2099-01-31T01:00Z,2099-01-31T01:05Z
+        y,a1,1,1,late,,2099-01-30T23:00Z
+        """);
+    assertThat(plan("--start", "2099-01-31T00:00Z", "--out", site.resolve("out").toString()))
+        .isEqualTo(3);
+    assertThat(said).contains("y: its window, which ends at 2099-01-30T23:00:00Z, has passed");
+    List<String> rows = Files.readAllLines(site.resolve("out/apps.csv"));
+    List<String> shop = List.of(rows.get(1).split(","));
+    assertThat(shop).startsWith("'=shop", "1", "0");
+    assertThat(shop.subList(3, 5))
+        .map(Instant::parse)
+        .containsExactly(
+            Instant.parse("2099-01-31T01:00:00Z"), Instant.parse("2099-01-31T01:05:00Z"));
+    assertThat(rows.get(2)).isEqualTo("late,1,1,,,,");
   }
 
   private void write(String within, String linkExtra, String vms) throws IOException {

@@ -23,11 +23,11 @@ class ReportCommandTest {
   @TempDir Path folder;
 
   @Test
-  void aPlanLeavesBothFiles() throws IOException {
+  void aPlanLeavesItsFiles() throws IOException {
     run("plan", "examples/demo", "--out", folder.resolve("new").toString());
 
     assertThat(folder.resolve("new").toFile().list())
-        .containsExactlyInAnyOrder(ReportFiles.HTML, ReportFiles.CSV);
+        .containsExactlyInAnyOrder(ReportFiles.HTML, ReportFiles.CSV, "apps.csv");
     assertThat(Files.readAllLines(folder.resolve("new").resolve(ReportFiles.CSV))).hasSize(15);
   }
 

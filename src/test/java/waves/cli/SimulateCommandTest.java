@@ -24,7 +24,7 @@ class SimulateCommandTest {
   void theAuditOfItsFilesAgreesWithItsSummary() throws IOException {
     assertThat(simulate(DEMO, "--fault-every", "10")).isZero();
     JsonNode summary = Json.MAPPER.readTree(out.resolve("summary.json").toFile());
-    assertThat(summary.get("promises")).hasSize(7).allMatch(v -> v.asText().equals("held"));
+    assertThat(summary.get("promises")).hasSize(9).allMatch(v -> v.asText().equals("held"));
     assertThat(summary.get("blocked")).isEmpty();
     assertThat(summary.get("p50_pause_ms").asDouble()).isPositive();
     assertThat(waves("audit", out.toString(), "--json")).isZero();

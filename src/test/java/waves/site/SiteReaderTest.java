@@ -133,9 +133,10 @@ class SiteReaderTest {
             new VmRules(
                 List.of("gpu"),
                 true,
+                "",
                 Moment.after(90),
                 Moment.at(Instant.parse("2030-01-31T05:00:00Z").toEpochMilli())),
-            new VmRules(List.of(), false, Moment.after(5400), null));
+            new VmRules(List.of(), false, "", Moment.after(5400), null));
     SiteWriter.write(site, copy);
     assertThat(SiteReader.read(copy)).isEqualTo(site);
     assertThat(Inventories.decode(Inventories.encode(site))).isEqualTo(site);

@@ -115,7 +115,8 @@ public final class Leader {
     granter = new Granter(term, ledger, leases, effects);
     gate = flights.gate();
     rightOfWay = new RightOfWay(flights.undecided(), toGrant);
-    switchovers = new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, nowS);
+    switchovers =
+        new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
     steering = new Steering(ledger, outbox, roll, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(roll, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);

@@ -22,7 +22,7 @@ final class Switchover {
   private enum State {
     RUNNING,
 
-    /** It was fit to stop at the latest review, and the {@link StopGate} was shut. */
+    /** It was fit to stop at the latest review, and its window or the {@link StopGate} was shut. */
     DEFERRED,
 
     ORDERED

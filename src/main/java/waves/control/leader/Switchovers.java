@@ -6,9 +6,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
+import waves.control.ledger.Admissions;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Abort;
@@ -33,6 +35,7 @@ final class Switchovers {
   private static final double SLOW_LOG_S = 30;
 
   private static final double TURN_POLL_S = 0.01;
+  private static final double WINDOW_POLL_S = 0.1;
 
   /** A new leader waits this long to hear from the rest of a group that is part stopped. */
   private static final double ROLL_CALL_S = 0.25;
@@ -55,6 +58,7 @@ final class Switchovers {
   private final StopGate gate;
   private final RightOfWay rightOfWay;
   private final Set<Session> toGrant;
+  private final LongSupplier epochMs;
   private final double rollCallEndsAtS;
   private @Nullable Encoding encoding;
   private long encodedRevision;
@@ -66,7 +70,9 @@ final class Switchovers {
       StopGate gate,
       RightOfWay rightOfWay,
       Set<Session> toGrant,
+      LongSupplier epochMs,
       double electedAtS) {
+    this.epochMs = epochMs;
     this.ledger = ledger;
     this.outbox = outbox;
     this.leases = leases;
@@ -209,6 +215,10 @@ final class Switchovers {
     double stopAtS = unit.getFirst().stopDueAtS(nowS);
     if (nowS < stopAtS) {
       return stopAtS;
+    }
+    if (!Admissions.window(ledger, unit.getFirst().vm).allowsStop(epochMs.getAsLong())) {
+      defer(unit, false, nowS);
+      return nowS + WINDOW_POLL_S;
     }
     double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();
     if (!gate.admit(unit, limitS, copyS + travelS, nowS)) {

@@ -4,10 +4,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.planner.Goal;
+import waves.site.Constraint;
+import waves.site.Constraint.Placed;
 import waves.site.Host;
+import waves.site.SwitchWindow;
 import waves.site.Vm;
 
 /** What must be true for an attempt to begin. */
@@ -45,14 +50,58 @@ public final class Admissions {
     long memoryBytes = vm.memoryBytes();
     double vcpus = vm.vcpus();
     for (Vm other : others) {
-      if (!vm.spreadGroup().isEmpty() && vm.spreadGroup().equals(other.spreadGroup())) {
-        return false;
-      }
       memoryBytes += other.memoryBytes();
       vcpus += other.vcpus();
     }
     return memoryBytes <= host.memoryBytes()
-        && vcpus <= host.cores() * fleet.site().limits().vcpusPerCore();
+        && vcpus <= host.cores() * fleet.site().limits().vcpusPerCore()
+        && broken(ledger, tracked, host) == null;
+  }
+
+  /**
+   * The constraint that keeps the VM off the host, if any does. None keeps a member of a split
+   * group from the host that it has just left.
+   */
+  static @Nullable Constraint broken(Ledger ledger, Tracked tracked, Host host) {
+    Fleet fleet = ledger.fleet();
+    if (fleet.isAway(tracked) && tracked.state().getLeftHost().equals(host.name())) {
+      return null;
+    }
+    List<Placed> mates = new ArrayList<>();
+    for (String name : fleet.spreadMembers(tracked.vm().spreadGroup())) {
+      Tracked mate = fleet.get(name);
+      for (String place : places(ledger, mate)) {
+        if (fleet.findHost(place) instanceof Host known) {
+          mates.add(new Placed(mate.vm(), known));
+        }
+      }
+    }
+    return Constraint.broken(tracked.vm(), host, mates);
+  }
+
+  /** The hosts that hold a copy of the VM, or keep room for one. */
+  private static List<String> places(Ledger ledger, Tracked vm) {
+    List<String> hosts = new ArrayList<>(2);
+    if (vm.present()) {
+      hosts.add(vm.host().name());
+      hosts.add(ledger.fleet().isAway(vm) ? vm.state().getLeftHost() : "");
+    }
+    for (Attempt attempt : ledger.attempts().ofVm(vm.name())) {
+      Stream.of(attempt.getSource(), attempt.getDestination())
+          .filter(host -> Attempts.awaits(attempt, host))
+          .forEach(hosts::add);
+    }
+    return hosts;
+  }
+
+  /** When the VM may switch over, which is only when every member of its group may. */
+  public static SwitchWindow window(Ledger ledger, Vm vm) {
+    Fleet fleet = ledger.fleet();
+    List<String> unit =
+        vm.affinityGroup().isEmpty() ? List.of(vm.name()) : fleet.members(vm.affinityGroup());
+    return SwitchWindow.of(
+        unit.stream().map(fleet::get).filter(Tracked::present).map(Tracked::vm).toList(),
+        ledger.settings().getAcknowledgedEpochMs());
   }
 
   private static boolean isClear(Ledger ledger, Tracked tracked, String host) {
@@ -62,13 +111,14 @@ public final class Admissions {
         && Census.isAtRest(ledger, tracked.name(), host);
   }
 
-  /** Whether the operator's requests and settings still call for this move. */
+  /** Whether the operator's requests, rules and settings still call for this move. */
   static boolean isWanted(Ledger ledger, Tracked tracked, Host destination, boolean staged) {
     Fleet fleet = ledger.fleet();
     Goal goal = fleet.goal(tracked);
     return goal != null
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())
+        && (!ledger.format().atLeast(Format.V2) || broken(ledger, tracked, destination) == null)
         && (!staged || fleet.isSplit(tracked.group()) || maySplit(ledger, tracked.group()));
   }
 

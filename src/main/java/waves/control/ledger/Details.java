@@ -93,6 +93,7 @@ final class Details {
     return "evacuate"
         + only(asked.hasStartEpochMs(), " --start " + time(asked.getStartEpochMs()))
         + only(asked.getAllowStaging(), " --allow-staging")
+        + only(asked.getLikeCount() > 0, " --like PLAN")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
   }

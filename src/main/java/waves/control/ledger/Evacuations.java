@@ -1,11 +1,14 @@
 package waves.control.ledger;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Evacuate;
+import waves.control.proto.PublishedMove;
 import waves.control.proto.Reply;
 import waves.control.proto.SetSchedule;
+import waves.control.proto.VmState;
 import waves.site.Evacuation;
 import waves.site.Host;
 
@@ -39,6 +42,7 @@ final class Evacuations {
       stock.apply(hosts, epochMs);
     }
     Reply.Builder reply = requests.empty(scope);
+    follow(request.getLikeList());
     Evacuation site = next.site().evacuation();
     ledger.setClock(
         setsStart
@@ -57,6 +61,22 @@ final class Evacuations {
       }
     });
     return reply;
+  }
+
+  /** Replaces the plan that the evacuation follows, if one is given. */
+  private void follow(List<PublishedMove> plan) {
+    if (plan.isEmpty()) {
+      return;
+    }
+    Fleet fleet = ledger.fleet();
+    fleet.copyOfAll().stream()
+        .filter(vm -> vm.state().hasPublished())
+        .forEach(vm -> fleet.update(vm.name(), VmState.Builder::clearPublished));
+    for (PublishedMove move : plan) {
+      if (fleet.find(move.getVm()) != null) {
+        fleet.update(move.getVm(), state -> state.setPublished(move.toBuilder().clearVm()));
+      }
+    }
   }
 
   private void requireStartsAbout(long start) throws Refusal {

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -54,6 +55,7 @@ public final class Fleet {
   /** By host, the members of declared groups that last left it. */
   private final SetMultimap<String, String> leavers = HashMultimap.create();
 
+  private final ListMultimap<String, String> spreadGroups = ArrayListMultimap.create();
   private final Map<String, Group> groups = new HashMap<>();
   private final Set<String> spanningHalls = new HashSet<>();
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
@@ -154,6 +156,11 @@ public final class Fleet {
     return known == null ? List.of() : Collections.unmodifiableList(known.members);
   }
 
+  /** The VMs of a spread group, gone ones too. */
+  List<String> spreadMembers(String group) {
+    return Collections.unmodifiableList(spreadGroups.get(group));
+  }
+
   public Collection<SplitState> splits() {
     return Collections.unmodifiableCollection(splits.values());
   }
@@ -167,7 +174,8 @@ public final class Fleet {
     return leavers.get(host).stream().map(this::get).filter(this::isAway);
   }
 
-  private boolean isAway(Tracked vm) {
+  /** Whether it has crossed, and the rest of its group has not. */
+  boolean isAway(Tracked vm) {
     SplitState split = splits.get(vm.group());
     return split != null && !split.getFromHall().equals(vm.host().hall());
   }
@@ -227,7 +235,7 @@ public final class Fleet {
     return tracked -> goal(tracked, frozen);
   }
 
-  private static @Nullable Goal goal(Tracked tracked, Map<String, SplitState> splits) {
+  private @Nullable Goal goal(Tracked tracked, Map<String, SplitState> splits) {
     if (!tracked.requested()) {
       return null;
     }
@@ -235,9 +243,14 @@ public final class Fleet {
     SplitState split = splits.get(tracked.group());
     boolean retreating = split != null && split.getRetreating();
     String hall = split != null && retreating ? split.getFromHall() : state.getGoalHall();
-    return hall.equals(tracked.host().hall())
-        ? null
-        : new Goal(hall, retreating ? tracked.cameFrom() : state.getHome(), state.getPriority());
+    if (hall.equals(tracked.host().hall())) {
+      return null;
+    }
+    var goal =
+        new Goal(hall, retreating ? tracked.cameFrom() : state.getHome(), state.getPriority());
+    return state.hasPublished() && !retreating && hall.equals(inventory.getToHall())
+        ? goal.like(state.getPublished().getHost(), state.getPublished().getSwitchS())
+        : goal;
   }
 
   /** Whether the VM is in one of the evacuation's two halls. */
@@ -248,6 +261,9 @@ public final class Fleet {
   }
 
   void add(Vm listed, VmState state) {
+    if (!listed.spreadGroup().isEmpty()) {
+      spreadGroups.put(listed.spreadGroup(), listed.name());
+    }
     if (!listed.affinityGroup().isEmpty()) {
       groups.computeIfAbsent(listed.affinityGroup(), _ -> new Group()).members.add(listed.name());
     }

@@ -114,6 +114,9 @@ final class HostRecords {
         requestIfLeaving(fleet.get(guest.getVm()));
       }
     }
+    if (ledger.format().atLeast(Format.V2) && record.getFoundCount() + record.getGoneCount() > 0) {
+      moves.abortUnwanted("a VM has come or gone on " + host.name());
+    }
   }
 
   private void discover(Guest guest, Host host) {

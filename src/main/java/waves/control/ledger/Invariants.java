@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
+import waves.site.Constraint;
 
 /**
  * What is true of every ledger, and what leaders and views rely on. These checks change nothing.
@@ -67,6 +68,11 @@ public final class Invariants {
       return "was settled before it was decided";
     } else if (undecided && !hasItsAgents(ledger, attempt)) {
       return "has outlived an agent";
+    } else if (undecided
+        && ledger.format().atLeast(Format.V2)
+        && Admissions.broken(ledger, vm, ledger.fleet().host(attempt.getDestination()))
+            instanceof Constraint rule) {
+      return "breaks " + rule.words(vm.vm());
     }
     return null;
   }

@@ -106,7 +106,8 @@ public final class Inventories {
             .addAllIps(vm.ips())
             .setNoCompression(!vm.compression().allowed())
             .addAllNeeds(vm.rules().needs())
-            .setSpreadByRack(vm.rules().spreadByRack());
+            .setSpreadByRack(vm.rules().spreadByRack())
+            .setSoftSpreadGroup(vm.rules().softSpreadGroup());
     if (vm.dirtyBytesPerS() != null) {
       out.setDirtyBytesPerS(vm.dirtyBytesPerS());
     }
@@ -203,6 +204,7 @@ public final class Inventories {
         new VmRules(
             List.copyOf(in.getNeedsList()),
             in.getSpreadByRack(),
+            in.getSoftSpreadGroup(),
             decode(in.getNotBefore()),
             decode(in.getNotAfter())));
   }

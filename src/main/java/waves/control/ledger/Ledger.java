@@ -229,10 +229,12 @@ public final class Ledger {
       List<Vm> vms = new ArrayList<>();
       Map<String, Goal> goals = new LinkedHashMap<>();
       for (Tracked tracked : all) {
-        if (tracked.present()) {
-          vms.add(tracked.vm());
-        }
         Goal goal = goalOf.apply(tracked);
+        if (tracked.present()) {
+          // A group that turns back is exempt on the hosts that it left. Admission guards the rest.
+          boolean turnsBack = goal != null && !goal.hall().equals(tracked.state().getGoalHall());
+          vms.add(turnsBack ? tracked.vm().withoutConstraints() : tracked.vm());
+        }
         if (goal != null) {
           goals.put(tracked.name(), goal);
         }
@@ -291,7 +293,8 @@ public final class Ledger {
             new TreeSet<>(settings.getCordonedList()),
             new TreeSet<>(settings.getStagingGroupsList()),
             controls.off(),
-            settings.getStagingAll());
+            settings.getStagingAll(),
+            settings.getAcknowledgedEpochMs());
     revision++;
   }
 

@@ -100,6 +100,15 @@ final class MoveRecords {
     if (named.isEmpty() || !keepsGroupsWhole(named)) {
       return;
     }
+    if (!Admissions.window(ledger, fleet.get(named.getFirst().getVm()).vm())
+        .allowsCommit(epochMs)) {
+      abort(
+          Abort.newBuilder()
+              .addAllAttempts(commit.getAttemptsList())
+              .setReason("its switchover would have fallen outside its window")
+              .build());
+      return;
+    }
     Set<String> groups = new TreeSet<>();
     for (int i = 0; i < named.size(); i++) {
       Attempt attempt = named.get(i);

@@ -271,6 +271,7 @@ final class Stocktaking {
           .setTriedEarlier(wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
           .clearLeftHost()
+          .clearPublished()
           .clearPriority()
           .clearAttempts()
           .clearStartedEpochMs()

@@ -29,6 +29,7 @@ final class AdmissionCheck {
   private final MoveQueue queue;
   private final CommitGroups groups;
   private final SplitGuard splits;
+  private final Windows windows;
   private final Bandwidth bandwidth;
 
   AdmissionCheck(
@@ -37,7 +38,9 @@ final class AdmissionCheck {
       MoveQueue queue,
       CommitGroups groups,
       SplitGuard splits,
+      Windows windows,
       Bandwidth bandwidth) {
+    this.windows = windows;
     this.bandwidth = bandwidth;
     this.estate = estate;
     this.sampler = sampler;
@@ -56,6 +59,9 @@ final class AdmissionCheck {
       return null;
     }
     entry.unheard = null;
+    if (windows.holds(entry, false, nowS)) {
+      return null;
+    }
     boolean split = splits.isSplit(entry.unit);
     List<Member> members = new ArrayList<>();
     String obstacle = null;
@@ -115,6 +121,8 @@ final class AdmissionCheck {
       members.forEach(member -> sampler.refresh(sampler.of(member.vm()), BLOCKED_FRESH_S, nowS));
       entry.blocked = obstacle;
       queue.setAside(entry, obstacle.words(), nowS + BLOCKED_LOOK_AGAIN_S);
+      return null;
+    } else if (feasibility.staged() && !split && windows.holds(entry, true, nowS)) {
       return null;
     } else if (feasibility.staged() && !split && nowS < splits.restsUntilS(entry.unit.name())) {
       String reason = "its group stalled while it was split, moved back, and waits to try again";

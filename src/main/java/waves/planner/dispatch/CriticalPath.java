@@ -282,6 +282,12 @@ final class CriticalPath {
     return ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
   }
 
+  /** When its window closes, if that leaves it no time to lose; else infinite. */
+  double dueEpochMs(CommitGroup group) {
+    QueueEntry entry = queue.of(group.first().vm().name());
+    return entry == null ? Double.POSITIVE_INFINITY : entry.dueEpochMs();
+  }
+
   /** A rack goes before all else only once the links can idle. Until then it has a price. */
   private int busyFor(Needs path, double seconds) {
     return Lookahead.linksCanIdle(usualLinksS, backlogs.rackS(path))

@@ -41,7 +41,8 @@ final class DestinationPicker {
    * The members, with those whose destination is too slow for their writes sent elsewhere. They
    * stay in their rack if they can, since the plan has shared the night out among the racks.
    *
-   * @param together whether they can commit at once where they are planned, though throttled
+   * @param together whether they can commit at once where they are planned, though throttled. Those
+   *     on the hosts that they prefer then stay there
    */
   static List<Member> faster(
       List<Member> members, boolean together, Destinations book, Estate estate, WireRate room) {
@@ -63,7 +64,7 @@ final class DestinationPicker {
               host.migrationBytesPerS() >= limits.rackBudgetBytesPerS()
                   || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
       Host to = book.hostOf(vm);
-      if (to == null || !suits.test(to)) {
+      if (to == null || !(suits.test(to) || (together && book.isAsPreferred(vm)))) {
         Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, estate);
         other = other != null ? other : other(vm, suits, book, estate);
         to = other != null ? other : to;

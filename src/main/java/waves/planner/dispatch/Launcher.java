@@ -37,6 +37,7 @@ final class Launcher {
   private final CommitGroups groups;
   private final Bandwidth bandwidth;
   private final AdmissionCheck admissionCheck;
+  private final Windows windows;
   private final QuietSpells quietSpells;
   private final CriticalPath criticalPath;
   private final ChatterGuard chatter;
@@ -55,6 +56,7 @@ final class Launcher {
       CommitGroups groups,
       Bandwidth bandwidth,
       SplitGuard splits,
+      Windows windows,
       QuietSpells quietSpells,
       CriticalPath criticalPath,
       ChatterGuard chatter) {
@@ -64,9 +66,10 @@ final class Launcher {
     this.queue = queue;
     this.groups = groups;
     this.bandwidth = bandwidth;
+    this.windows = windows;
     this.quietSpells = quietSpells;
     this.criticalPath = criticalPath;
-    admissionCheck = new AdmissionCheck(estate, sampler, queue, groups, splits, bandwidth);
+    admissionCheck = new AdmissionCheck(estate, sampler, queue, groups, splits, windows, bandwidth);
   }
 
   /** The wave of the latest unit to start in its turn. */
@@ -91,8 +94,9 @@ final class Launcher {
     bringBack(plan, nowS);
     launchSplitGroups(plan, nowS);
     if (!holding) {
+      launchPressing(windows.pressing(), plan, nowS);
       if (!chatter.needsOrder()) {
-        launchPressing(plan, nowS);
+        launchPressing(criticalPath.pressing(), plan, nowS);
       }
       launchInTurn(plan, idleBytesPerS > 0, nowS);
       if (wantedBytesPerS > rates.endingBytesPerS() && queue.ready().isEmpty()) {
@@ -130,12 +134,12 @@ final class Launcher {
     }
   }
 
-  private void launchPressing(Current plan, double nowS) {
-    for (QueueEntry entry : criticalPath.pressing()) {
+  private void launchPressing(List<QueueEntry> pressing, Current plan, double nowS) {
+    for (QueueEntry entry : pressing) {
       boolean free = queue.ready().contains(entry) || (entry.awaitsQuiet && queue.isAside(entry));
       if (free
           && (wantedBytesPerS > 0 || !isCrowded(entry))
-          && hasPorts(entry, false)
+          && (entry.pressed ? !isCrowded(entry) : hasPorts(entry, false))
           && chatter.admits(entry.unit, nowS)) {
         start(entry, plan, nowS);
       }
@@ -145,6 +149,13 @@ final class Launcher {
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
   private boolean isCrowded(QueueEntry entry) {
     double streams = bandwidth.usableBytesPerS() / entry.ports.getFirst().topPerS();
+    if (entry.pressed) {
+      return groups.all().stream()
+              .filter(
+                  group -> group.isActive() && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
+              .count()
+          > streams;
+    }
     return groups.moves() > streams + NightEnd.MOST_PARKED;
   }
 

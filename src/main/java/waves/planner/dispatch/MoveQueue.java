@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -19,7 +20,10 @@ import waves.site.Vm;
  * while, and then returns to its place, so it holds up nothing.
  */
 final class MoveQueue {
-  static final Comparator<QueueEntry> BY_PLACE = Comparator.comparingInt(t -> t.place);
+  static final Comparator<QueueEntry> BY_PLACE =
+      Comparator.comparingDouble(QueueEntry::dueEpochMs).thenComparingInt(entry -> entry.place);
+
+  private static final int MOST_PRESSED = 48;
 
   private NavigableSet<QueueEntry> ready = new TreeSet<>(BY_PLACE);
   private final NavigableSet<QueueEntry> aside =
@@ -102,6 +106,24 @@ final class MoveQueue {
           entry.urgent = true;
           setAside(entry, entry.waitingFor, nowS);
         });
+  }
+
+  /** Puts it ahead of all whose windows close later, or have time yet. */
+  void press(QueueEntry entry) {
+    boolean wasReady = ready.remove(entry);
+    boolean wasAside = aside.remove(entry);
+    entry.pressed = true;
+    entry.urgent = true;
+    if (wasReady || (wasAside && entry.awaitsQuiet)) {
+      ready.add(entry);
+    } else if (wasAside) {
+      aside.add(entry);
+    }
+  }
+
+  /** The first few of those that are pressed and may start. */
+  List<QueueEntry> pressed() {
+    return ready.stream().limit(MOST_PRESSED).takeWhile(entry -> entry.pressed).toList();
   }
 
   void remove(QueueEntry entry) {

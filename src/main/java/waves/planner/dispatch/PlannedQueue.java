@@ -59,7 +59,8 @@ final class PlannedQueue {
       }
     }
     for (Blocked blocked : plan.blocked()) {
-      if (blocked.cause() != Blocked.Cause.WRITES_TOO_FAST) {
+      if (blocked.cause() != Blocked.Cause.WRITES_TOO_FAST
+          && blocked.cause() != Blocked.Cause.WINDOW) {
         homeless.put(blocked.vm(), blocked.obstacle());
       }
     }
@@ -78,7 +79,11 @@ final class PlannedQueue {
       }
       boolean silent = unit.vms().stream().allMatch(vm -> cut.withPeers(vm.name(), _ -> true) == 0);
       double latestS = plan.forecast().timeS() - 2 * (unit.endS() - unit.startS());
-      if (silent && latestS > unit.startS() && unit.startS() > 0 && !unit.split()) {
+      if (silent
+          && latestS > unit.startS()
+          && unit.startS() > 0
+          && !unit.split()
+          && Double.isInfinite(unit.window().closesEpochMs())) {
         later.computeIfAbsent(Math.min(unit.endS(), latestS), _ -> new ArrayList<>()).add(unit);
       } else {
         order.add(unit);

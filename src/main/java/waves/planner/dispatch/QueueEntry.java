@@ -32,6 +32,9 @@ final class QueueEntry {
   /** It waits for no quiet spell: the operator has put it first, or the links would idle. */
   boolean urgent;
 
+  /** Its window leaves it no time to wait for its turn. */
+  boolean pressed;
+
   /** Its VMs are crossing one by one, and it stays in the queue for those that have to wait. */
   boolean staging;
 
@@ -70,6 +73,11 @@ final class QueueEntry {
   // Looked up once, since a unit that waits is weighed again and again.
   @Nullable List<DirtyRateEstimator> estimators;
   @Nullable List<QuietSpells.Tie> ties;
+
+  /** When its window closes, if it is pressed; else infinite. */
+  double dueEpochMs() {
+    return pressed ? unit.window().closesEpochMs() : Double.POSITIVE_INFINITY;
+  }
 
   QueueEntry(Unit unit) {
     this.unit = unit;

@@ -48,6 +48,8 @@ final class RateScheduler {
   private enum Priority {
     /** A group that is converging, or a move that has been found not to. */
     FINISHING,
+    /** Its window would be missed if it waited. */
+    DUE,
     /** Any delay to it would delay the end of the night. */
     CRITICAL,
     UNDER_WAY,
@@ -188,6 +190,10 @@ final class RateScheduler {
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
     if (converging || group.convergence().strikes() > 0) {
       return new Place(group, Priority.FINISHING, 0, finishingSinceS.getOrDefault(group, nowS));
+    }
+    double dueEpochMs = criticalPath.dueEpochMs(group);
+    if (Double.isFinite(dueEpochMs)) {
+      return new Place(group, Priority.DUE, 0, dueEpochMs);
     }
     boolean begun = group.isBegun();
     int criticality = criticalPath.criticality(group);

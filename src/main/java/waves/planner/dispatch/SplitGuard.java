@@ -43,11 +43,13 @@ final class SplitGuard {
   private final Estate estate;
   private final CommitGroups groups;
   private final Sampler sampler;
+  private final Windows windows;
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
-  SplitGuard(Estate estate, CommitGroups groups, Sampler sampler) {
+  SplitGuard(Estate estate, CommitGroups groups, Sampler sampler, Windows windows) {
+    this.windows = windows;
     this.sampler = sampler;
     this.estate = estate;
     this.groups = groups;
@@ -79,7 +81,9 @@ final class SplitGuard {
 
   private double leftS(Split each) {
     double limitS = estate.inventory().limits().maxSplitS();
-    return limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
+    return estate.members(each.group()).stream()
+        .mapToDouble(windows::closesInS)
+        .reduce(limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3, Math::min);
   }
 
   /** When a group that has turned back may be staged again. */
@@ -131,8 +135,8 @@ final class SplitGuard {
         back.add(member(vm, listed ? home : ""), (double) vm.memoryBytes());
       }
     }
-    double limitS = estate.inventory().limits().maxSplitS();
     double leftS = leftS(each);
+    double limitS = leftS + (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
     double backS = back.timeS();
     double onS = on.timeS();
     if (!stalled) {

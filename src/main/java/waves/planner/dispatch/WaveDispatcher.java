@@ -57,6 +57,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   private final RateScheduler rates;
   private final CommitGroups groups;
+  private final Windows windows;
   private final SplitGuard splits;
   private final Launcher launcher;
 
@@ -84,13 +85,23 @@ public final class WaveDispatcher implements Dispatcher {
             rooms,
             () ->
                 groups.all().stream().flatMap(g -> g.members().stream()).map(m -> m.vm()).toList());
-    splits = new SplitGuard(estate, groups, sampler);
+    windows = new Windows(estate, queue);
+    splits = new SplitGuard(estate, groups, sampler, windows);
     criticalPath = new CriticalPath(estate, bandwidth, queue, sampler);
     rates = new RateScheduler(bandwidth, criticalPath);
     var quietSpells = new QuietSpells(estate, sampler, queue, criticalPath, rooms);
     launcher =
         new Launcher(
-            estate, sampler, queue, groups, bandwidth, splits, quietSpells, criticalPath, chatter);
+            estate,
+            sampler,
+            queue,
+            groups,
+            bandwidth,
+            splits,
+            windows,
+            quietSpells,
+            criticalPath,
+            chatter);
 
     replanner = new Replanner(estate, sampler, rooms, chatter, queue, rearrange);
     explainer = new Explainer(estate, replanner, queue, groups, rooms, chatter);
@@ -157,6 +168,7 @@ public final class WaveDispatcher implements Dispatcher {
         queue.remove(entry);
       }
     }
+    windows.adopt(fresh.plan(), nowS);
     // What the plan thinks too fast is looked at now, so that status can say so early.
     for (Blocked blocked : fresh.plan().blocked()) {
       QueueEntry entry = queue.of(blocked.vm());
@@ -183,6 +195,10 @@ public final class WaveDispatcher implements Dispatcher {
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
+      } else if (group.abandoned() == null
+          && !group.isStopping()
+          && windows.closesInS(group.first().vm().name()) < 0) {
+        abandon(group, "its window closed", false, nowS);
       }
       abortIfAbandoned(group, directives);
     }
@@ -286,7 +302,8 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public Outlook outlook(double nowS) {
-    return explainer.outlook(bandwidth, launcher.wave(), criticalPath.leftS(), nowS);
+    return explainer.outlook(
+        bandwidth, launcher.wave(), Math.max(criticalPath.leftS(), windows.leftS()), nowS);
   }
 
   @Override

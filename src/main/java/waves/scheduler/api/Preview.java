@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EvacuationClock;
 import waves.control.proto.Evacuate;
+import waves.control.proto.PublishedMove;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Controls;
@@ -71,7 +72,11 @@ public final class Preview {
 
   /** The plan for emptying the whole hall from here. */
   public Assessment ofHall() {
-    Evacuate everything = Evacuate.getDefaultInstance();
+    return ofHall(Evacuate.getDefaultInstance());
+  }
+
+  /** The same with the options of a request that names no rack or host. */
+  public Assessment ofHall(Evacuate everything) {
     return Assessment.of(backlog(goals(everything), everything), measured, links, pastMoves);
   }
 
@@ -237,8 +242,19 @@ public final class Preview {
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()),
-            request.getAllowStaging() || (status.stagingAll() && !isIdle()));
-    return new Backlog(site, goals, Map.of(), controls, start, impediments());
+            request.getAllowStaging() || (status.stagingAll() && !isIdle()),
+            clock.acknowledgedEpochMs());
+    return like(new Backlog(site, goals, Map.of(), controls, start, impediments()), request);
+  }
+
+  /** The same work, after the plan that the request names, if it names one. */
+  public static Backlog like(Backlog backlog, Evacuate request) {
+    Map<String, Goal> goals = new LinkedHashMap<>(backlog.goals());
+    for (PublishedMove move : request.getLikeList()) {
+      goals.computeIfPresent(
+          move.getVm(), (_, goal) -> goal.like(move.getHost(), move.getSwitchS()));
+    }
+    return backlog.withGoals(goals);
   }
 
   /** A forecast does not count on a retry's success. */

@@ -10,6 +10,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Inventory;
+import waves.control.proto.PublishedMove;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
 import waves.site.BadInput;
@@ -72,7 +73,16 @@ final class CommandReader {
   private static void checkOptions(Command command) {
     Inventory inventory =
         command.hasSurvey() ? command.getSurvey() : command.getEvacuate().getInventory();
-    if (command.getSerializedSize() - inventory.getSerializedSize() > MOST_BYTES_BESIDE_INVENTORY) {
+    int planBytes = 0;
+    for (PublishedMove move : command.getEvacuate().getLikeList()) {
+      planBytes += move.getSerializedSize();
+      if (!Double.isFinite(move.getSwitchS())
+          || move.getHost().length() > SiteCheck.MOST_NAME_CHARS) {
+        throw new BadInput("Each move of a plan needs a host's name and a finite switch_s.");
+      }
+    }
+    if (command.getSerializedSize() - inventory.getSerializedSize() - planBytes
+        > MOST_BYTES_BESIDE_INVENTORY) {
       throw new BadInput("A command may have 4 MiB beside its inventory. Split it up.");
     }
     Cancel cancel = command.getCancel();

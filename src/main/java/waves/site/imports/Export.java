@@ -21,6 +21,7 @@ public record Export(List<Machine> hosts, List<Guest> vms, Problems problems) {
    * @param within its cluster, data centre or zones, by which the operator may pick it
    * @param rack empty if the system does not know
    * @param inService whether it may be given VMs
+   * @param labels its CPU modes, zone and aggregates' properties
    */
   public record Machine(
       Place place,
@@ -29,7 +30,8 @@ public record Export(List<Machine> hosts, List<Guest> vms, Problems problems) {
       String rack,
       long memoryBytes,
       double cores,
-      boolean inService) {}
+      boolean inService,
+      List<String> labels) {}
 
   /**
    * A VM.
@@ -40,6 +42,9 @@ public record Export(List<Machine> hosts, List<Guest> vms, Problems problems) {
    * @param together the rules that keep it with other VMs
    * @param apart the rules that keep it from other VMs
    * @param coldMove why it cannot be moved while it runs, or empty
+   * @param softlyApart the rules that keep it from other VMs as far as there is room
+   * @param needs the labels without which it cannot run
+   * @param zone a label that it keeps to if any destination has it, or empty
    */
   public record Guest(
       Place place,
@@ -54,7 +59,15 @@ public record Export(List<Machine> hosts, List<Guest> vms, Problems problems) {
       List<String> together,
       List<String> apart,
       List<String> ips,
-      String coldMove) {}
+      String coldMove,
+      List<String> softlyApart,
+      List<String> needs,
+      String zone) {}
+
+  /** The text as one word of {@code labels} or {@code needs}. */
+  static String label(String text) {
+    return text.strip().replaceAll("[\\s\\p{Z},;|]+", "_");
+  }
 
   /**
    * Adds the hosts that only their VMs name, so that those VMs are not left behind. Such a host is
@@ -71,7 +84,9 @@ public record Export(List<Machine> hosts, List<Guest> vms, Problems problems) {
           Math.max((long) Units.GIB, guests.stream().mapToLong(Guest::memoryBytes).sum());
       double cores = Math.max(1, guests.stream().mapToDouble(Guest::vcpus).sum());
       Guest first = guests.getFirst();
-      all.add(new Machine(first.place(), name, first.within(), "", memoryBytes, cores, false));
+      all.add(
+          new Machine(
+              first.place(), name, first.within(), "", memoryBytes, cores, false, List.of()));
     });
     return new Export(all, vms, problems);
   }

@@ -20,6 +20,7 @@ record Flavor(
     double vcpus,
     boolean hasScratchDisk,
     String hostDevice,
+    List<String> needs,
     List<String> problems) {
 
   /** Passed-through devices, virtual GPUs, accelerators, persistent and encrypted memory. */
@@ -56,6 +57,7 @@ record Flavor(
             .map(MatchResult::group)
             .findFirst()
             .orElse(""),
+        ExtraSpecs.needs(row.text("properties")),
         problems);
   }
 }

@@ -48,6 +48,9 @@ public final class OpenStack {
           List.of("hypervisor_hostname", "state", "vcpus", "memory_mb"));
   private static final Listing GROUPS =
       new Listing("server group list --all-projects --long", List.of("id", "name", "members"));
+  private static final Listing AGGREGATES =
+      new Listing(
+          "aggregate list --long", List.of("name", "availability_zone", "properties", "hosts"));
 
   /** Stands for the memory of a server whose flavor is unknown, which is a problem of its own. */
   private static final long LEAST_BYTES = 1 << 20;
@@ -74,7 +77,10 @@ public final class OpenStack {
   private final Multimap<String, String> oddGroupsByMember = LinkedHashMultimap.create();
   private final Multimap<String, String> together = LinkedHashMultimap.create();
   private final Multimap<String, String> apart = LinkedHashMultimap.create();
-  private final Multimap<String, String> zonesByHost = LinkedHashMultimap.create();
+  private final Multimap<String, String> softlyApart = LinkedHashMultimap.create();
+  private final Multimap<String, String> labelsByHost = LinkedHashMultimap.create();
+  private final Map<String, String> zoneLabelByHost = new HashMap<>();
+  private final Multimap<String, String> withinByHost = LinkedHashMultimap.create();
 
   private final SetMultimap<String, String> hypervisorsByLabel = LinkedHashMultimap.create();
 
@@ -100,13 +106,19 @@ public final class OpenStack {
       Path flavors,
       Path hypervisors,
       @Nullable Path groups,
+      @Nullable Path aggregates,
       @Nullable Storage storage,
       Consumer<String> notes)
       throws IOException {
-    return new OpenStack(storage, notes).export(servers, flavors, hypervisors, groups);
+    return new OpenStack(storage, notes).export(servers, flavors, hypervisors, groups, aggregates);
   }
 
-  private Export export(Path servers, Path flavors, Path hypervisors, @Nullable Path groups)
+  private Export export(
+      Path servers,
+      Path flavors,
+      Path hypervisors,
+      @Nullable Path groups,
+      @Nullable Path aggregates)
       throws IOException {
     List<Row> machines = rows(hypervisors, HYPERVISORS, problems);
     for (Row machine : machines) {
@@ -121,6 +133,9 @@ public final class OpenStack {
     if (groups != null) {
       groups(rows(groups, GROUPS, problems));
     }
+    if (aggregates != null) {
+      rows(aggregates, AGGREGATES, problems).forEach(this::aggregate);
+    }
     List<Row> serverRows = rows(servers, SERVERS, problems);
     List<Guest> vms = serverRows.stream().map(this::vm).toList();
     if (storage == null && serverRows.stream().anyMatch(OpenStack::bootsFromImage)) {
@@ -129,6 +144,23 @@ public final class OpenStack {
               + " halls reach. If it is a local disk, give --instance-storage local.");
     }
     return new Export(machines.stream().map(this::host).toList(), vms, problems);
+  }
+
+  /** A host name that fits several hypervisors says nothing sure of any. */
+  private void aggregate(Row row) {
+    String zone = row.text("availability_zone");
+    for (String member : WORDS.split(row.text("hosts"))) {
+      List<String> hosts = hypervisors(member);
+      if (hosts.size() == 1) {
+        String host = hosts.getFirst();
+        withinByHost.putAll(host, List.of(row.text("name"), zone));
+        labelsByHost.putAll(host, ExtraSpecs.labels(row.text("properties")));
+        if (!zone.isEmpty()) {
+          zoneLabelByHost.put(host, ExtraSpecs.zone(zone));
+          labelsByHost.put(host, ExtraSpecs.zone(zone));
+        }
+      }
+    }
   }
 
   private void groups(List<Row> rows) {
@@ -144,6 +176,8 @@ public final class OpenStack {
             "its group at %s: policy %s is neither affinity nor anti-affinity"
                 .formatted(row.place(), Problems.quote(policy));
         members.forEach(member -> oddGroupsByMember.put(member, problem));
+      } else if (policy.contains("soft-anti-")) {
+        members.forEach(member -> softlyApart.put(member, label));
       } else if (policy.contains("soft-")) {
         soft.add(label);
       } else {
@@ -152,8 +186,7 @@ public final class OpenStack {
     }
     if (!soft.isEmpty()) {
       notes.accept(
-          "Soft server groups left out, since every rule of a site is hard: "
-              + SiteImport.some(soft));
+          "Soft affinity groups left out, since a site has no such rule: " + SiteImport.some(soft));
     }
   }
 
@@ -168,7 +201,7 @@ public final class OpenStack {
               .formatted(row.place(), Problems.quote(row.text("host")), SiteImport.some(hosts)));
     }
     Flavor flavor = live && !host.isEmpty() ? flavor(row) : null;
-    zonesByHost.put(host, row.text("availability_zone"));
+    withinByHost.put(host, row.text("availability_zone"));
     oddGroupsByMember.get(id).forEach(problem -> problems.add(row.place(), problem));
     return new Guest(
         row.place(),
@@ -183,7 +216,10 @@ public final class OpenStack {
         List.copyOf(together.get(id)),
         List.copyOf(apart.get(id)),
         WORDS.splitToStream(row.text("networks")).filter(InetAddresses::isInetAddress).toList(),
-        flavor == null ? "" : coldMove(row, flavor));
+        flavor == null ? "" : coldMove(row, flavor),
+        List.copyOf(softlyApart.get(id)),
+        flavor == null ? List.of() : flavor.needs(),
+        zoneLabelByHost.getOrDefault(host, ""));
   }
 
   private String coldMove(Row server, Flavor flavor) {
@@ -241,11 +277,12 @@ public final class OpenStack {
     return new Machine(
         row.place(),
         name,
-        List.copyOf(zonesByHost.get(name)),
+        List.copyOf(withinByHost.get(name)),
         "",
         Math.round(row.whole("memory_mb") * Units.MIB),
         row.whole("vcpus"),
-        row.text("state").equals("up") && !inDoubt.contains(name));
+        row.text("state").equals("up") && !inDoubt.contains(name),
+        List.copyOf(labelsByHost.get(name)));
   }
 
   private List<Row> rows(Path file, Listing listing, Problems problems) throws IOException {

@@ -42,6 +42,9 @@ public final class RvTools {
           Map.entry("vinfoprimaryipaddress", "primary_ip_address"),
           Map.entry("vinfoclusterrule", "cluster_rule_s"),
           Map.entry("vinfoclusterrulename", "cluster_rule_name_s"),
+          Map.entry("vinfominrequiredevcmodekey", "min_required_evc_mode_key"),
+          Map.entry("vhostcurrentevc", "current_evc"),
+          Map.entry("vhostmaxevc", "max_evc"),
           Map.entry("vhostname", "host"),
           Map.entry("vhostnumcpucores", "cores"),
           Map.entry("vhostmemorysize", "memory"),
@@ -148,7 +151,8 @@ public final class RvTools {
         row.whole("cores"),
         !isTrue(row, "in_maintenance_mode")
             && !isTrue(row, "in_quarantine_mode")
-            && !disconnected.contains(row.text("host")));
+            && !disconnected.contains(row.text("host")),
+        EvcModes.offered(row.text(row.text("current_evc").isEmpty() ? "max_evc" : "current_evc")));
   }
 
   private Guest vm(Row row) {
@@ -194,6 +198,9 @@ public final class RvTools {
         together,
         apart,
         ip.isEmpty() ? List.of() : List.of(ip),
+        "",
+        List.of(),
+        EvcModes.needed(row.text("min_required_evc_mode_key")),
         "");
   }
 

@@ -26,6 +26,7 @@ import waves.site.Problems.Place;
 import waves.site.Site;
 import waves.site.SiteCheck;
 import waves.site.Vm;
+import waves.site.VmRules;
 import waves.site.imports.Export.Guest;
 import waves.site.imports.Export.Machine;
 
@@ -118,14 +119,20 @@ public final class SiteImport {
     Set<Machine> leaving = Set.copyOf(sources);
     Set<Machine> chosen = Sets.union(leaving, Set.copyOf(destinations));
     List<Machine> machines = export.hosts().stream().filter(chosen::contains).toList();
-    List<Host> hosts =
-        machines.stream()
-            .map(machine -> host(machine, leaving.contains(machine) ? SOURCE : DESTINATION))
-            .toList();
     List<Guest> guests = guestsOn(machines).filter(Guest::live).toList();
     Limits limits = Limits.usual(layout.rackUplinkBytesPerS());
+    Set<String> offered =
+        destinations.stream().flatMap(host -> host.labels().stream()).collect(toSet());
+    List<Vm> vms = vms(guests, limits, offered);
+    Set<String> needed = vms.stream().flatMap(vm -> vm.rules().needs().stream()).collect(toSet());
+    List<Host> hosts =
+        machines.stream()
+            .map(machine ->
+                host(machine, leaving.contains(machine) ? SOURCE : DESTINATION)
+                    .withLabels(machine.labels().stream().filter(needed::contains).toList()))
+            .toList();
     var evacuation = new Evacuation(SOURCE, DESTINATION, layout.withinS(), null);
-    var site = new Site(links, limits, evacuation, hosts, vms(guests, limits), List.of());
+    var site = new Site(links, limits, evacuation, hosts, vms, List.of());
     SiteCheck.report(
         site,
         machines.stream().map(Machine::place).toList(),
@@ -158,6 +165,18 @@ public final class SiteImport {
     note(
         "VMs left in the source hall, as they are not running",
         guestsOn(sources).filter(vm -> !vm.live()).map(Guest::name));
+    Set<String> labels =
+        site.hosts().stream()
+            .filter(host -> host.hall().equals(DESTINATION))
+            .flatMap(host -> host.labels().stream())
+            .collect(toSet());
+    note(
+        "Needs that no destination is known to meet (add them to labels in hosts.csv where one"
+            + " does)",
+        site.moving().stream()
+            .flatMap(vm -> vm.rules().needs().stream())
+            .distinct()
+            .filter(need -> !labels.contains(need)));
     note(
         "VMs that need a cold move (see cold_move_reason in vms.csv)",
         guestsOn(sources).filter(vm -> vm.live() && !vm.coldMove().isEmpty()).map(Guest::name));
@@ -193,7 +212,8 @@ public final class SiteImport {
     return export.vms().stream().filter(vm -> names.contains(vm.host()));
   }
 
-  private List<Vm> vms(List<Guest> guests, Limits limits) {
+  private List<Vm> vms(List<Guest> guests, Limits limits, Set<String> offered) {
+    var softly = new Rules(guests.stream().map(Guest::softlyApart).toList());
     Multiset<String> names = HashMultiset.create(guests.stream().map(Guest::name).toList());
     var together = new Rules(guests.stream().map(Guest::together).toList());
     var apart = new Rules(guests.stream().map(Guest::apart).toList());
@@ -214,7 +234,16 @@ public final class SiteImport {
                     null,
                     null,
                     vm.ips())
-                .withColdMoveReason(vm.coldMove()))
+                .withColdMoveReason(vm.coldMove())
+                .withRules(
+                    VmRules.NONE.withPlacement(
+                        needs(vm, offered), false, softly.group(vm.softlyApart()))))
+        .toList();
+  }
+
+  /** Where no destination is in its zone, to leave the zone is what the operator is asking for. */
+  private static List<String> needs(Guest vm, Set<String> offered) {
+    return Stream.concat(vm.needs().stream(), Stream.of(vm.zone()).filter(offered::contains))
         .toList();
   }
 

@@ -43,7 +43,10 @@ public final class Generator {
     this.dice = new Dice(recipe.seed());
     double rackGbps = recipe.has(Trait.TIGHT_RACKS) ? 20 : 100;
     this.limits = Limits.usual(rackGbps * GBPS);
-    this.apps = App.draw(recipe, limits, dice.fork());
+    this.apps =
+        App.draw(recipe, limits, dice.fork()).stream()
+            .map(app -> Rules.placed(app, recipe))
+            .toList();
     // A small hall has small hosts, so that it still has several.
     int scale = recipe.vms() < 200 ? 1 : 4;
     double fill = recipe.has(Trait.FULL_DESTINATION) ? 0.98 : 0.85;
@@ -86,10 +89,14 @@ public final class Generator {
     Map<String, Steps<GuestLoad>> loads = new HashMap<>();
     Map<String, Host> hostsByName = Maps.uniqueIndex(hosts, Host::name);
     List<Vm> vms = new ArrayList<>();
-    for (App app : apps) {
-      for (List<Vm> unhoused : app.units()) {
-        List<Vm> unit =
-            unhoused.stream().map((app.resident() ? destination : source)::housed).toList();
+    double longestS = longestS(nightS, moving);
+    for (App drawn : apps) {
+      List<Vm> housed =
+          drawn.vms().stream().map((drawn.resident() ? destination : source)::housed).toList();
+      double bytesPerS =
+          Math.min(slowestPath(housed, hostsByName), capacity * limits.migrationShare());
+      var app = new App(Rules.timed(housed, recipe, longestS, bytesPerS), drawn.resident());
+      for (List<Vm> unit : app.units()) {
         loads.putAll(guests.draw(unit, slowestPath(unit, hostsByName)));
         unit.forEach(vm -> vms.add(guests.guessed(vm, requireNonNull(loads.get(vm.name())).at(0))));
       }
@@ -98,7 +105,11 @@ public final class Generator {
     var traffic = new Traffic(recipe, dice.fork());
     List<Flow> flows = traffic.draw(apps, capacity);
     var evacuation =
-        new Evacuation(source.name(), destination.name(), deadlineS(nightS, moving), null);
+        new Evacuation(
+            source.name(),
+            destination.name(),
+            Math.ceil((1.6 * longestS + DEADLINE_SLACK_S) / 60) * 60,
+            null);
     var site = new Site(links, limits, evacuation, hosts, List.copyOf(vms), traffic.asKnown(flows));
     return new World(
         site, loads, Links.loads(recipe, links, nightS, dice.fork()), flows, List.of());
@@ -111,6 +122,7 @@ public final class Generator {
     destination.pack(vmsOf(true));
     Comparator<Vm> spreadThenLargest =
         Comparator.comparing((Vm vm) -> vm.spreadGroup().isEmpty())
+            .thenComparingInt(vm -> -vm.rules().needs().size())
             .thenComparingLong(vm -> -vm.memoryBytes());
     destination.pack(moving.stream().sorted(spreadThenLargest).toList());
     return moving.stream().map(source::housed).toList();
@@ -131,7 +143,8 @@ public final class Generator {
     return rate;
   }
 
-  private double deadlineS(double nightS, List<Vm> moving) {
+  /** How long the narrowest path needs. */
+  private double longestS(double nightS, List<Vm> moving) {
     double bytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double longestS = nightS;
     for (Hall hall : List.of(source, destination)) {
@@ -142,6 +155,6 @@ public final class Generator {
             Math.max(longestS, Math.min(bytes, host.memoryBytes()) / host.migrationBytesPerS());
       }
     }
-    return Math.ceil((1.6 * longestS + DEADLINE_SLACK_S) / 60) * 60;
+    return longestS;
   }
 }

@@ -20,11 +20,13 @@ final class Hall {
   private static final class Bin {
     final Host host;
     final Set<String> spreadGroups = new HashSet<>();
+    final Set<String> rackGroups;
     double freeBytes;
     double freeVcpus;
 
-    Bin(Host host, double fill, Limits limits) {
+    Bin(Host host, double fill, Limits limits, Set<String> rackGroups) {
       this.host = host;
+      this.rackGroups = rackGroups;
       this.freeBytes = host.memoryBytes() * fill;
       this.freeVcpus = CORES * limits.vcpusPerCore();
     }
@@ -32,15 +34,20 @@ final class Hall {
     boolean takes(Vm vm) {
       return vm.memoryBytes() <= freeBytes
           && vm.vcpus() <= freeVcpus
-          && !spreadGroups.contains(vm.spreadGroup());
+          && host.labels().containsAll(vm.rules().needs())
+          && !groups(vm).contains(vm.spreadGroup());
     }
 
     void add(Vm vm) {
       freeBytes -= vm.memoryBytes();
       freeVcpus -= vm.vcpus();
       if (!vm.spreadGroup().isEmpty()) {
-        spreadGroups.add(vm.spreadGroup());
+        groups(vm).add(vm.spreadGroup());
       }
+    }
+
+    private Set<String> groups(Vm vm) {
+      return vm.rules().spreadByRack() ? rackGroups : spreadGroups;
     }
   }
 
@@ -51,6 +58,7 @@ final class Hall {
   private final Limits limits;
   private final Dice dice;
   private final List<Bin> bins = new ArrayList<>();
+  private final Map<String, Set<String>> groupsByRack = new HashMap<>();
   private final Map<String, String> hostByVm = new HashMap<>();
 
   Hall(String letter, int hostGib, double fill, Recipe recipe, Limits limits, Dice dice) {
@@ -93,7 +101,9 @@ final class Hall {
 
   private Bin bin(int index) {
     if (index == bins.size()) {
-      bins.add(new Bin(host(index), fill, limits));
+      Host host = Rules.labelled(host(index), recipe);
+      var rackGroups = groupsByRack.computeIfAbsent(host.rack(), _ -> new HashSet<>());
+      bins.add(new Bin(host, fill, limits, rackGroups));
     }
     return bins.get(index);
   }

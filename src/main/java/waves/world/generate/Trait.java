@@ -40,6 +40,10 @@ public enum Trait {
   UNLIKE_CORES,
   /** As {@link #COMPRESSIBLE}, but some guests' memory stops compressing in recurring spells. */
   STOPS_COMPRESSING,
+  /** Hosts have labels that VMs need, and groups are spread by rack, or softly. */
+  PLACEMENT_RULES,
+  /** A third of the apps may switch over only in a part of the night. */
+  WINDOWS,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

@@ -1,0 +1,77 @@
+package waves.audit;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import waves.audit.GuestHistory.Pause;
+import waves.site.Host;
+import waves.site.Vm;
+
+/**
+ * A VM moves only to a host that has the labels which it needs, and never next to another of its
+ * spread group. To turn back while its declared group is split only undoes a move.
+ */
+final class PlacementCheck {
+  private PlacementCheck() {}
+
+  static Findings check(Night night) {
+    var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
+    ListMultimap<String, GuestHistory> spread = ArrayListMultimap.create();
+    night.guests().forEach(guest -> spread.put(guest.vm().spreadGroup(), guest));
+    spread.removeAll("");
+    for (GuestHistory guest : night.guests()) {
+      Vm vm = guest.vm();
+      String left = "";
+      for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
+        Host to = night.host(move.to());
+        String wrong =
+            to.labels().containsAll(vm.rules().needs())
+                ? neighbour(night, guest, to, move.resumeS(), spread.get(vm.spreadGroup()))
+                : "lacks some of " + vm.rules().needs();
+        if (!wrong.isEmpty() && !(move.to().equals(left) && isSplit(night, guest, move))) {
+          findings.breach(
+              "at %.3f s %s moved to %s, which %s",
+              night.since(move.resumeS()), vm.name(), to.name(), wrong);
+        }
+        left = move.from();
+      }
+    }
+    return findings;
+  }
+
+  /** Whether the two hosts are too near for this VM and another of its spread group. */
+  static boolean areNear(Vm vm, Host one, Host other) {
+    return vm.rules().spreadByRack()
+        ? one.rackKey().equals(other.rackKey())
+        : one.name().equals(other.name());
+  }
+
+  /** Names a mate that ran nearby then, and that the cluster had had time to notice. */
+  private static String neighbour(
+      Night night, GuestHistory guest, Host to, double atS, List<GuestHistory> mates) {
+    for (GuestHistory mate : mates) {
+      boolean known =
+          mate.boots.stream()
+              .noneMatch(boot ->
+                  boot.atS() > night.startS
+                      && boot.atS() <= atS
+                      && atS - boot.atS() < GuestHistory.FOUND_WITHIN_S);
+      for (GuestHistory.Run run : mate.runs) {
+        if (known
+            && !mate.equals(guest)
+            && run.start.atS() <= atS
+            && (run.end == null || run.end.atS() > atS)
+            && areNear(guest.vm(), to, night.host(run.start.host()))) {
+          return "is too near %s of its spread group, on %s"
+              .formatted(mate.vm().name(), run.start.host());
+        }
+      }
+    }
+    return "";
+  }
+
+  private static boolean isSplit(Night night, GuestHistory guest, Pause move) {
+    return Splits.of(night, night.unitOf(guest)).stream()
+        .anyMatch(split -> split.covers(move.stopS()));
+  }
+}

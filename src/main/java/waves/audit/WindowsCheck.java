@@ -1,0 +1,87 @@
+package waves.audit;
+
+import java.util.List;
+import waves.audit.GuestHistory.Pause;
+import waves.audit.evidence.Event.Action;
+import waves.audit.evidence.Event.Outcome;
+import waves.audit.evidence.Event.Request;
+import waves.site.Moment;
+
+/**
+ * Every switchover, from the stop to the resume, lies within the window of each VM of its group. A
+ * guest that was stopped in time may resume late only if a fault held it for longer than a
+ * failover.
+ */
+final class WindowsCheck {
+  private WindowsCheck() {}
+
+  static Findings check(Night night) {
+    var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS));
+    for (GuestHistory guest : night.guests()) {
+      List<GuestHistory> bound =
+          night.unitOf(guest).stream().filter(mate -> mate.vm().rules().hasWindow()).toList();
+      for (Pause move : bound.isEmpty() ? List.<Pause>of() : guest.pauses) {
+        List<GuestHistory> alive =
+            bound.stream()
+                .filter(mate -> mate.equals(guest) || !mate.diedBy(move.resumeS()))
+                .toList();
+        boolean held =
+            move.lengthS() > Night.FAILOVER_S
+                && night.faultHit(guest, move.stopS(), move.resumeS());
+        if (move.moved()
+            && !isOpen(night, alive, move.stopS(), held ? move.stopS() : move.resumeS())) {
+          findings.breach(
+              "%s switched over from %.3f to %.3f s, outside its window",
+              guest.vm().name(), night.since(move.stopS()), night.since(move.resumeS()));
+        }
+      }
+    }
+    return findings;
+  }
+
+  /** Whether all these VMs' windows may have been open from the one time to the other. */
+  static boolean isOpen(Night night, List<GuestHistory> unit, double fromS, double toS) {
+    for (GuestHistory guest : unit) {
+      if ((guest.vm().rules().notBefore() instanceof Moment opens
+              && fromS < atS(opens, earliestZeroS(night)))
+          || (guest.vm().rules().notAfter() instanceof Moment closes
+              && toS > atS(closes, latestZeroS(night, toS)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static double atS(Moment moment, double zeroS) {
+    return (double) moment.epochMs((long) (zeroS * 1000)) / 1000;
+  }
+
+  /** The log took the first evacuation at some time between its sending and its answer. */
+  private static double earliestZeroS(Night night) {
+    return night.requests.stream()
+        .filter(WindowsCheck::evacuates)
+        .mapToDouble(Request::sentS)
+        .reduce(night.startS, Math::min);
+  }
+
+  /** A later one starts the clock afresh if it follows a change of the start, or the deadline. */
+  private static double latestZeroS(Night night, double untilS) {
+    double zeroS = night.startS;
+    double deadlineS = night.site.evacuation().deadlineEpochMs((long) (zeroS * 1000)) / 1000.0;
+    boolean rescheduled = false;
+    for (Request request : night.requests) {
+      rescheduled |= request.action() == Action.START || request.action() == Action.DEADLINE;
+      if (evacuates(request)
+          && request.sentS() < untilS
+          && (rescheduled || request.atS() > deadlineS)) {
+        zeroS = Math.max(zeroS, request.atS());
+      }
+    }
+    return zeroS;
+  }
+
+  private static boolean evacuates(Request request) {
+    return request.outcome() != Outcome.REFUSED
+        && (request.action() == Action.EVACUATE || request.action() == Action.EVACUATE_HOSTS);
+  }
+}

@@ -1,0 +1,54 @@
+package waves.planner;
+
+import org.jspecify.annotations.Nullable;
+import waves.site.SwitchWindow;
+import waves.site.Times;
+
+/** Says why a window cannot be kept, for the plan and for the night. */
+public final class WindowMisses {
+  /** A staged group keeps as much of its window in hand for turning back as it needs to cross. */
+  public static final double STAGED_TIMES = 2;
+
+  private WindowMisses() {}
+
+  /**
+   * Why a unit cannot switch over in its window, however it is served; null if it can.
+   *
+   * @param neededS from that time, the least that it needs
+   */
+  public static @Nullable Obstacle hopeless(SwitchWindow window, long epochMs, double neededS) {
+    if (window.opensEpochMs() == Double.POSITIVE_INFINITY) {
+      return new Obstacle(
+          "its not_before counts from an evacuation, and none has been asked for; evacuate, or give"
+              + " a date",
+          null);
+    } else if (window.opensEpochMs() >= window.closesEpochMs()) {
+      return new Obstacle(
+          "its window is empty, as a not_before of it or its group is no earlier than a not_after;"
+              + " change one in vms.csv",
+          null);
+    } else if (window.closesInS(epochMs) >= Math.max(neededS, window.opensInS(epochMs))) {
+      return null;
+    }
+    return missed(
+        window,
+        window.closesEpochMs() <= (double) epochMs
+            ? "has passed"
+            : "leaves too little time for its copy");
+  }
+
+  static Obstacle forecast(Job job) {
+    return missed(
+        job.window,
+        "needs "
+            + Times.words(Math.ceil(job.latestS() - job.closesS))
+            + " more, behind the moves that come first");
+  }
+
+  private static Obstacle missed(SwitchWindow window, String how) {
+    return new Obstacle(
+        "its window, which ends at %s, %s; put not_after later in vms.csv"
+            .formatted(SwitchWindow.words(window.closesEpochMs()), how),
+        null);
+  }
+}

@@ -1,0 +1,118 @@
+package waves.planner.dispatch;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import waves.planner.Estate;
+import waves.planner.Obstacle;
+import waves.planner.Plan;
+import waves.planner.Unit;
+import waves.planner.WindowMisses;
+import waves.site.SwitchWindow;
+
+/**
+ * Times the copies so that they end within their windows. A unit waits until its window is near,
+ * goes to the head of the queue once the night has used up half of the slack that the plan left it,
+ * and is blocked when it can no longer be in time. The leader and the ledger see to it that no
+ * guest switches over outside a window, whatever happens here.
+ */
+final class Windows {
+  /** A unit is given up when its window leaves less than this share of its predicted time. */
+  private static final double LEAST_TIME_SHARE = 0.5;
+
+  /** Whatever the plan says, it is pressed once its window leaves this many times that time. */
+  private static final double PRESSING_TIMES = 3;
+
+  private static final double BLOCKED_LOOK_AGAIN_S = 60;
+
+  private final Estate estate;
+  private final MoveQueue queue;
+  private final PriorityQueue<QueueEntry> calm =
+      new PriorityQueue<>(Comparator.comparingDouble(entry -> pressingS(entry.unit)));
+
+  private long zeroEpochMs;
+  private double lastEndS;
+
+  Windows(Estate estate, MoveQueue queue) {
+    this.estate = estate;
+    this.queue = queue;
+  }
+
+  /** Follows a new plan, which the queue has just taken. */
+  void adopt(Plan plan, double nowS) {
+    zeroEpochMs = plan.backlog().beginsEpochMs();
+    lastEndS = 0;
+    calm.clear();
+    for (Unit unit : plan.units()) {
+      if (!unit.window().equals(SwitchWindow.ALWAYS)
+          && queue.of(unit.vms().getFirst().name()) instanceof QueueEntry entry) {
+        calm.add(entry);
+        lastEndS =
+            Math.max(
+                lastEndS, unit.releaseS() > 0 && hopeless(unit, false) == null ? unit.endS() : 0);
+        if (queue.ready().contains(entry)) {
+          holds(entry, false, nowS);
+        }
+      }
+    }
+  }
+
+  /** On the plan's clock, when the unit can wait no longer for its turn. */
+  private double pressingS(Unit unit) {
+    double closesS = unit.window().closesInS(zeroEpochMs);
+    return Math.min(
+        unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
+  }
+
+  private double planS() {
+    return (double) (estate.epochMs() - zeroEpochMs) / 1e3;
+  }
+
+  /** The waiting units that go before all others, the first to close first. */
+  List<QueueEntry> pressing() {
+    while (calm.peek() instanceof QueueEntry next && pressingS(next.unit) <= planS()) {
+      queue.press(calm.remove());
+    }
+    return queue.pressed();
+  }
+
+  /**
+   * Sets the unit aside if it is too early or too late for its window, and returns whether it did.
+   *
+   * @param splitting it would begin to cross VM by VM
+   */
+  boolean holds(QueueEntry entry, boolean splitting, double nowS) {
+    Unit unit = entry.unit;
+    if (unit.window().equals(SwitchWindow.ALWAYS)) {
+      return false;
+    }
+    Obstacle miss = hopeless(unit, splitting);
+    double waitS = splitting ? unit.window().opensInS(estate.epochMs()) : unit.releaseS() - planS();
+    if (miss != null) {
+      entry.blocked = miss;
+      queue.setAside(entry, miss.words(), nowS + BLOCKED_LOOK_AGAIN_S);
+    } else if (waitS > 0) {
+      String opens = SwitchWindow.words(unit.window().opensEpochMs());
+      queue.setAside(
+          entry, "its window opens at " + opens, nowS + Math.min(waitS, BLOCKED_LOOK_AGAIN_S));
+    }
+    return miss != null || waitS > 0;
+  }
+
+  private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
+    double times = splitting ? WindowMisses.STAGED_TIMES : unit.staged() ? 0 : LEAST_TIME_SHARE;
+    return WindowMisses.hopeless(unit.window(), estate.epochMs(), times * unit.timeS());
+  }
+
+  /** How long the VM's guest may still be stopped, by the present plan. */
+  double closesInS(String vm) {
+    QueueEntry entry = queue.of(vm);
+    return (entry == null ? SwitchWindow.ALWAYS : entry.unit.window()).closesInS(estate.epochMs());
+  }
+
+  /** Until the last unit that waits for its window is to have moved. */
+  double leftS() {
+    return lastEndS > 0 ? lastEndS - planS() : 0;
+  }
+}

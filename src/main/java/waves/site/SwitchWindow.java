@@ -1,0 +1,76 @@
+package waves.site;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * When a lone VM or a declared group may switch over. An end that nobody set is infinite.
+ *
+ * @param marginMs how long before it closes guests are no longer stopped, so that a commit which
+ *     meets a failover still lands in time
+ */
+public record SwitchWindow(double opensEpochMs, double closesEpochMs, double marginMs) {
+  private static final double NEVER = Double.POSITIVE_INFINITY;
+  private static final double MOST_MARGIN_MS = 15_000;
+
+  /** The margin takes this share of a short window. */
+  private static final double MARGIN_SHARE = 0.25;
+
+  /** The share of the margin in which a guest that has stopped may still be committed. */
+  private static final double COMMIT_SHARE = 1.0 / 3;
+
+  /** The share of it that is kept after the opening, since clocks differ. */
+  private static final double OPENING_SHARE = 0.1;
+
+  public static final SwitchWindow ALWAYS = new SwitchWindow(-NEVER, NEVER, MOST_MARGIN_MS);
+
+  /**
+   * The tightest of these VMs' windows.
+   *
+   * @param acknowledgedEpochMs what seconds count from; until it is set, they never pass
+   */
+  public static SwitchWindow of(Iterable<Vm> unit, long acknowledgedEpochMs) {
+    double opens = -NEVER;
+    double closes = NEVER;
+    for (Vm vm : unit) {
+      if (vm.rules().notBefore() instanceof Moment from && !from.equals(Moment.after(0))) {
+        opens = Math.max(opens, epochMs(from, acknowledgedEpochMs));
+      }
+      if (vm.rules().notAfter() instanceof Moment until) {
+        closes = Math.min(closes, epochMs(until, acknowledgedEpochMs));
+      }
+    }
+    double lengthMs = closes == NEVER ? NEVER : closes - Math.max(opens, acknowledgedEpochMs);
+    return new SwitchWindow(opens, closes, Math.clamp(MARGIN_SHARE * lengthMs, 0, MOST_MARGIN_MS));
+  }
+
+  private static double epochMs(Moment moment, long acknowledgedEpochMs) {
+    return moment.afterS() != null && acknowledgedEpochMs == 0
+        ? NEVER
+        : (double) moment.epochMs(acknowledgedEpochMs);
+  }
+
+  /** From that time until the first moment at which a guest may be stopped. */
+  public double opensInS(long epochMs) {
+    return (opensEpochMs + OPENING_SHARE * marginMs - (double) epochMs) / 1e3;
+  }
+
+  /** From that time until the last. */
+  public double closesInS(long epochMs) {
+    return (closesEpochMs - marginMs - (double) epochMs) / 1e3;
+  }
+
+  public boolean allowsStop(long epochMs) {
+    return opensInS(epochMs) <= 0 && closesInS(epochMs) >= 0;
+  }
+
+  public boolean allowsCommit(long epochMs) {
+    return opensEpochMs <= (double) epochMs
+        && 1e3 * closesInS(epochMs) + COMMIT_SHARE * marginMs >= 0;
+  }
+
+  /** One of its finite ends, to the second. */
+  public static String words(double epochMs) {
+    return Instant.ofEpochMilli((long) epochMs).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+}

@@ -1,0 +1,178 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.planner.Blocked;
+import waves.scheduler.view.StatusReader;
+import waves.simulation.RuledHalls.Variant;
+import waves.site.Host;
+import waves.site.Moment;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** Nights with windows. A guest of {@link Drill#hall} takes about 4 s, and three cross at once. */
+class WindowsTest {
+  @Test
+  void aGroupWaitsForItsTightestWindowWhileTheOthersCross() {
+    World world =
+        Drill.hall(
+            4,
+            vm ->
+                switch (vm.name()) {
+                  case "vm0" -> timed(Drill.inGroup(vm), 700.0, 2000.0);
+                  case "vm1" -> timed(Drill.inGroup(vm), 100.0, 730.0);
+                  default -> vm;
+                });
+    assertThat(plan(world).timeS()).isBetween(700.0, 705.0);
+    Drill drill = new Drill(world).evacuate().pass(30);
+    assertThat(drill.ledger().fleet().vmsLeft()).isEqualTo(2);
+    assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("window opens at");
+    assertThat(drill.look(StatusReader::snapshot).status().finishEpochMs())
+        .isGreaterThan(Scene.EPOCH_MS + 700_000);
+    Summary summary = drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 10).finish();
+    assertThat(summary.moved()).isEqualTo(4);
+    assertThat(summary.timeS()).isBetween(700.0, 705.0);
+  }
+
+  @Test
+  void aWindowFarBrieferThanItsGroupsCopyIsMet() {
+    World world = Drill.hall(30, vm -> timed(Drill.inGroup(vm), 300.0, 312.0));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(30);
+  }
+
+  @Test
+  void aLoneVmGoesAheadOfAGroupThatWouldFillTheLinksUntilItsWindowClosed() {
+    World world =
+        Drill.hall(61, vm -> vm.name().equals("vm60") ? timed(vm, 20.0, 45.0) : Drill.inGroup(vm));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(61);
+  }
+
+  @Test
+  void windowsThatCannotAllBeKeptAreSaidBeforehandAndTheRestMove() {
+    World world = Drill.hall(30, vm -> timed(vm, null, 30.0));
+    List<Blocked> blocked = plan(world).blocked();
+    assertThat(blocked).hasSizeBetween(10, 16).allMatch(vm -> vm.cause() == Blocked.Cause.WINDOW);
+    Summary summary = new Drill(world).evacuate().finish();
+    assertThat(summary.blocked())
+        .hasSizeBetween(10, 16)
+        .allMatch(vm -> vm.reason().contains("window"));
+  }
+
+  @Test
+  void aWindowThatClosesInAPauseBlocksItsVmUntilTheFilesGiveAnother() {
+    World world = Drill.hall(1, vm -> timed(vm, null, 40.0));
+    Drill drill = new Drill(world).evacuate().untilSeen(Event.Sending.class);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(60).ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.pass(30).look(reader -> reader.vm("vm0")).reason()).contains("has passed");
+    Site open = Drill.hall(1).site();
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(open)));
+    assertThat(drill.pass(30).ledger().fleet().vmsLeft()).isZero();
+  }
+
+  @Test
+  void aGuestThatIsReadyWhenTheSchedulersFailStaysIfItsWindowClosesMeanwhile() {
+    Drill drill = new Drill(Drill.hall(1, vm -> timed(vm, null, 10.0)));
+    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 7));
+    Summary summary = drill.evacuate().finish();
+    assertThat(summary.moved()).isZero();
+    assertThat(drill.ledger().fleet().get("vm0").state().getLastFailure())
+        .contains("outside its window");
+  }
+
+  @Test
+  void aStagedGroupTurnsBackBeforeItsWindowCloses() {
+    World staged = Drill.groupToStage();
+    Site site = staged.site();
+    World world =
+        staged.withSite(
+            site.withVms(site.vms().stream().map(vm -> timed(vm, 30.0, 230.0)).toList()));
+    var drill = new Drill(world).evacuate();
+    drill.until(() -> drill.ledger().fleet().isSplit("group"));
+    Summary summary =
+        drill
+            .fault(Fault.Action.KILL, drill.events(Event.Sending.class).getLast().host(), 400)
+            .finish();
+    assertThat(summary.moved()).isZero();
+    assertThat(summary.longestSplitS()).isLessThan(200);
+  }
+
+  @Test
+  void aGeneratedHallKeepsItsRulesUnderFaults() {
+    assertThat(RuledHalls.judge(RuledHalls.hall(2, 40), 2, Variant.SOUND).findings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SOUND,",
+    "NO_NEEDS, placement",
+    "NO_RACKS, placement",
+    "NO_OPENING, windows",
+    "NO_CLOSING, windows"
+  })
+  void theAuditCatchesAClusterThatIgnoresARule(Variant variant, @Nullable String promise) {
+    World world = Drill.hall(12, WindowsTest::ruled);
+    List<Host> hosts =
+        world.site().hosts().stream()
+            .map(host ->
+                host.name().matches("b[0-8]")
+                    ? new Host(
+                        host.name(), "b", "big", host.memoryBytes(), 16, host.migrationBytesPerS())
+                    : host.withLabels(List.of("gpu")))
+            .toList();
+    Summary summary = RuledHalls.judge(world.withSite(world.site().withHosts(hosts)), 1, variant);
+    assertThat(summary.findings().keySet())
+        .containsExactlyElementsOf(promise == null ? List.of() : List.of(promise));
+    assertThat(summary.moved()).isEqualTo(variant == Variant.NO_CLOSING ? 12 : 11);
+  }
+
+  private static Vm ruled(Vm vm) {
+    return switch (vm.name()) {
+      case "vm0", "vm1", "vm2", "vm3" ->
+          vm.withRules(vm.rules().withPlacement(List.of("gpu"), false, ""));
+      case "vm4", "vm5", "vm6", "vm7", "vm8" ->
+          new Vm(
+                  vm.name(),
+                  vm.host(),
+                  vm.memoryBytes(),
+                  2,
+                  "",
+                  "",
+                  "apart",
+                  0.3,
+                  0,
+                  null,
+                  null,
+                  List.of())
+              .withRules(vm.rules().withPlacement(List.of(), true, ""));
+      case "vm9" -> timed(vm, 100.0, 200);
+      case "vm10" -> timed(vm, null, 1);
+      default -> vm;
+    };
+  }
+
+  private static Vm timed(Vm vm, @Nullable Double opensS, double closesS) {
+    return vm.withRules(
+        vm.rules().withWindow(opensS == null ? null : Moment.after(opensS), Moment.after(closesS)));
+  }
+
+  private static Assessment plan(World world) {
+    return Assessment.of(Backlog.of(world.site(), Scene.EPOCH_MS), Map.of(), Map.of());
+  }
+}
