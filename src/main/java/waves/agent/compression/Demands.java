@@ -3,13 +3,19 @@ package waves.agent.compression;
 import java.util.HashMap;
 import java.util.Map;
 
-/** How many cores a host's streams would each need to fill their leases, at either effort. */
+/** How many cores a host's streams would each need to fill their leases, at each effort. */
 final class Demands {
   /** A stream that has compressed nothing for this long needs none. */
   private static final double STALE_S = 0.5;
 
   /** Cores to fill one or more leases. */
-  record Demand(double usual, double thorough) {}
+  record Demand(double quick, double usual, double thorough) {
+    static final Demand NONE = new Demand(0, 0, 0);
+
+    Demand plus(Demand other) {
+      return new Demand(quick + other.quick, usual + other.usual, thorough + other.thorough);
+    }
+  }
 
   private record Stated(Demand demand, double atS) {}
 
@@ -19,12 +25,6 @@ final class Demands {
   synchronized Demand state(EffortChooser stream, Demand demand, double nowS) {
     byStream.put(stream, new Stated(demand, nowS));
     byStream.values().removeIf(stated -> nowS - stated.atS() > STALE_S);
-    double usual = 0;
-    double thorough = 0;
-    for (Stated stated : byStream.values()) {
-      usual += stated.demand().usual();
-      thorough += stated.demand().thorough();
-    }
-    return new Demand(usual, thorough);
+    return byStream.values().stream().map(Stated::demand).reduce(Demand.NONE, Demand::plus);
   }
 }

@@ -1,5 +1,9 @@
 package waves.agent.compression;
 
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import waves.agent.compression.Demands.Demand;
 
 /**
@@ -12,21 +16,18 @@ public final class EffortChooser {
   private static final double MOST_LOAD = 0.85;
 
   /** Some batches are always usual, so that their speed is known. */
-  private static final double MOST_THOROUGH_SHARE = 0.9;
+  private static final double MOST_SHARE = 0.9;
 
-  /** Memory that is left larger than this gains nothing from effort. */
+  /** Memory that is left larger than this gains nothing from another effort. */
   private static final double MOST_PACKED = 0.8;
-
-  /** How many times as long a thorough batch takes, until one has been timed. */
-  private static final double GUESSED_SLOWDOWN = 4;
 
   private final Cores cores;
   private final Demands demands;
   private final MovingRatio packed = new MovingRatio();
-  private final MovingRatio usualS = new MovingRatio();
-  private final MovingRatio thoroughS = new MovingRatio();
-  private Demand host = new Demand(0, 0);
-  private double thoroughDue;
+  private final Map<Effort, MovingRatio> seconds =
+      Maps.toMap(List.of(Effort.values()), _ -> new MovingRatio());
+  private Demand host = Demand.NONE;
+  private double unusualDue;
   private long inBytes;
   private long outBytes;
   private double coreS;
@@ -39,38 +40,64 @@ public final class EffortChooser {
   /** Says how many bytes a second the stream's leases carry now. */
   public void carrying(double bytesPerS, double nowS) {
     double memoryBytesPerS = bytesPerS / packed();
-    double usual = usualS.or(0);
-    double thorough = packed() > MOST_PACKED ? usual : thoroughS.or(GUESSED_SLOWDOWN * usual);
-    host =
-        demands.state(this, new Demand(memoryBytesPerS * usual, memoryBytesPerS * thorough), nowS);
+    var own =
+        new Demand(
+            memoryBytesPerS * secondsAByte(Effort.QUICK),
+            memoryBytesPerS * secondsAByte(Effort.USUAL),
+            memoryBytesPerS * secondsAByte(Effort.THOROUGH));
+    host = demands.state(this, own, nowS);
   }
 
-  /** Whether the host's cores cannot fill its streams' leases. */
+  /** Whether the host's cores cannot fill its streams' leases, however quickly they work. */
   public boolean isShortOfCores() {
-    return !Trial.UNMIXED && host.usual() > cores.allowed();
+    double leastCores = MOST_SHARE * host.quick() + (1 - MOST_SHARE) * host.usual();
+    return !Trial.UNMIXED && (Trial.LEVEL == 0 ? leastCores : host.usual()) > cores.allowed();
   }
 
-  /** For a batch that may take long. */
-  public Effort next() {
-    double spare = MOST_LOAD * cores.allowed() - host.usual();
-    double extra = host.thorough() - host.usual();
-    if (Trial.LEVEL == 0 && spare > 0 && extra > 0 && packed() <= MOST_PACKED) {
-      thoroughDue += Math.min(spare / extra, MOST_THOROUGH_SHARE);
+  /**
+   * Chooses for the next batch.
+   *
+   * @param mayTakeLong no guest will soon wait for it
+   */
+  public Effort next(boolean mayTakeLong) {
+    double lacking = host.usual() - cores.allowed();
+    if (Trial.LEVEL != 0 || packed() > MOST_PACKED) {
+      return Effort.USUAL;
+    } else if (lacking > 0) {
+      return mixIn(Effort.QUICK, lacking, host.usual() - host.quick());
     }
-    if (thoroughDue < 1) {
+    double spare = mayTakeLong ? MOST_LOAD * cores.allowed() - host.usual() : 0;
+    return mixIn(Effort.THOROUGH, spare, host.thorough() - host.usual());
+  }
+
+  /** Chooses the effort often enough to make the wanted part of the difference that it makes. */
+  private Effort mixIn(Effort effort, double wantedCores, double differenceCores) {
+    if (wantedCores > 0) {
+      unusualDue += Math.min(wantedCores / Math.max(wantedCores, differenceCores), MOST_SHARE);
+    }
+    if (unusualDue < 1) {
       return Effort.USUAL;
     }
-    thoroughDue--;
-    return Effort.THOROUGH;
+    unusualDue--;
+    return effort;
   }
 
   /** Takes a batch's result. */
   public void measured(Effort effort, int memoryBytes, int leftBytes, double tookS) {
     packed.add(leftBytes, memoryBytes);
-    (effort == Effort.USUAL ? usualS : thoroughS).add(tookS, memoryBytes);
+    timing(effort).add(tookS, memoryBytes);
     inBytes += memoryBytes;
     outBytes += leftBytes;
-    coreS += effort == Effort.USUAL ? tookS : memoryBytes * usualS.or(0);
+    coreS += effort == Effort.USUAL ? tookS : memoryBytes * secondsAByte(Effort.USUAL);
+  }
+
+  private double secondsAByte(Effort effort) {
+    double usualS = timing(Effort.USUAL).or(0);
+    return packed() > MOST_PACKED ? usualS : timing(effort).or(effort.guessedTime * usualS);
+  }
+
+  private MovingRatio timing(Effort effort) {
+    return Objects.requireNonNull(seconds.get(effort));
   }
 
   /** The share of memory that has lately been left. */

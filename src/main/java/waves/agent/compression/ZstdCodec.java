@@ -9,8 +9,6 @@ import java.nio.ByteBuffer;
 
 /** Makes each batch one zstd frame, with a checksum. */
 public final class ZstdCodec implements Codec {
-  private static final int USUAL_LEVEL = 3;
-  private static final int THOROUGH_LEVEL = 6;
   private static final int USUAL_WINDOW_LOG = 21;
 
   private boolean begun;
@@ -20,7 +18,7 @@ public final class ZstdCodec implements Codec {
 
   @Override
   public void compress(ByteBuffer from, ByteBuffer to, Effort effort) {
-    int level = effort == Effort.USUAL ? USUAL_LEVEL : THOROUGH_LEVEL;
+    int level = effort.zstdLevel;
     compressor.setLevel(Trial.LEVEL == 0 ? level : Trial.LEVEL);
     if (Trial.WINDOW_LOG == 0) {
       compressor.compress(to, from);

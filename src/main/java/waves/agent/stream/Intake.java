@@ -6,7 +6,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.util.concurrent.locks.Condition;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
-import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
 import waves.agent.compression.Trial;
 
@@ -206,7 +205,7 @@ final class Intake {
     chooser.carrying(bytesPerS, stream.settings.nowS());
     if (batch.flip().hasRemaining() && way == Way.COMPRESS) {
       boolean farFromEnd = BATCH_SHARE_OF_REST * restBytes() > stage.leastBatchBytes();
-      compressor.add(batch, codec, farFromEnd ? chooser.next() : Effort.USUAL);
+      compressor.add(batch, codec, chooser.next(farFromEnd));
     } else {
       compressor.addRaw(batch);
     }

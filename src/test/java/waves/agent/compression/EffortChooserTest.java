@@ -3,11 +3,14 @@ package waves.agent.compression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Four cores, each of which compresses 250 MB/s as usual, and 62.5 MB/s thoroughly. */
+/** Four cores, each of which compresses 250 MB/s as usual, 500 quickly and 62.5 thoroughly. */
 class EffortChooserTest {
   private static final int BATCH_BYTES = 1_000_000;
   private static final int BATCHES = 1_000;
@@ -16,32 +19,53 @@ class EffortChooserTest {
   private final EffortChooser chooser = stage.newChooser();
 
   @ParameterizedTest
-  @CsvSource({"0.4, 40, 0.9", "0.4, 160, 0.375", "0.4, 360, 0", "0.4, 500, 0", "0.95, 40, 0"})
-  void spendsOnEffortOnlyTheCoresThatItsLeaseLeaves(double packed, double leaseMbS, double share) {
-    assertThat(thoroughShare(chooser, packed, leaseMbS, 0)).isCloseTo(share, within(0.01));
-    assertThat(chooser.isShortOfCores()).isEqualTo(leaseMbS > 400);
+  @CsvSource({
+    "0.4, 40, 0, 0.9, false",
+    "0.4, 160, 0, 0.375, false",
+    "0.4, 360, 0, 0, false",
+    "0.4, 500, 0.4, 0, false",
+    "0.4, 800, 0.9, 0, true",
+    "0.95, 40, 0, 0, false",
+    "0.95, 1200, 0, 0, true"
+  })
+  void fillsItsLeaseFirstAndSpendsWhatIsLeftOnFewerBytes(
+      double packed, double leaseMbS, double quick, double thorough, boolean isShort) {
+    Multiset<Effort> efforts = run(chooser, packed, leaseMbS, 0);
+    assertThat((double) efforts.count(Effort.QUICK) / BATCHES).isCloseTo(quick, within(0.01));
+    assertThat((double) efforts.count(Effort.THOROUGH) / BATCHES).isCloseTo(thorough, within(0.01));
+    assertThat(chooser.isShortOfCores()).isEqualTo(isShort);
     EffortChooser.Totals totals = chooser.totals(1);
     assertThat(totals.inBytes() / totals.coreS()).isCloseTo(250e6, within(1e3));
   }
 
   @Test
   void anotherStreamsSpeedComesFirstForAsLongAsItSends() {
-    thoroughShare(stage.newChooser(), 0.4, 380, 0);
-    assertThat(thoroughShare(chooser, 0.4, 40, 0)).isZero();
-    assertThat(chooser.isShortOfCores()).isTrue();
-    assertThat(thoroughShare(chooser, 0.4, 40, 1)).isGreaterThan(0.8);
+    run(stage.newChooser(), 0.4, 380, 0);
+    assertThat(run(chooser, 0.4, 40, 0)).contains(Effort.QUICK).doesNotContain(Effort.THOROUGH);
+    assertThat(run(chooser, 0.4, 40, 1).count(Effort.THOROUGH)).isGreaterThan(BATCHES * 8 / 10);
   }
 
-  private static double thoroughShare(
+  @Test
+  void isNeverThoroughNearTheEnd() {
+    run(chooser, 0.4, 40, 0);
+    assertThat(Stream.generate(() -> chooser.next(false)).limit(20)).containsOnly(Effort.USUAL);
+  }
+
+  private static Multiset<Effort> run(
       EffortChooser stream, double packed, double leaseMbS, double nowS) {
-    double thorough = 0;
+    Multiset<Effort> efforts = HashMultiset.create();
     for (int i = 0; i < BATCHES; i++) {
       stream.carrying(leaseMbS * 1e6, nowS);
-      Effort effort = stream.next();
-      thorough += effort == Effort.THOROUGH ? 1 : 0;
-      double tookS = effort == Effort.THOROUGH ? 0.016 : 0.004;
+      Effort effort = stream.next(true);
+      efforts.add(effort);
+      double tookS =
+          switch (effort) {
+            case QUICK -> 0.002;
+            case USUAL -> 0.004;
+            case THOROUGH -> 0.016;
+          };
       stream.measured(effort, BATCH_BYTES, (int) (packed * BATCH_BYTES), tookS);
     }
-    return thorough / BATCHES;
+    return efforts;
   }
 }
