@@ -27,6 +27,7 @@ final class DemoCommand implements Callable<Integer> {
           "vms.csv",
           "traffic.csv",
           "lab/guests.csv",
+          "lab/memory.csv",
           "lab/links.csv",
           "lab/faults.csv");
 

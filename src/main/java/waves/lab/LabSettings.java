@@ -71,7 +71,7 @@ public record LabSettings(
     Capacity machine = Capacity.ofThisMachine();
     Layout layout = Layout.of(shrunk.site(), schedulers, machines);
 
-    var scales = new Scale(shrunk.site(), likelyMarginS());
+    var scales = new Scale(shrunk, likelyMarginS());
     int cores =
         machines == null
             ? (int) machine.cores()

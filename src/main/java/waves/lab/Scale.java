@@ -9,6 +9,7 @@ import waves.site.BadInput;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.world.World;
 
 /**
  * How many modelled bytes one real byte stands for. A larger scale is less work for the machine,
@@ -25,11 +26,13 @@ final class Scale {
 
   private final Site site;
   private final double marginS;
+  private final double packed;
   private final int moving;
   private final long largestGroup;
 
-  Scale(Site site, double marginS) {
-    this.site = site;
+  Scale(World world, double marginS) {
+    site = world.site();
+    packed = world.packed();
     this.marginS = marginS;
     moving = site.moving().size();
     largestGroup =
@@ -66,9 +69,9 @@ final class Scale {
     return Math.min(powerOfTwo, largest < STEP ? largest : largest / STEP * STEP);
   }
 
-  /** What the links carry at most, all together. */
+  /** The memory that the links carry at most, all together. */
   double realBytesPerS(int scale) {
-    return site.crossings().stream().mapToDouble(this::bytesPerS).sum() / scale;
+    return site.crossings().stream().mapToDouble(this::bytesPerS).sum() / packed / scale;
   }
 
   /** A frame is at most half of its lane's margin, so thin margins make many. */
@@ -84,8 +87,7 @@ final class Scale {
 
   private double bytesPerS(Link link) {
     return Math.min(
-        site.budgetBytesPerS(link),
-        moving * site.limits().streamBytesPerS() / site.crossings().size());
+        site.budgetBytesPerS(link), moving * streamBytesPerS() / site.crossings().size());
   }
 
   /** The largest share of any link's budget that allowances take, beside the round trip. */
@@ -120,9 +122,14 @@ final class Scale {
     return low;
   }
 
+  /** What a stream at full speed puts on the wire. */
+  private double streamBytesPerS() {
+    return packed * site.limits().streamBytesPerS();
+  }
+
   /** How many streams it takes to fill the link, or its share of all the VMs if that is less. */
   private double streams(Link link) {
-    double filling = Math.ceil(site.budgetBytesPerS(link) / site.limits().streamBytesPerS());
+    double filling = Math.ceil(site.budgetBytesPerS(link) / streamBytesPerS());
     return Math.min(filling, Math.ceilDiv(moving, site.crossings().size()));
   }
 

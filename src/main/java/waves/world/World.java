@@ -140,6 +140,17 @@ public record World(
     return next;
   }
 
+  /** The share of the moving VMs' memory that is left if all are compressed that may be. */
+  public double packed() {
+    double bytes = 0;
+    double leftBytes = 0;
+    for (Vm vm : site.moving()) {
+      bytes += vm.memoryBytes();
+      leftBytes += vm.memoryBytes() * (site.mayCompress(vm) ? memory(vm.name(), 0).packed() : 1);
+    }
+    return bytes > 0 ? leftBytes / bytes : 1;
+  }
+
   /** The time that the links need to carry every moving VM's memory once, or infinity. */
   public double floorS() {
     double leftBytes = site.moving().stream().mapToDouble(Vm::memoryBytes).sum();

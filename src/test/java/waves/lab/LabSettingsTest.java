@@ -29,14 +29,14 @@ class LabSettingsTest {
 
   @Test
   void moreCoresBuyASmallerScaleAndNoneTakesMoreThanTwoPercent() {
-    var scale = new Scale(site, 0.005);
+    var scale = new Scale(world, 0.005);
     assertThat(scale.choose(null, 128)).isLessThan(scale.choose(null, 2));
     assertThat(scale.allowanceShare(scale.choose(null, 1))).isBetween(0.015, 0.02);
   }
 
   @Test
   void refusesAScaleWhoseAllowancesAreTooLarge() {
-    assertThatThrownBy(() -> new Scale(site, 0.005).choose(100_000, 2))
+    assertThatThrownBy(() -> new Scale(world, 0.005).choose(100_000, 2))
         .isInstanceOf(BadInput.class)
         .hasMessageContainingAll("scale of 100000", "2% is the most", "The largest scale");
   }
