@@ -132,6 +132,7 @@ final class RunReport {
         last == null ? null : night.since(last.resumeS()),
         guest.attempts(),
         Math.round(guest.sentBytes()),
+        null,
         longestS,
         guest.throttleS(),
         whyLeft == null ? "" : whyLeft);
@@ -143,7 +144,7 @@ final class RunReport {
       String ratio = "%.3f× %s".formatted(summary.ratio(), Times.words(summary.floorS()));
       figures.add(new Figure("Time over floor", ratio));
     }
-    figures.addAll(Figures.costs(vms));
+    figures.addAll(Figures.costs(vms, summary.linkGb() * 1e9));
     figures.add(
         new Figure(
             "Fullest second", "%.1f%% of budget".formatted(100 * summary.peakBudgetShare())));

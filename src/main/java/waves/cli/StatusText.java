@@ -110,6 +110,13 @@ final class StatusText {
           status.wave() > 0 ? "; wave %d of %d".formatted(status.wave(), status.waves()) : "";
       out.printf("  left      %,.0f GiB of memory%s%n", status.bytesLeft() / GIB, wave);
     }
+    if (status.memoryBytesPerS() > 0) {
+      double leased =
+          status.links().stream().mapToDouble(Status.LinkStatus::migrationBytesPerS).sum();
+      out.printf(
+          "  copying   %.1f Gbps of memory, as %.1f on the links%n",
+          status.memoryBytesPerS() / GBPS, leased / GBPS);
+    }
     if (status.vms().staying() > 0) {
       out.printf(
           "  staying   %,d in %s, not due to leave it%n",

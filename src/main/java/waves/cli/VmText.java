@@ -58,8 +58,13 @@ final class VmText {
         vm.maxDowntimeS() * 1000, vm.maxThrottle() * 100);
     if (vm.attempts() > 0) {
       out.printf(
-          "  attempts  %d: %.1f GiB sent, longest pause %.0f ms, %.1f throttle seconds%n",
-          vm.attempts(), vm.sentBytes() / GIB, vm.pauseS() * 1000, vm.throttleS());
+          "  attempts  %d: %.1f GiB sent (%.1f on the links), longest pause %.0f ms, %.1f throttle"
+              + " seconds%n",
+          vm.attempts(),
+          vm.sentBytes() / GIB,
+          vm.wireBytes() / GIB,
+          vm.pauseS() * 1000,
+          vm.throttleS());
     }
     Long switched = vm.switchedEpochMs();
     if (switched != null) {
@@ -72,12 +77,15 @@ final class VmText {
     if (copy.round() == 0) {
       return route + ", not begun";
     }
-    return "%s, round %d, %.1f GiB left at %.2f Gbps%s"
+    return "%s, round %d, %.1f GiB left at %.2f Gbps%s%s"
         .formatted(
             route,
             copy.round(),
             copy.remainingBytes() / GIB,
-            copy.bytesPerS() / GBPS,
+            copy.memoryBytesPerS() / GBPS,
+            copy.memoryBytesPerS() > copy.bytesPerS()
+                ? " (%.2f on the links)".formatted(copy.bytesPerS() / GBPS)
+                : "",
             copy.throttle() > 0 ? ", throttled %.0f%%".formatted(copy.throttle() * 100) : "");
   }
 }

@@ -14,8 +14,11 @@ import waves.report.Report.Figure;
 public final class Figures {
   private Figures() {}
 
-  /** What the attempts so far have cost, those that moved nothing included. */
-  public static List<Figure> costs(List<VmRow> vms) {
+  /**
+   * What the attempts so far have cost, those that moved nothing included, given all their bytes on
+   * the links.
+   */
+  public static List<Figure> costs(List<VmRow> vms, double wireBytes) {
     double movedBytes = 0;
     double sentBytes = 0;
     double throttleS = 0;
@@ -37,6 +40,9 @@ public final class Figures {
     figures.add(new Figure("Memory moved", memory(movedBytes)));
     figures.add(
         movedBytes > 0 ? sent(sentBytes, movedBytes) : new Figure("Sent", memory(sentBytes)));
+    if (wireBytes > 0) {
+      figures.add(new Figure("On the links", memory(wireBytes)));
+    }
     pauses(vms).ifPresent(figures::add);
     String throttle = "%s, %,.0f s".formatted(count(throttled), throttleS);
     figures.add(new Figure("Throttled", throttled == 0 ? "none" : throttle));

@@ -85,6 +85,7 @@ public final class PlanReport {
               move == null ? null : move.endS(),
               null,
               null,
+              null,
               move == null ? null : move.pauseS(),
               null,
               reason == null ? "" : reason));

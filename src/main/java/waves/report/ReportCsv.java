@@ -31,7 +31,8 @@ final class ReportCsv {
               "sent_gib",
               "pause_ms",
               "throttle_s",
-              "reason"),
+              "reason",
+              "wire_gib"),
           List.of());
 
   /** The start of a formula, wherever a spreadsheet of any locale might begin a cell. */
@@ -62,7 +63,8 @@ final class ReportCsv {
                 scaled(vm.sentBytes(), 1 / GIB),
                 scaled(vm.pauseS(), 1000),
                 scaled(vm.throttleS(), 1),
-                text(vm.reason())));
+                text(vm.reason()),
+                scaled(vm.wireBytes(), 1 / GIB)));
   }
 
   /** Text that no spreadsheet takes for a formula. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param to the host that it moved to, or is moving to
  * @param startS when its first attempt began
  * @param switchS its last switchover
+ * @param sentBytes memory, over all its attempts
+ * @param wireBytes what that came to on the links, where a cluster has counted it
  * @param pauseS its longest pause
  * @param throttleS its throttle times the time under it
  * @param reason why it has not moved, or empty
@@ -27,6 +29,7 @@ public record VmRow(
     @Nullable Double switchS,
     @Nullable Integer attempts,
     @Nullable Long sentBytes,
+    @Nullable Long wireBytes,
     @Nullable Double pauseS,
     @Nullable Double throttleS,
     String reason) {

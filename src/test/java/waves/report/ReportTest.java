@@ -66,8 +66,11 @@ class ReportTest {
             5L << 30,
             null,
             null,
+            null,
             "");
-    assertThat(Figures.costs(List.of(row))).contains(new Report.Figure("Sent", "5.0 GiB"));
+    assertThat(Figures.costs(List.of(row), 2L << 30))
+        .contains(
+            new Report.Figure("Sent", "5.0 GiB"), new Report.Figure("On the links", "2.0 GiB"));
   }
 
   @Test
@@ -164,6 +167,7 @@ class ReportTest {
                     null,
                     0,
                     0L,
+                    null,
                     null,
                     null,
                     "reason " + i / 10))

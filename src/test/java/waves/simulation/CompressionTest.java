@@ -19,8 +19,10 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.ToScheduler;
+import waves.control.proto.VmState;
 import waves.planner.Dispatcher;
 import waves.planner.Estate;
+import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.site.CompressionPolicy;
 import waves.site.Site;
@@ -42,13 +44,19 @@ class CompressionTest {
     assertThat(summary.linkGb()).isCloseTo(0.25 * summary.sentGb(), withinPercentage(3));
     assertThat(copyBytesPerS(drill)).isCloseTo(1250 * MB, withinPercentage(3));
     assertThat(drill.schedule.toString()).contains("vm0,compress");
+    VmState logged = drill.ledger().fleet().get("vm0").state();
+    assertThat(logged.getWireBytes()).isCloseTo(summary.linkGb() * 1e9, withinPercentage(3));
   }
 
   @Test
   void aSourcesStreamsShareItsCoresAndThatDoesNotMakeItSlow() {
     World world = withCores(hall(2, TEXT, vm -> vm.on("a0")), "a", 1);
     var drill = new Drill(world, BASELINE).evacuate().pass(15);
-    assertThat(drill.look(StatusReader::snapshot).status().hosts().slow()).isEmpty();
+    Status status = drill.look(StatusReader::snapshot).status();
+    assertThat(status.hosts().slow()).isEmpty();
+    assertThat(status.memoryBytesPerS()).isCloseTo(500 * MB, withinPercentage(5));
+    assertThat(status.links().getFirst().carriedBytesPerS())
+        .isCloseTo(125 * MB, withinPercentage(5));
     drill.finish();
     assertThat(copyBytesPerS(drill)).isCloseTo(250 * MB, withinPercentage(5));
   }

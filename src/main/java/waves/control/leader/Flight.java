@@ -231,6 +231,7 @@ final class Flight implements Move {
     return Cost.newBuilder()
         .setAttempt(attempt.getId())
         .setSentBytes(sentBytes())
+        .setWireBytes(wireBytes())
         .setThrottleS(
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)

@@ -264,7 +264,7 @@ final class MoveRecords {
   private Attempt.Builder noting(Attempt attempt, Cost cost) {
     Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS());
     if (ledger.format().atLeast(Format.V2)) {
-      next.setChargedBytes(cost.getSentBytes());
+      next.setChargedBytes(cost.getSentBytes()).setChargedWireBytes(cost.getWireBytes());
     }
     return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
   }
@@ -277,6 +277,7 @@ final class MoveRecords {
     }
     if (attempt.hasChargedBytes()) {
       rest.setSentBytes(Math.max(0, cost.getSentBytes() - attempt.getChargedBytes()));
+      rest.setWireBytes(Math.max(0, cost.getWireBytes() - attempt.getChargedWireBytes()));
     }
     return rest.build();
   }
@@ -290,6 +291,7 @@ final class MoveRecords {
               state ->
                   state
                       .setSentBytes(state.getSentBytes() + cost.getSentBytes())
+                      .setWireBytes(state.getWireBytes() + cost.getWireBytes())
                       .setThrottleS(state.getThrottleS() + cost.getThrottleS())
                       .setPauseS(Math.max(state.getPauseS(), cost.getPauseS())));
     }

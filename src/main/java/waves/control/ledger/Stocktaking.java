@@ -278,6 +278,7 @@ final class Stocktaking {
           .clearSwitchedEpochMs()
           .clearEarlierSwitchedEpochMs()
           .clearSentBytes()
+          .clearWireBytes()
           .clearThrottleS()
           .clearPauseS()
           .clearFinalCopyS()

@@ -15,6 +15,7 @@ import waves.site.Units;
  * @param earliestFinishEpochMs the same if every silent agent answered at once
  * @param late whether the deadline is missed, or will be as things stand
  * @param wave the one under way, from 1; 0 before there is a plan
+ * @param memoryBytesPerS the memory that all leases are enough for; the links give wire bytes
  * @param assumesMtu agents pay for 1,500-byte packets on links that name no MTU, and forecasts
  *     count that; false in a lab
  * @param stopped guests that have run nowhere for longer than their limit, the longest first
@@ -42,6 +43,7 @@ public record Status(
     Counts vms,
     double bytesMoved,
     double bytesLeft,
+    double memoryBytesPerS,
     List<LinkStatus> links,
     boolean assumesMtu,
     List<VmStatus> stopped,

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param home where it was before its first move
  * @param group its declared group, or empty
  * @param dueIn the hall that it was asked to be in
+ * @param sentBytes memory, over all its attempts that have ended
+ * @param wireBytes what that came to on the links
  * @param pauseS its longest pause, as the schedulers saw it
  * @param finalCopyS how long its last final copy was to take, by what was left at the stop; in a
  *     group, the slowest member's
@@ -32,6 +34,7 @@ public record VmStatus(
     @Nullable Long startedEpochMs,
     @Nullable Long switchedEpochMs,
     double sentBytes,
+    double wireBytes,
     double throttleS,
     double pauseS,
     @Nullable Double finalCopyS,
@@ -76,6 +79,9 @@ public record VmStatus(
    * An attempt in flight.
    *
    * @param round from 1; 0 before the copy begins
+   * @param sentBytes memory, like what remains
+   * @param bytesPerS its lease, on the wire
+   * @param memoryBytesPerS the memory that its lease is enough for
    * @param stoppedForS 0 while the guest runs
    */
   public record Copy(
@@ -84,8 +90,10 @@ public record VmStatus(
       String destination,
       int round,
       double sentBytes,
+      double wireBytes,
       double remainingBytes,
       double bytesPerS,
+      double memoryBytesPerS,
       double throttle,
       double stoppedForS) {}
 }

@@ -43,6 +43,10 @@ final class StatusMetrics {
     gauge("unknown.vms", "VMs of the inventory that were never seen", status.vms().unknown());
     gauge("cold.move.vms", "VMs that cannot move live", status.vms().coldMoves());
     gauge("left.bytes", "Memory of the VMs that have yet to move", status.bytesLeft());
+    gauge(
+        "memory.bytes.per.second",
+        "Memory that the leases are enough for",
+        status.memoryBytesPerS());
     gauge("deadline.timestamp.seconds", "The deadline", seconds(status.deadlineEpochMs()));
     gauge(
         "finish.timestamp.seconds",

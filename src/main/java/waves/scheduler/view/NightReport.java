@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.report.BurnDown;
 import waves.report.Figures;
@@ -90,7 +91,13 @@ public final class NightReport {
   }
 
   private List<Report.Figure> figures(List<VmRow> vms) {
-    List<Report.Figure> figures = new ArrayList<>(Figures.costs(vms));
+    double wireBytes =
+        vms.stream()
+            .map(VmRow::wireBytes)
+            .filter(Objects::nonNull)
+            .mapToDouble(Long::doubleValue)
+            .sum();
+    List<Report.Figure> figures = new ArrayList<>(Figures.costs(vms, wireBytes));
     double leased =
         status.links().stream().mapToDouble(Status.LinkStatus::migrationBytesPerS).sum();
     double carried = status.links().stream().mapToDouble(Status.LinkStatus::carriedBytesPerS).sum();
@@ -155,6 +162,7 @@ public final class NightReport {
         sinceOrNull(vm.switchedEpochMs()),
         vm.attempts(),
         Math.round(vm.sentBytes()),
+        vm.wireBytes() > 0 ? Math.round(vm.wireBytes()) : null,
         vm.pauseS() > 0 ? vm.pauseS() : null,
         vm.throttleS(),
         arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()));

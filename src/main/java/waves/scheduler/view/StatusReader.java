@@ -193,8 +193,10 @@ public final class StatusReader {
             attempt.getDestination(),
             move == null ? 0 : move.round(),
             move == null ? 0 : move.sentBytes(),
+            move == null ? 0 : move.wireBytes(),
             move == null ? 0 : move.remainingBytes(),
             move == null ? 0 : move.leasedBytesPerS(),
+            move == null ? 0 : move.memoryBytesPerS(),
             move == null ? 0 : move.throttle(),
             stoppedForS);
     boolean ordered = move != null && move.stage() == Move.Stage.SWITCHING;

@@ -136,6 +136,7 @@ public final class StatusSnapshot {
         counts,
         tally.bytesMoved,
         tally.bytesLeft,
+        rows.flights().values().stream().mapToDouble(one -> one.copy().memoryBytesPerS()).sum(),
         facts.links(),
         facts.assumesMtu(),
         tally.stopped(),

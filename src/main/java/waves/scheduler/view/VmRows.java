@@ -113,6 +113,7 @@ record VmRows(
         orNull(logged.getStartedEpochMs()),
         orNull(logged.getSwitchedEpochMs()),
         logged.getSentBytes(),
+        logged.getWireBytes(),
         logged.getThrottleS(),
         logged.getPauseS(),
         logged.hasFinalCopyS() ? logged.getFinalCopyS() : null,
