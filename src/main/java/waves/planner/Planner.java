@@ -25,6 +25,7 @@ import waves.site.Vm;
 public final class Planner {
   private static final int MOST_WAVES = 30;
   private static final int MOST_PLACEMENTS = 3;
+  private static final int LATE_ROUNDS = 6;
 
   /** The range of a forecast takes rates that nobody measured to be this many times off. */
   static final double DOUBT = 4;
@@ -97,7 +98,14 @@ public final class Planner {
       return order;
     }
     order = Ordering.earliestCloseFirst(order);
-    late(order).forEach(job -> block(job, WindowMisses.forecast(job)));
+    // Each that is blocked leaves room for the others, so they are blocked a few at a time.
+    List<Job> late = late(order);
+    for (int rounds = LATE_ROUNDS; !late.isEmpty(); rounds = Math.max(1, rounds - 1)) {
+      late.stream()
+          .limit(Math.ceilDiv(late.size(), rounds))
+          .forEach(job -> block(job, WindowMisses.forecast(job)));
+      late = late(order);
+    }
     return order;
   }
 

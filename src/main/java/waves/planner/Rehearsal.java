@@ -1,13 +1,13 @@
 package waves.planner;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
@@ -39,21 +39,31 @@ final class Rehearsal {
     final Job job;
     final PlannedMove move;
     final Needs needs;
+    final int turn;
     double bytesPerS;
     double endS;
+
+    /** What it had left when it last had no rate. */
+    double bytes;
 
     /** What it last waited for. A long queue mostly waits for the same as before. */
     Resource awaited = Resource.LINKS;
 
-    Transfer(Job job, PlannedMove move) {
+    Transfer(Job job, PlannedMove move, int turn) {
+      this.turn = turn;
+      bytes = move.bytes;
       this.job = job;
       this.move = move;
       needs = move.ports.and(Resource.LINKS, 1);
     }
   }
 
-  /** Stale once its stream has been given more rate. */
-  private record Ending(double atS, double bytesPerS, Transfer stream) {}
+  private record Ending(double atS, double bytesPerS, Transfer stream) {
+    /** Whether its stream's rate has stayed as it was. */
+    boolean holds() {
+      return bytesPerS == stream.bytesPerS && atS == stream.endS;
+    }
+  }
 
   /** Stale once one of the rack's moves has ended. */
   private record Queued(double leftS, Resource rack) {}
@@ -69,14 +79,16 @@ final class Rehearsal {
   private final Load left = new Load();
   private final Deque<Transfer> queue = new ArrayDeque<>();
 
-  /** Those whose turn came before their window did. They then go first, by when it closes. */
-  private final PriorityQueue<Job> early =
-      new PriorityQueue<>(Comparator.comparingDouble(Job::releaseS));
+  /** Those whose turn came before their window did. */
+  private final PriorityQueue<Transfer> early =
+      new PriorityQueue<>(Comparator.comparingDouble(stream -> stream.job.releaseS()));
 
-  private final PriorityQueue<Job> released =
+  /** Those whose window has come since, and those that made way for them. They go first. */
+  private final PriorityQueue<Transfer> released =
       new PriorityQueue<>(
-          Comparator.<Job>comparingDouble(job -> job.closesS).thenComparingDouble(job -> job.endS));
-  private final ListMultimap<Job, Transfer> held = ArrayListMultimap.create();
+          Comparator.<Transfer>comparingDouble(stream -> stream.job.closesS)
+              .thenComparingInt(stream -> stream.turn));
+
   private boolean forwards;
 
   private final List<Transfer> hungry = new ArrayList<>();
@@ -172,7 +184,7 @@ final class Rehearsal {
     List<PlannedMove> longestFirst = new ArrayList<>(job.moves);
     longestFirst.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     for (PlannedMove move : longestFirst) {
-      var stream = new Transfer(job, move);
+      var stream = new Transfer(job, move, queue.size());
       carried.add(stream.needs, move.bytes);
       left.add(stream.needs, move.bytes);
       queue.add(stream);
@@ -200,22 +212,44 @@ final class Rehearsal {
         .forEach(rack -> busiest.add(new Queued(leftS(rack), rack)));
     feed();
     while (!endings.isEmpty() || !early.isEmpty()) {
-      if (!early.isEmpty()
-          && (endings.isEmpty() || early.element().releaseS() < endings.element().atS)) {
-        pass(early.element().releaseS() - nowS);
-        while (!early.isEmpty() && early.element().releaseS() <= nowS + NEGLIGIBLE) {
-          released.add(early.remove());
-        }
-        feed();
+      if (early.peek() instanceof Transfer first
+          && (endings.isEmpty() || first.job.releaseS() < endings.element().atS)) {
+        pass(first.job.releaseS() - nowS);
+        release();
         continue;
       }
       Ending ending = endings.remove();
-      if (ending.bytesPerS == ending.stream.bytesPerS) {
+      if (ending.holds()) {
         pass(ending.atS - nowS);
         finish(ending.stream);
         feed();
       }
     }
+  }
+
+  /** Moves whose windows close later give way to those whose time has just come. */
+  private void release() {
+    double soonestS = Double.POSITIVE_INFINITY;
+    while (early.peek() instanceof Transfer due && due.job.releaseS() <= nowS + NEGLIGIBLE) {
+      soonestS = Math.min(soonestS, due.job.closesS);
+      released.add(early.remove());
+    }
+    Set<Transfer> later = new LinkedHashSet<>(hungry);
+    endings.stream().filter(Ending::holds).forEach(ending -> later.add(ending.stream));
+    for (Transfer stream : later) {
+      if (stream.job.closesS > soonestS) {
+        stream.bytes = leftBytes(stream);
+        allocator.release(stream.needs, stream.bytesPerS);
+        stream.bytesPerS = 0;
+        hungry.remove(stream);
+        released.add(stream);
+      }
+    }
+    feed();
+  }
+
+  private double leftBytes(Transfer stream) {
+    return stream.bytesPerS > 0 ? stream.bytesPerS * (stream.endS - nowS) : stream.bytes;
   }
 
   private void pass(double spanS) {
@@ -267,19 +301,13 @@ final class Rehearsal {
 
   /** The next move whose window lets it begin. */
   private @Nullable Transfer next() {
-    if (released.peek() instanceof Job job) {
-      if (held.get(job).size() == 1) {
-        released.remove();
-      }
-      return held.get(job).removeFirst();
+    if (!released.isEmpty()) {
+      return released.remove();
     }
     while (forwards
         && queue.peek() instanceof Transfer first
         && first.job.releaseS() > nowS + NEGLIGIBLE) {
-      if (!held.containsKey(first.job)) {
-        early.add(first.job);
-      }
-      held.put(first.job, queue.remove());
+      early.add(queue.remove());
     }
     return queue.poll();
   }
@@ -310,7 +338,7 @@ final class Rehearsal {
     } else if (far && !isWorthRunningAhead(stream.move.ports)) {
       return false;
     }
-    double bytes = begun ? stream.bytesPerS * (stream.endS - nowS) : stream.move.bytes;
+    double bytes = leftBytes(stream);
     stream.bytesPerS = allocator.grant(stream.needs, stream.bytesPerS, top);
     noteLinks();
     stream.endS = nowS + bytes / stream.bytesPerS;
