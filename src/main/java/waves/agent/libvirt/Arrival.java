@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import waves.net.SecureSocket;
 
 /** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
@@ -25,6 +26,7 @@ final class Arrival implements WritableByteChannel {
   private static final int MOST_NOTE_BYTES = 4 << 20;
 
   private final String vm;
+  private final Libvirt libvirt;
   private final ArrivalNotes notes;
   private final SocketChannel socket;
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
@@ -32,10 +34,12 @@ final class Arrival implements WritableByteChannel {
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private final CompletableFuture<byte[]> cookie = new CompletableFuture<>();
   private int left;
+  private @Nullable String failure;
 
   /** Connects to the QEMU that Prepare has started. */
   Arrival(String vm, Libvirt libvirt, Path path, ArrivalNotes notes) throws IOException {
     this.vm = vm;
+    this.libvirt = libvirt;
     this.notes = notes;
     try {
       socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
@@ -130,9 +134,14 @@ final class Arrival implements WritableByteChannel {
     }
   }
 
-  private IOException notLoaded() {
+  private synchronized IOException notLoaded() throws IOException {
+    if (!libvirt.connection.isOpen()) {
+      return new IOException(RpcConnection.ENDED);
+    } else if (failure == null) {
+      failure = isOpen() ? new Phases(libvirt).cancelArrival(vm) : "its stream was closed";
+    }
     return new IOException(
-        "the QEMU of %s did not load the whole state; libvirt's log of it says why".formatted(vm));
+        "the QEMU of %s did not load the whole state: %s".formatted(vm, failure));
   }
 
   private ProtocolException foreign() {

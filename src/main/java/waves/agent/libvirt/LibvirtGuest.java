@@ -55,15 +55,20 @@ final class LibvirtGuest {
         () -> state(active()) != State.IN_MIGRATION);
   }
 
-  /** Its state and size. One that has arrived and runs is given its definition first. */
-  Optional<Guest> look() throws IOException {
+  /** Its source drops the definition once it is seen to run here, so this stores that first. */
+  Optional<Guest> inspect() throws IOException {
+    Optional<Guest> guest = look();
+    if (guest.filter(found -> found.state() == Guest.State.RUNNING).isPresent()) {
+      settleNotes();
+    }
+    return guest;
+  }
+
+  private Optional<Guest> look() throws IOException {
     Domain domain = active();
     State state = state(domain);
     if (domain == null || state == State.OFF) {
       return Optional.empty();
-    }
-    if (state == State.RUNNING) {
-      settleNotes();
     }
     Libvirt.Size size;
     try {
@@ -89,7 +94,7 @@ final class LibvirtGuest {
     return whole && !preparing ? Guest.State.RECEIVED : Guest.State.RECEIVING;
   }
 
-  /** The same, with all that can be told beforehand against a live move. */
+  /** Its state, with all that can be told beforehand against a live move. */
   Optional<Guest> examine(Optional<String> hostObjection) throws IOException {
     Guest guest = look().orElse(null);
     if (guest == null || guest.state() != Guest.State.RUNNING) {
@@ -110,6 +115,9 @@ final class LibvirtGuest {
         return "";
       } else if (client().hasJob(domain)) {
         return "libvirt is busy with another job on it";
+      }
+      if (state(domain) == State.RUNNING) {
+        settleNotes();
       }
       var _ = new Phases(client()).dryRun(domain);
       return "";
@@ -152,6 +160,7 @@ final class LibvirtGuest {
     jobs.lock();
     try {
       Domain domain = requireRunning();
+      settleNotes();
       Libvirt libvirt = client();
       String definition = new Definitions(libvirt).pack(domain);
       try {
@@ -291,7 +300,7 @@ final class LibvirtGuest {
       Arrival under = arrival;
       arrival = null;
       if (arriving) {
-        new Phases(client()).cancelArrival(vm);
+        var _ = new Phases(client()).cancelArrival(vm);
       }
       if (under != null) {
         under.close();

@@ -64,7 +64,7 @@ final class LibvirtHost implements Hypervisor, Handshake {
 
   @Override
   public Optional<Guest> guest(String vm) throws IOException {
-    return of(vm).look();
+    return of(vm).inspect();
   }
 
   @Override

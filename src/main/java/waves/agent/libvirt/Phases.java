@@ -76,12 +76,17 @@ record Phases(Libvirt libvirt) {
     finish(vm, cookie, false);
   }
 
-  /** Kills an unfinished copy. libvirt answers with an error whether or not there was one. */
-  void cancelArrival(String vm) throws IOException {
+  /**
+   * Kills an unfinished copy. libvirt answers with an error whether or not there was one.
+   *
+   * @return that error, which has QEMU's last words if it ended by itself
+   */
+  String cancelArrival(String vm) throws IOException {
     try {
       finish(vm, NO_COOKIE, true);
+      return "";
     } catch (Refused always) {
-      // The caller looks at what is left.
+      return String.valueOf(always.getMessage());
     }
   }
 

@@ -20,6 +20,8 @@ import waves.net.SecureSocket;
 
 /** One connection to a libvirt daemon. Safe for many threads, whose calls may overlap. */
 final class RpcConnection implements Closeable {
+  static final String ENDED = "the connection to libvirt has ended";
+
   private final SocketChannel socket;
   private final Map<Integer, CompletableFuture<Packet>> awaited = new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -60,7 +62,7 @@ final class RpcConnection implements Closeable {
       }
       return packet.reader();
     } catch (ExecutionException e) {
-      throw new IOException("the connection to libvirt has ended", e);
+      throw new IOException(ENDED, e);
     } catch (TimeoutException e) {
       close();
       throw new IOException("libvirt did not answer within " + patience.toSeconds() + " s", e);

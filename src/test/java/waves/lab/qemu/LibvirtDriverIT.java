@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.agent.libvirt.Domain;
@@ -188,6 +189,28 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination.resume(VM);
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 2);
     assertThat(of(Event.Running.class).getLast().state()).isZero();
+  }
+
+  @Test
+  void aDestinationThatCannotLoadTheStreamGivesQemusWords() throws IOException {
+    receive(source, destination).write(ByteBuffer.wrap("M\0\0\0\bnonsense".getBytes(UTF_8)));
+    assertThatIOException()
+        .isThrownBy(() -> destination.awaitFullState(VM))
+        .withMessageContaining("load of migration failed");
+    assertThat(destination.guests()).isEmpty();
+  }
+
+  @Test
+  void aGuestThatWasChangedSinceItsDescriptionIsNotSent() throws IOException {
+    Handshake sender = source.handshake().orElseThrow();
+    byte[] earlier = new String(sender.describe(VM), UTF_8).replace("<acpi/>", "").getBytes(UTF_8);
+    sender.accept(VM, destination.handshake().orElseThrow().prepare(VM, 1, earlier));
+    assertThatIOException()
+        .isThrownBy(() -> source.startSending(VM, 1))
+        .withMessageContaining("was changed");
+    source.cancel(VM);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
   }
 
   @Test
