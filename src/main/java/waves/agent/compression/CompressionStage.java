@@ -11,7 +11,7 @@ import waves.site.Limits;
  */
 public final class CompressionStage {
   private static final int LEAST_BATCH_BYTES = 128 << 10;
-  private static final int MOST_BATCH_BYTES = Trial.BATCH_BYTES;
+  private static final int MOST_BATCH_BYTES = 2 << 20;
 
   /** However large the scale, the largest batch is many times a zstd frame's own overhead. */
   private static final int MOST_DIVISOR = 128;

@@ -1,6 +1,5 @@
 package waves.agent.compression;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -60,11 +59,6 @@ public final class Cores {
 
   /** Takes one stream's jobs. Those that wait become urgent as soon as the stream does. */
   public Executor queue(BooleanSupplier urgent) {
-    Executor queue = parallelQueue(Trial.NO_YIELDING ? () -> false : urgent);
-    return Trial.WINDOW_LOG == 0 ? queue : MoreExecutors.newSequentialExecutor(queue);
-  }
-
-  private Executor parallelQueue(BooleanSupplier urgent) {
     return work -> {
       synchronized (this) {
         waiting.add(new Waiting(work, urgent));

@@ -50,8 +50,7 @@ public final class EffortChooser {
 
   /** Whether the host's cores cannot fill its streams' leases, however quickly they work. */
   public boolean isShortOfCores() {
-    double leastCores = MOST_SHARE * host.quick() + (1 - MOST_SHARE) * host.usual();
-    return !Trial.UNMIXED && (Trial.LEVEL == 0 ? leastCores : host.usual()) > cores.allowed();
+    return MOST_SHARE * host.quick() + (1 - MOST_SHARE) * host.usual() > cores.allowed();
   }
 
   /**
@@ -61,7 +60,7 @@ public final class EffortChooser {
    */
   public Effort next(boolean mayTakeLong) {
     double lacking = host.usual() - cores.allowed();
-    if (Trial.LEVEL != 0 || packed() > MOST_PACKED) {
+    if (packed() > MOST_PACKED) {
       return Effort.USUAL;
     } else if (lacking > 0) {
       return mixIn(Effort.QUICK, lacking, host.usual() - host.quick());

@@ -9,7 +9,6 @@ import waves.agent.compression.Codec;
 import waves.agent.compression.Cores;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
-import waves.agent.compression.Trial;
 
 /**
  * The batches that a source has read and not yet put in its outbox. The host's cores compress them
@@ -141,7 +140,7 @@ final class Compressor {
     ByteBuffer spare = buffers.take().position(Frames.BATCH_HEADER_BYTES);
     try {
       codec.compress(batch.bytes.duplicate(), spare, effort);
-      if (Trial.WINDOW_LOG > 0 || spare.position() <= MOST_LEFT * batch.memoryBytes) {
+      if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
         int length = spare.position() - Frames.BATCH_HEADER_BYTES;
         ByteBuffer memory = batch.bytes;
         batch.bytes = spare.putInt(0, Frames.batchHeader(length, stream.isHurried())).flip();

@@ -10,7 +10,6 @@ import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Job;
-import waves.agent.compression.Trial;
 
 /**
  * Has the host's cores decompress a stream's batches side by side, ahead of the one thread that
@@ -51,7 +50,7 @@ final class Decompressor implements AutoCloseable {
       }
       reassembly.copy(start, header.clear());
       int length = Frames.batchLength(header.getInt(0));
-      if (length == 0 || length > stage.mostBatchBytes() + (Trial.WINDOW_LOG > 0 ? 1024 : 0)) {
+      if (length == 0 || length > stage.mostBatchBytes()) {
         throw new ProtocolException(
             "a compressed batch has %d bytes, and must have 1 to %d"
                 .formatted(length, stage.mostBatchBytes()));

@@ -7,7 +7,6 @@ import java.util.concurrent.locks.Condition;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.EffortChooser;
-import waves.agent.compression.Trial;
 
 /**
  * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
@@ -160,7 +159,7 @@ final class Intake {
   }
 
   private Way way() {
-    if (!compressing || (Trial.RAW_FINAL_COPY && stream.isHurried())) {
+    if (!compressing) {
       return compressor.isEmpty() && outbox.room(aheadBytes) > worthBytes ? Way.STRAIGHT : Way.WAIT;
     }
     long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();
