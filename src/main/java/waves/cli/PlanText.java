@@ -64,14 +64,19 @@ final class PlanText {
     }
     out.printf("  floor     %s%n", time(plan.floorS()));
     out.printf(
-        "  sends     %,.0f GiB, beside %.3f TB of chatter%n",
-        plan.sentBytes() / Units.GIB, plan.chatterBytes() / 1e12);
+        "  sends     %,.0f GiB of memory, as %,.0f GiB on the wire, beside %.3f TB of chatter%n",
+        plan.sentBytes() / Units.GIB, plan.wireBytes() / Units.GIB, plan.chatterBytes() / 1e12);
     out.printf(
         "  rates     %.0f%% of guests measured, %.0f%% guessed, %.0f%% unknown; %s%n",
         100 * plan.measuredShare(),
         100 * plan.guessedShare(),
         100 * Math.max(0, 1 - plan.measuredShare() - plan.guessedShare()),
         plan.linksMeasured() ? "links measured" : "tenants taken to leave the links' budgets free");
+    if (site.limits().compression()) {
+      out.printf(
+          "  packing   measured or stated for %.0f%% of guests; the others count as raw%n",
+          100 * plan.packedShare());
+    }
     printPrecedent(plan, out);
     plan.binds().forEach(bind -> out.println("  bound by  " + bind));
     printBlocked(plan.blocked(), out);

@@ -17,6 +17,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Inventory;
 import waves.planner.Assessment;
+import waves.planner.Compression;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
@@ -30,6 +31,7 @@ import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.Times;
 import waves.world.GuestLoad;
+import waves.world.GuestMemory;
 import waves.world.LinkLoad;
 import waves.world.Steps;
 import waves.world.World;
@@ -236,7 +238,12 @@ final class SurveyCommand extends SteeringCommand {
     Map<String, Long> memory = new HashMap<>();
     site.vms().forEach(vm -> memory.put(vm.name(), vm.memoryBytes()));
     Map<String, Steps<GuestLoad>> guests = new HashMap<>();
+    Map<String, Steps<GuestMemory>> memories = new HashMap<>();
     for (Measurements.Guest guest : measured.guests()) {
+      if (guest.compression() instanceof Compression sample) {
+        var found = new GuestMemory(Math.min(1, sample.packed()), sample.coreBytesPerS());
+        memories.put(guest.vm(), Steps.constant(found));
+      }
       long all = memory.getOrDefault(guest.vm(), 0L);
       long hot = guest.hotBytes() >= 1 ? Math.min(all, Math.round(guest.hotBytes())) : all;
       guests.put(
@@ -251,7 +258,7 @@ final class SurveyCommand extends SteeringCommand {
             Steps.constant(new LinkLoad(link.capacityBytesPerS(), link.tenantBytesPerS())));
       }
     }
-    return new World(site, guests, links, site.traffic(), List.of());
+    return new World(site, guests, links, site.traffic(), List.of()).withMemories(memories);
   }
 
   private static void describe(Survey survey, Site site, PrintWriter out) {

@@ -84,6 +84,11 @@ final class Advice {
                   bound.bytes() / Units.GIB,
                   bound.bytes() / bound.timeS() / Units.GBPS,
                   Times.words(bound.timeS())));
+      if (forecast.uncompressedBytes() > NOTABLE_LOSS * forecast.wireBytes()) {
+        binds.add(
+            "cores: more migration_cores would spare the links %,.0f GiB"
+                .formatted(forecast.uncompressedBytes() / Units.GIB));
+      }
       if (chatterLoss() > NOTABLE_LOSS) {
         binds.add(
             "chatter: traffic between VMs in different halls peaks at %.1f Gbps and takes %.0f%% of the room"
@@ -206,6 +211,10 @@ final class Advice {
   private void time(List<String> remedies) {
     if (!blind().isEmpty()) {
       remedies.add("give the schedulers the links' counters, with --counters or --prometheus");
+    }
+    if (site.limits().compression()
+        && site.moving().stream().noneMatch(plan.backlog()::knowsCompression)) {
+      remedies.add("measure how far the guests' memory compresses, with waves survey");
     }
     remedies.add("allow %s in all".formatted(Times.words(Math.ceil(forecast.timeS() / 60) * 60)));
     if (deadlineS <= 0) {

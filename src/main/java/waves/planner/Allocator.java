@@ -11,6 +11,11 @@ import java.util.Arrays;
  * Needs}.
  */
 public final class Allocator {
+  /** A move goes raw only to be this many times as fast, and on this share of its top rate. */
+  private static final double QUICKER = 1.1;
+
+  private static final double LEAST_RAW_SHARE = 0.1;
+
   private final Load used = new Load();
   private double[] limits = new double[0];
 
@@ -76,6 +81,25 @@ public final class Allocator {
     }
     used.add(needs, more);
     return heldPerS + more;
+  }
+
+  /**
+   * Trades a compressed move's rate for all that it can have raw, if that copies its memory faster.
+   *
+   * @return its raw rate, or 0 if it keeps what it holds
+   */
+  public double rawInstead(Needs compressed, double heldPerS) {
+    Needs raw = compressed.raw();
+    double leastPerS =
+        Math.max(
+            QUICKER * heldPerS / compressed.packed(),
+            LEAST_RAW_SHARE * Math.min(raw.topPerS(), offered(Resource.LINKS)));
+    release(compressed, heldPerS);
+    if (free(raw) > leastPerS) {
+      return grant(raw, 0, Double.POSITIVE_INFINITY);
+    }
+    charge(compressed, heldPerS);
+    return 0;
   }
 
   /** Counts a rate that is in use whether or not there is room for it. */

@@ -21,8 +21,11 @@ import waves.site.Vm;
  * @param atRisk it fits, but not at the far end of the range, or not with packet headers
  * @param timeWithHeadersS about what real agents would take, where a link names no MTU; else null
  * @param deadlineS from now; null where there is none
+ * @param sentBytes of memory, resent pages included
+ * @param wireBytes what the links carry for that, compressed and with the headers that are counted
  * @param measuredShare of the moving VMs, those whose writes were measured
  * @param guessedShare those that have only the operator's guess
+ * @param packedShare those whose compression was measured or stated; the others count as raw
  * @param emptyShare of memory, as the first rounds of earlier moves found it
  * @param binds what sets the end, or keeps VMs from moving
  * @param remedies what would make it fit
@@ -41,9 +44,11 @@ public record Assessment(
     int vms,
     double memoryBytes,
     double sentBytes,
+    double wireBytes,
     double chatterBytes,
     double measuredShare,
     double guessedShare,
+    double packedShare,
     boolean linksMeasured,
     double emptyShare,
     List<String> binds,
@@ -130,9 +135,12 @@ public record Assessment(
         moving.size(),
         memoryBytes,
         Math.rint(forecast.bytes()),
+        Math.rint(forecast.wireBytes()),
         Math.rint(forecast.chatterBytes()),
         1 - (double) unmeasured.size() / Math.max(1, moving.size()),
         (double) guessed / Math.max(1, moving.size()),
+        (double) moving.stream().filter(backlog::knowsCompression).count()
+            / Math.max(1, moving.size()),
         backlog.site().crossings().stream()
             .allMatch(link -> links.get(link.name()) instanceof LinkState state && !state.blind()),
         pastMoves.emptyShare(),

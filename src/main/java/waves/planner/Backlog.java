@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Vm;
 
 /**
  * The work that is left at one moment. It never changes, so any thread may plan from it.
@@ -15,6 +16,7 @@ import waves.site.Site;
  * @param site each VM on the host that owns it now, with the operator's changes to its limits
  * @param goals by VM, for those that still have to move, in the inventory's order
  * @param inFlight by VM, the destination on which an undecided attempt holds room
+ * @param compressions by VM, those that have been measured
  */
 public record Backlog(
     Site site,
@@ -22,7 +24,8 @@ public record Backlog(
     Map<String, String> inFlight,
     Controls controls,
     long epochMs,
-    Impediments impediments) {
+    Impediments impediments,
+    Map<String, Compression> compressions) {
   /** With nothing known against any guest or host. */
   public Backlog(
       Site site,
@@ -30,15 +33,27 @@ public record Backlog(
       Map<String, String> inFlight,
       Controls controls,
       long epochMs) {
-    this(site, goals, inFlight, controls, epochMs, Impediments.NONE);
+    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of());
   }
 
   public Backlog with(Impediments known) {
-    return new Backlog(site, goals, inFlight, controls, epochMs, known);
+    return new Backlog(site, goals, inFlight, controls, epochMs, known, compressions);
+  }
+
+  public Backlog withCompressions(Map<String, Compression> measured) {
+    return new Backlog(site, goals, inFlight, controls, epochMs, impediments, measured);
+  }
+
+  boolean knowsCompression(Vm vm) {
+    return compressions.containsKey(vm.name()) || vm.compression().packed() != null;
+  }
+
+  public Compression compression(Vm vm) {
+    return Compression.of(vm, compressions.get(vm.name()));
   }
 
   public Backlog withGoals(Map<String, Goal> others) {
-    return new Backlog(site, others, inFlight, controls, epochMs, impediments);
+    return new Backlog(site, others, inFlight, controls, epochMs, impediments, compressions);
   }
 
   /** What a plan's times count from. */
@@ -52,7 +67,8 @@ public record Backlog(
       return this;
     }
     List<Host> hosts = site.hosts().stream().map(host -> host.slowedTo(bytesPerSByHost)).toList();
-    return new Backlog(site.withHosts(hosts), goals, inFlight, controls, epochMs, impediments);
+    return new Backlog(
+        site.withHosts(hosts), goals, inFlight, controls, epochMs, impediments, compressions);
   }
 
   boolean takesVms(String host) {
@@ -60,7 +76,8 @@ public record Backlog(
   }
 
   public Backlog withTraffic(List<Flow> flows) {
-    return new Backlog(site.withTraffic(flows), goals, inFlight, controls, epochMs, impediments);
+    return new Backlog(
+        site.withTraffic(flows), goals, inFlight, controls, epochMs, impediments, compressions);
   }
 
   /** The hosts that would take VMs but for their failures. */

@@ -35,6 +35,56 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
     return new CostModel(limits, encoding, sweepS, otherRoundTripS);
   }
 
+  /** For one move, which may be compressed. */
+  public CostModel on(Needs ports) {
+    return ports.isCompressed()
+        ? new CostModel(
+            limits, new Encoding(encoding.memoryPerWireByte() / ports.packed()), sweepS, roundTripS)
+        : this;
+  }
+
+  /** The fastest that a move can copy, with its ports and that room to itself. */
+  MemoryRate top(Needs ports, WireRate room) {
+    return on(ports).encoding.memory(ports.top(room));
+  }
+
+  /**
+   * The same ports compressed or raw, whichever gains on the guest's writes for fewer bytes in a
+   * round of this size. A slower round leaves more to send again.
+   */
+  Needs cheaper(Needs ports, Writes writes, MemoryBytes round, WireRate room) {
+    if (!ports.isCompressed() || room.bytesPerS() <= 0) {
+      return ports;
+    }
+    double bytes = round.bytes();
+    double gained = bytes - writes.dirtyAfter(bytes / top(ports, room).bytesPerS());
+    double gainedRaw = bytes - writes.dirtyAfter(bytes / top(ports.raw(), room).bytesPerS());
+    return gained >= gainedRaw || gained >= ports.packed() * gainedRaw ? ports : ports.raw();
+  }
+
+  /**
+   * What the rest of a move costs at its top rate.
+   *
+   * @param first its ports for round one
+   * @param later those for catching up, which may be raw where the first are not
+   */
+  public Price price(Copy copy, Needs first, Needs later, WireRate room) {
+    if (!copy.firstRound() || first.isCompressed() == later.isCompressed()) {
+      return on(later).price(copy, later.top(room));
+    }
+    double firstS = copy.unsent().bytes() / top(first, room).bytesPerS();
+    Copy rest = copy.catchingUp(Timetable.behind(copy, firstS));
+    return on(later)
+        .price(rest, later.top(room))
+        .after(copy.unsent(), on(first).encoding.wire(copy.unsent()), firstS);
+  }
+
+  /** The ports for round one of a move that is to catch up on the later ones. */
+  public Needs first(Copy copy, Needs ports, Needs later, WireRate room) {
+    var memory = new MemoryBytes((double) copy.vm().memoryBytes());
+    return later.isCompressed() ? later : cheaper(ports, copy.writes(), memory, room);
+  }
+
   /** The longest final copy that this pause limit leaves. */
   public double windowS(double limitS) {
     return PauseBudget.copyS(limitS, roundTripS);

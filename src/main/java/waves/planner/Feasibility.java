@@ -146,7 +146,7 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
     for (Member member : members) {
       Vm vm =
           member.vm().withLimits(pauseS > 0 ? pauseS : member.vm().maxDowntimeS(), MOST_THROTTLE);
-      loose.add(new Member(vm, member.writes(), member.from(), member.to()));
+      loose.add(new Member(vm, member.writes(), member.compression(), member.from(), member.to()));
     }
     return costs.judge(loose, room).converges();
   }

@@ -52,7 +52,7 @@ public record FinalCopy(double windowS, Length length) {
     var load = new Load();
     double total = 0;
     for (Writer member : members) {
-      double least = costs.leastRate(member.writes, heldS).bytesPerS();
+      double least = costs.on(member.ports).leastRate(member.writes, heldS).bytesPerS();
       total += least;
       if (members.size() > 1) {
         load.add(member.ports, least);

@@ -7,7 +7,9 @@ import java.util.List;
  *
  * @param timeS to the last switchover; infinite while the links have no room
  * @param floorS to carry all moving memory once, in the links' present room
- * @param bytes resent pages included
+ * @param bytes of memory, resent pages included
+ * @param wireBytes what the links carry for that
+ * @param uncompressedBytes what more cores would spare them
  * @param chokedS how much of the time chatter leaves migration no room
  * @param bounds the longest first
  */
@@ -15,6 +17,8 @@ public record Forecast(
     double timeS,
     double floorS,
     double bytes,
+    double wireBytes,
+    double uncompressedBytes,
     double chatterBytes,
     double peakChatterBytesPerS,
     double chokedS,

@@ -29,7 +29,7 @@ final class Job {
 
     @Nullable Host to;
 
-    /** Its stream, hosts and racks. */
+    /** Its stream, hosts and racks, for round one. */
     Needs ports = Needs.stream(0);
 
     /** The least rate at which it converges unthrottled, as far as its writes are known. */
@@ -40,7 +40,7 @@ final class Job {
 
     double topBytesPerS;
     double bytes;
-
+    double memoryBytes;
     double finalCopyS;
 
     PlannedMove(Vm vm, Host from, Goal goal, int node) {
@@ -52,6 +52,11 @@ final class Job {
 
     double timeS() {
       return bytes / topBytesPerS;
+    }
+
+    /** Its memory, as small as round one sends it. */
+    double packedBytes() {
+      return ports.packed() * (double) vm.memoryBytes();
     }
   }
 
@@ -148,8 +153,11 @@ final class Job {
   }
 
   /** Lists what its moves need of the resources, on the hosts that they have now. */
-  void route(Resources resources, Limits limits) {
-    moves.forEach(move -> move.ports = resources.between(move.from, move.to, limits));
+  void route(Resources resources, Backlog backlog) {
+    Limits limits = backlog.site().limits();
+    for (PlannedMove move : moves) {
+      move.ports = resources.between(move.from, move.to, limits, backlog.compression(move.vm));
+    }
   }
 
   /** The same work on the same hosts, to be predicted and rehearsed apart from this. */

@@ -1,13 +1,16 @@
 package waves.planner;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Resource.Kind;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Vm;
@@ -15,7 +18,7 @@ import waves.site.Vm;
 /**
  * Joint convergence: whether VMs that commit together can all be held ready at once, within the
  * tightest of their pause limits, and how little throttling that takes. A lone VM is a group of
- * one.
+ * one. A member is held ready compressed or raw, whichever is cheaper and needs no more throttling.
  */
 public final class JointConvergence {
   /**
@@ -23,8 +26,13 @@ public final class JointConvergence {
    *
    * @param to null while it has no destination
    */
-  public record Member(Vm vm, Writes writes, Host from, @Nullable Host to) {
-    /** The fastest that its move can go, on the wire. */
+  public record Member(
+      Vm vm, Writes writes, Compression compression, Host from, @Nullable Host to) {
+    public Member to(@Nullable Host other) {
+      return new Member(vm, writes, compression, from, other);
+    }
+
+    /** The fastest that its move can go raw, on the wire. */
     public double topBytesPerS(Limits limits) {
       double top = Math.min(limits.streamBytesPerS(), limits.rackBudgetBytesPerS());
       top = Math.min(top, from.migrationBytesPerS());
@@ -44,9 +52,26 @@ public final class JointConvergence {
    * The answer for one group.
    *
    * @param throttles from 0 to 1, in the members' order; all 0 where none is needed
+   * @param compressed in the same order, which of them are held ready compressed
    * @param shortfall null if the group converges
    */
-  public record Verdict(List<Double> throttles, double windowS, @Nullable Shortfall shortfall) {
+  public record Verdict(
+      List<Double> throttles,
+      List<Boolean> compressed,
+      double windowS,
+      @Nullable Shortfall shortfall) {
+    /** The member's ports for catching up. */
+    public Needs later(int member, Needs ports) {
+      return compressed.get(member) ? ports : ports.raw();
+    }
+
+    /** Any throttle is milder than a shortfall. */
+    private double hardship() {
+      return shortfall == null
+          ? throttles.stream().mapToDouble(Double::doubleValue).sum()
+          : throttles.size() + shortfall.neededBytesPerS / (1 + shortfall.bytesPerS);
+    }
+
     public boolean converges() {
       return shortfall == null;
     }
@@ -56,101 +81,148 @@ public final class JointConvergence {
     }
   }
 
-  private record Shared(String kind, String name, double bytesPerS) {}
+  /** A member, and what it takes of some resource for each byte on the wire. */
+  private record User(int member, double cost) {}
 
   private static final int BISECTIONS = 30;
 
   private final List<Member> members;
+  private final List<Needs> ports;
   private final CostModel costs;
   private final double windowS;
   private final double[] throttles;
   private @Nullable Shortfall shortfall;
 
-  private JointConvergence(List<Member> members, CostModel costs) {
-    this.costs = costs;
+  private JointConvergence(
+      List<Member> members, List<Needs> ports, CostModel costs, double windowS) {
     this.members = members;
-    this.throttles = new double[members.size()];
-    double downtimeS = Double.POSITIVE_INFINITY;
-    for (Member member : members) {
-      downtimeS = Math.min(downtimeS, member.vm().maxDowntimeS());
-    }
-    this.windowS = costs.windowS(downtimeS);
+    this.ports = ports;
+    this.costs = costs;
+    this.windowS = windowS;
+    throttles = new double[members.size()];
   }
 
   /** Judges a group against its streams, hosts and racks, and the room of all links together. */
   static Verdict judge(List<Member> members, CostModel costs, WireRate room) {
-    Limits limits = costs.limits();
-    double roomBytesPerS = room.bytesPerS();
-    JointConvergence group = new JointConvergence(members, costs);
-    if (group.isEasy(limits, roomBytesPerS)) {
-      return new Verdict(Collections.nCopies(members.size(), 0.0), group.windowS, null);
+    var resources = new Resources();
+    List<Needs> ports = new ArrayList<>(members.size());
+    double downtimeS = Double.POSITIVE_INFINITY;
+    for (Member member : members) {
+      ports.add(resources.of(member, costs.limits()));
+      downtimeS = Math.min(downtimeS, member.vm().maxDowntimeS());
     }
-    group.fitAll(limits, roomBytesPerS);
+    double windowS = costs.windowS(downtimeS);
+    var compressed = new JointConvergence(members, ports, costs, windowS);
+    if (ports.stream().noneMatch(Needs::isCompressed)) {
+      return compressed.judge(room);
+    }
+    Verdict best =
+        new JointConvergence(members, compressed.cheapest(room), costs, windowS).judge(room);
+    if (best.hardship() == 0) {
+      return best;
+    }
+    var raw = new JointConvergence(members, Lists.transform(ports, Needs::raw), costs, windowS);
+    return Collections.min(
+        List.of(best, compressed.judge(room), raw.judge(room)),
+        Comparator.comparingDouble(Verdict::hardship));
+  }
+
+  /**
+   * Each member's cheaper ports. Where members share cores, the calmest have first call on them.
+   */
+  private List<Needs> cheapest(WireRate room) {
+    Needs[] chosen = new Needs[members.size()];
+    var held = new Load();
+    IntStream.range(0, members.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(i -> members.get(i).writes().bytesPerS()))
+        .forEach(i -> {
+          Needs own = ports.get(i);
+          Writes writes = members.get(i).writes();
+          var round = new MemoryBytes(windowS * costs.top(own, room).bytesPerS());
+          chosen[i] = costs.cheaper(own, writes, round, room);
+          double least = costs.on(own).leastRate(writes, windowS).bytesPerS();
+          held.add(chosen[i], least);
+          if (held.longestS(chosen[i], Kind.CORES) > 1) {
+            held.add(chosen[i], -least);
+            chosen[i] = own.raw();
+          }
+        });
+    return List.of(chosen);
+  }
+
+  private Verdict judge(WireRate room) {
+    if (!isEasy(room)) {
+      fitAll(room);
+    }
     return new Verdict(
-        Arrays.stream(group.throttles).boxed().toList(), group.windowS, group.shortfall);
+        Arrays.stream(throttles).boxed().toList(),
+        ports.stream().map(Needs::isCompressed).toList(),
+        windowS,
+        shortfall);
   }
 
   /** Most groups write less in all than their slowest stream carries. */
-  private boolean isEasy(Limits limits, double roomBytesPerS) {
+  private boolean isEasy(WireRate room) {
     double written = 0;
-    double least = roomBytesPerS;
-    for (Member member : members) {
-      written += member.writes().bytesPerS();
-      least = Math.min(least, member.topBytesPerS(limits));
+    double least = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < members.size(); i++) {
+      written += members.get(i).writes().bytesPerS();
+      least = Math.min(least, costs.top(ports.get(i), room).bytesPerS());
     }
-    return written <= PreCopy.MOST_LOAD * costs.encoding().memory(new WireRate(least)).bytesPerS();
+    return written <= PreCopy.MOST_LOAD * least;
   }
 
-  private void fitAll(Limits limits, double roomBytesPerS) {
-    Map<Shared, List<Integer>> users = new LinkedHashMap<>();
+  private void fitAll(WireRate room) {
+    Map<Resource, List<User>> users = new LinkedHashMap<>();
+    List<User> all = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(i);
-      fit(new Shared("the stream of ", member.vm().name(), limits.streamBytesPerS()), List.of(i));
-      for (Host host : Arrays.asList(member.from(), member.to())) {
-        if (host != null) {
-          Shared port = new Shared("host ", host.name(), host.migrationBytesPerS());
-          Shared uplink = new Shared("rack ", host.rackKey(), limits.rackBudgetBytesPerS());
-          users.computeIfAbsent(port, _ -> new ArrayList<>()).add(i);
-          users.computeIfAbsent(uplink, _ -> new ArrayList<>()).add(i);
-        }
+      Needs own = ports.get(i);
+      all.add(new User(i, 1));
+      fit("the stream of " + members.get(i).vm().name(), own.streamPerS(), List.of(all.getLast()));
+      for (int at = 0; at < own.size(); at++) {
+        users
+            .computeIfAbsent(own.resource(at), _ -> new ArrayList<>())
+            .add(new User(i, own.cost(at)));
       }
     }
-    users.forEach(this::fit);
-    fit(
-        new Shared("the links", "", roomBytesPerS),
-        IntStream.range(0, members.size()).boxed().toList());
+    users.forEach((resource, some) -> fit(resource.words(), resource.perS(), some));
+    fit("the links", room.bytesPerS(), all);
   }
 
   /** Slows the busiest writers to one common rate, the highest at which all the users fit. */
-  private void fit(Shared shared, List<Integer> users) {
-    if (needed(users, Double.POSITIVE_INFINITY) <= shared.bytesPerS()) {
+  private void fit(String what, double perS, List<User> users) {
+    if (needed(users, Double.POSITIVE_INFINITY) <= perS) {
       return;
     }
     double low = 0;
     double least = needed(users, low);
-    if (least <= shared.bytesPerS()) {
-      double high = users.stream().mapToDouble(i -> members.get(i).writes().bytesPerS()).sum();
+    if (least <= perS) {
+      double high =
+          users.stream().mapToDouble(user -> members.get(user.member).writes().bytesPerS()).sum();
       for (int step = 0; step < BISECTIONS; step++) {
         double middle = (low + high) / 2;
-        if (needed(users, middle) <= shared.bytesPerS()) {
+        if (needed(users, middle) <= perS) {
           low = middle;
         } else {
           high = middle;
         }
       }
     } else if (shortfall == null) {
-      shortfall = new Shortfall(shared.kind() + shared.name(), least, shared.bytesPerS());
+      double wire = needed(Lists.transform(users, user -> new User(user.member, 1)), low);
+      shortfall = new Shortfall(what, wire, perS * (wire / least));
     }
-    for (int i : users) {
-      throttles[i] = throttleTo(i, low);
+    for (User user : users) {
+      throttles[user.member] = throttleTo(user.member, low);
     }
   }
 
-  private double needed(List<Integer> users, double capBytesPerS) {
+  private double needed(List<User> users, double capBytesPerS) {
     double sum = 0;
-    for (int i : users) {
+    for (User user : users) {
+      int i = user.member;
       Writes slowed = members.get(i).writes().throttled(throttleTo(i, capBytesPerS));
-      sum += costs.leastRate(slowed, windowS).bytesPerS();
+      sum += user.cost * costs.on(ports.get(i)).leastRate(slowed, windowS).bytesPerS();
     }
     return sum;
   }

@@ -1,10 +1,11 @@
 package waves.planner;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one move takes from each shared resource for every byte that it sends, and the limit of its
- * own stream, which it shares with no other. Immutable.
+ * own stream, which it shares with no other. Bytes are on the wire. Immutable.
  */
 public final class Needs {
   private final Resource[] resources;
@@ -12,7 +13,16 @@ public final class Needs {
   private final double streamPerS;
   private final double topPerS;
 
-  private Needs(Resource[] resources, double[] costs, double streamPerS) {
+  /** The share of the guest's memory that it sends. */
+  private final double packed;
+
+  /** The same move without compression, if this one has any. */
+  private final @Nullable Needs raw;
+
+  private Needs(
+      Resource[] resources, double[] costs, double streamPerS, double packed, @Nullable Needs raw) {
+    this.packed = packed;
+    this.raw = raw;
     this.resources = resources;
     this.costs = costs;
     this.streamPerS = streamPerS;
@@ -25,7 +35,28 @@ public final class Needs {
 
   /** A move that needs nothing but its own stream. */
   public static Needs stream(double perS) {
-    return new Needs(new Resource[0], new double[0], perS);
+    return new Needs(new Resource[0], new double[0], perS, 1, null);
+  }
+
+  /** This raw move, compressed. Its stream's limit counts memory, so it fills less of a link. */
+  Needs compressed(Compression compression, Resource sourceCores, @Nullable Resource otherCores) {
+    double share = compression.packed();
+    double nanos = Resources.NANOS_A_SECOND / (share * compression.coreBytesPerS());
+    Needs all = and(sourceCores, nanos);
+    all = otherCores == null ? all : all.and(otherCores, nanos / Compression.UNPACK_SPEEDUP);
+    return new Needs(all.resources, all.costs, share * streamPerS, share, this);
+  }
+
+  public Needs raw() {
+    return raw == null ? this : raw;
+  }
+
+  public boolean isCompressed() {
+    return raw != null;
+  }
+
+  public double packed() {
+    return packed;
   }
 
   /** These needs and one more. A resource that is needed twice is charged twice. */
@@ -39,12 +70,8 @@ public final class Needs {
     double[] moreCosts = Arrays.copyOf(costs, size);
     more[at] = resource;
     moreCosts[at] += cost;
-    return new Needs(more, moreCosts, streamPerS);
-  }
-
-  /** The same needs, with every cost multiplied, as packet headers do. */
-  public Needs times(double factor) {
-    return new Needs(resources, Arrays.stream(costs).map(c -> c * factor).toArray(), streamPerS);
+    return new Needs(
+        more, moreCosts, streamPerS, packed, raw == null ? null : raw.and(resource, cost));
   }
 
   public int size() {
@@ -66,5 +93,10 @@ public final class Needs {
   /** The fastest that the move could go with every resource to itself. */
   public double topPerS() {
     return topPerS;
+  }
+
+  /** The same, where the links have only this room. */
+  public WireRate top(WireRate room) {
+    return new WireRate(Math.min(topPerS, room.bytesPerS()));
   }
 }

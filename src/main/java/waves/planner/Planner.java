@@ -242,7 +242,7 @@ public final class Planner {
 
   /** Routes the jobs by the hosts that they have now, and predicts them there. */
   private void route(List<Job> some) {
-    some.forEach(job -> job.route(resources, backlog.site().limits()));
+    some.forEach(job -> job.route(resources, backlog));
     predict(some, 1, backlog.site());
   }
 
@@ -310,7 +310,7 @@ public final class Planner {
         job.staged,
         job.throttled,
         job.cluster,
-        job.memoryBytes,
+        job.bytes,
         Math.max(0, job.startS),
         job.endS,
         job.window,

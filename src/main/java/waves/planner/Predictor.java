@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import waves.planner.Job.PlannedMove;
 import waves.planner.JointConvergence.Member;
+import waves.site.Vm;
 
 /**
  * The predict step: a job's bytes and time, and whether it can cross at all. A VM that commits
@@ -38,35 +39,33 @@ final class Predictor {
   /** The job must have been routed. */
   void predict(Job job) {
     List<Member> known = new ArrayList<>(job.moves.size());
+    List<Member> expected = new ArrayList<>(job.moves.size());
     List<Copy> copies = new ArrayList<>(job.moves.size());
     for (PlannedMove move : job.moves) {
-      move.topBytesPerS = Math.min(move.ports.topPerS(), room.bytesPerS());
-      Writes expected = rates.expected(move.vm, move.topBytesPerS);
-      move.writesBytesPerS = expected.bytesPerS();
-      known.add(new Member(move.vm, rates.known(move.vm), move.from, move.to));
-      move.leastBytesPerS =
-          costs
-              .leastRate(known.getLast().writes(), PauseBudget.copyS(move.vm.maxDowntimeS()))
-              .bytesPerS();
+      Writes writes = rates.expected(move.vm, move.ports.raw().top(room).bytesPerS());
+      Compression compression = backlog.compression(move.vm);
+      known.add(new Member(move.vm, rates.known(move.vm), compression, move.from, move.to));
+      expected.add(new Member(move.vm, writes, compression, move.from, move.to));
       var filled = new MemoryBytes(rates.filledBytes(move.vm));
-      copies.add(Copy.of(move.vm, expected).inFirstRound(filled, MemoryBytes.NONE));
+      copies.add(Copy.of(move.vm, writes).inFirstRound(filled, MemoryBytes.NONE));
     }
     judge(job, known);
     if (job.staged || job.moves.size() == 1 || job.obstacle != null) {
       for (int i = 0; i < copies.size(); i++) {
-        priceAlone(job.moves.get(i), copies.get(i));
+        priceAlone(job.moves.get(i), expected.get(i), copies.get(i));
       }
     } else {
-      priceTogether(job.moves, copies);
+      priceTogether(job.moves, expected, copies);
     }
+    job.memoryBytes = 0;
     job.bytes = 0;
     job.timeS = 0;
     for (PlannedMove move : job.moves) {
       job.bytes += move.bytes;
+      job.memoryBytes += move.memoryBytes;
       job.timeS = Math.max(job.timeS, move.timeS());
     }
     job.timeS = Math.max(job.timeS, job.bytes / room.bytesPerS());
-    job.memoryBytes = costs.encoding().memory(new WireBytes(job.bytes)).bytes();
   }
 
   private void judge(Job job, List<Member> known) {
@@ -83,12 +82,33 @@ final class Predictor {
     }
   }
 
-  private void priceAlone(PlannedMove move, Copy copy) {
-    double rate = move.topBytesPerS;
-    Price price = costs.price(copy, new WireRate(rate));
-    double load = Math.min(1, price.holdRate().bytesPerS() / rate);
-    double resent = price.wire().bytes() - wire(copy.unsent());
-    move.bytes = price.wire().bytes() + resent * remainder(move) * (1 - load);
+  /** Settles whether round one is compressed, and what follows from that. */
+  private void encode(PlannedMove move, Copy copy, Needs later) {
+    move.ports = costs.first(copy, move.ports, later, room);
+    move.topBytesPerS = move.ports.top(room).bytesPerS();
+    move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
+    double windowS = PauseBudget.copyS(move.vm.maxDowntimeS());
+    move.leastBytesPerS = costs.on(later).leastRate(rates.known(move.vm), windowS).bytesPerS();
+  }
+
+  /** Sets a move's bytes, from what it resends on the wire. */
+  private void total(PlannedMove move, Copy copy, Needs later, double resentBytes) {
+    move.bytes = wire(copy.unsent(), move.ports) + resentBytes;
+    move.memoryBytes =
+        copy.unsent().bytes()
+            + costs.on(later).encoding().memory(new WireBytes(resentBytes)).bytes();
+  }
+
+  private void priceAlone(PlannedMove move, Member member, Copy copy) {
+    Needs later =
+        move.ports.isCompressed()
+            ? costs.judge(List.of(member), room).later(0, move.ports)
+            : move.ports;
+    encode(move, copy, later);
+    Price price = costs.price(copy, move.ports, later, room);
+    double load = Math.min(1, price.holdRate().bytesPerS() / later.top(room).bytesPerS());
+    double resent = price.wire().bytes() - wire(copy.unsent(), move.ports);
+    total(move, copy, later, resent * (1 + remainder(move) * (1 - load)));
     move.finalCopyS = PauseBudget.finalCopyS(PauseBudget.likelyLeftS(price.finalCopyS(), load));
   }
 
@@ -100,16 +120,21 @@ final class Predictor {
   }
 
   /** Each member's share of what the group resends is its share of what they dirty. */
-  private void priceTogether(List<PlannedMove> moves, List<Copy> alone) {
-    List<Copy> copies = onJointTerms(moves, alone);
+  private void priceTogether(List<PlannedMove> moves, List<Member> group, List<Copy> alone) {
+    JointConvergence.Verdict verdict = costs.judge(group, room);
+    List<Needs> later = new ArrayList<>(moves.size());
+    for (int i = 0; i < moves.size(); i++) {
+      later.add(verdict.later(i, moves.get(i).ports));
+      encode(moves.get(i), alone.get(i), later.get(i));
+    }
+    List<Copy> copies = onJointTerms(moves, alone, verdict);
     List<Timetable.Member> members = new ArrayList<>(moves.size());
     List<FinalCopy.Writer> held = new ArrayList<>(moves.size());
     for (int i = 0; i < moves.size(); i++) {
       Copy copy = copies.get(i);
-      members.add(new Timetable.Member(copy, moves.get(i).ports));
+      members.add(new Timetable.Member(copy, moves.get(i).ports, later.get(i)));
       held.add(
-          new FinalCopy.Writer(
-              copy.writes().throttled(copy.terms().throttle()), moves.get(i).ports));
+          new FinalCopy.Writer(copy.writes().throttled(copy.terms().throttle()), later.get(i)));
     }
     FinalCopy finalCopy = FinalCopy.of(held, copies.getFirst().terms().windowS(), costs, room);
     Timetable.Layout layout = Timetable.lay(members, finalCopy, costs, room);
@@ -121,35 +146,35 @@ final class Predictor {
       dirtied[i] =
           Timetable.behind(copies.get(i), slot.leadS() - slot.catchUpLeadS()).bytes()
               + held.get(i).writes().bytesPerS() * slot.catchUpLeadS();
+      dirtied[i] *= later.get(i).packed();
       allDirtied += dirtied[i];
-      resent -= wire(copies.get(i).unsent());
+      resent -= wire(copies.get(i).unsent(), moves.get(i).ports);
     }
     for (int i = 0; i < moves.size(); i++) {
       PlannedMove move = moves.get(i);
       double own = Math.max(0, resent) * dirtied[i] / allDirtied;
-      move.bytes = wire(copies.get(i).unsent()) + own * (1 + remainder(move));
-      move.finalCopyS = finalCopyS(move, held.get(i).writes(), finalCopy, moves.size());
+      total(move, copies.get(i), later.get(i), own * (1 + remainder(move)));
+      move.finalCopyS = finalCopyS(move.vm, held.get(i), finalCopy, moves.size());
     }
   }
 
-  private List<Copy> onJointTerms(List<PlannedMove> moves, List<Copy> alone) {
-    List<Member> members = new ArrayList<>(moves.size());
+  private List<Copy> onJointTerms(
+      List<PlannedMove> moves, List<Copy> alone, JointConvergence.Verdict verdict) {
     var load = new Load();
     double bytes = 0;
     double portsS = 0;
     for (int i = 0; i < moves.size(); i++) {
       PlannedMove move = moves.get(i);
-      members.add(new Member(move.vm, alone.get(i).writes(), move.from, move.to));
-      bytes += wire(alone.get(i).unsent());
-      load.add(move.ports, wire(alone.get(i).unsent()));
+      double own = wire(alone.get(i).unsent(), move.ports);
+      bytes += own;
+      load.add(move.ports, own);
       portsS = Math.max(portsS, load.longestS(move.ports));
     }
-    JointConvergence.Verdict verdict = costs.judge(members, room);
     double timeS = Math.max(bytes / room.bytesPerS(), portsS);
     double[] throttles = new double[moves.size()];
     double savedBytes = 0;
     for (int i = 0; i < moves.size(); i++) {
-      Writes own = members.get(i).writes();
+      Writes own = alone.get(i).writes();
       throttles[i] = CostModel.throttleFor(verdict.throttles().get(i), moves.get(i).vm);
       savedBytes += EarlyThrottle.saving(own, own.throttled(throttles[i]), 0, timeS);
     }
@@ -163,18 +188,17 @@ final class Predictor {
   }
 
   /** A group's members wait for the last on little more than what holds them. */
-  private double finalCopyS(PlannedMove move, Writes slowed, FinalCopy finalCopy, int members) {
-    double hold = finalCopy.holdRate(slowed, costs.encoding()).bytesPerS();
-    double least =
-        PauseBudget.leastMemberRate(
-                move.vm, new WireRate(move.topBytesPerS), members, costs.encoding())
-            .bytesPerS();
-    var rate = new WireRate(Math.min(move.topBytesPerS, Math.max(hold, least)));
-    double markS = finalCopy.aimS(move.vm, slowed, costs.encoding().memory(rate), members);
+  private double finalCopyS(Vm vm, FinalCopy.Writer held, FinalCopy finalCopy, int members) {
+    Encoding encoding = costs.on(held.ports()).encoding();
+    WireRate top = held.ports().top(room);
+    double hold = finalCopy.holdRate(held.writes(), encoding).bytesPerS();
+    double least = PauseBudget.leastMemberRate(vm, top, members, encoding).bytesPerS();
+    var rate = new WireRate(Math.min(top.bytesPerS(), Math.max(hold, least)));
+    double markS = finalCopy.aimS(vm, held.writes(), encoding.memory(rate), members);
     return PauseBudget.finalCopyS(PauseBudget.likelyLeftS(markS, hold / rate.bytesPerS()));
   }
 
-  private double wire(MemoryBytes amount) {
-    return costs.encoding().wire(amount).bytes();
+  private double wire(MemoryBytes amount, Needs ports) {
+    return costs.on(ports).encoding().wire(amount).bytes();
   }
 }

@@ -27,6 +27,21 @@ public record Price(
     WireRate holdRate,
     WireRate leastRate) {
 
+  /** With a round one before it. */
+  Price after(MemoryBytes firstMemory, WireBytes firstWire, double firstS) {
+    return new Price(
+        converges,
+        rounds + 1,
+        new MemoryBytes(firstMemory.bytes() + memory.bytes()),
+        new WireBytes(firstWire.bytes() + wire.bytes()),
+        firstS + timeS,
+        catchUpS,
+        finalCopyS,
+        throttle,
+        holdRate,
+        leastRate);
+  }
+
   /** Throttle times the time that it lasts, if it begins after round one. */
   public double throttleS() {
     return throttle * catchUpS;

@@ -41,9 +41,9 @@ final class Rehearsal {
     final Needs needs;
     final int turn;
     double bytesPerS;
-    double endS;
+    double endS = Double.NaN;
 
-    /** What it had left when it last had no rate. */
+    /** What it had left when its rate last changed. */
     double bytes;
 
     /** What it last waited for. A long queue mostly waits for the same as before. */
@@ -51,19 +51,15 @@ final class Rehearsal {
 
     Transfer(Job job, PlannedMove move, int turn) {
       this.turn = turn;
-      bytes = move.bytes;
       this.job = job;
       this.move = move;
       needs = move.ports.and(Resource.LINKS, 1);
+      bytes = move.bytes;
     }
   }
 
-  private record Ending(double atS, double bytesPerS, Transfer stream) {
-    /** Whether its stream's rate has stayed as it was. */
-    boolean holds() {
-      return bytesPerS == stream.bytesPerS && atS == stream.endS;
-    }
-  }
+  /** Stale once its stream has been given another rate. */
+  private record Ending(double atS, Transfer stream) {}
 
   /** Stale once one of the rack's moves has ended. */
   private record Queued(double leftS, Resource rack) {}
@@ -92,6 +88,12 @@ final class Rehearsal {
   private boolean forwards;
 
   private final List<Transfer> hungry = new ArrayList<>();
+  private final Set<Transfer> running = new LinkedHashSet<>();
+
+  /** Those that go raw for now. Their rates and bytes still count as if they were compressed. */
+  private final List<Transfer> raw = new ArrayList<>();
+
+  private double uncompressedBytes;
   private final PriorityQueue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingDouble(Ending::atS));
   private final List<Forecast.Spell> spells = new ArrayList<>();
@@ -133,7 +135,7 @@ final class Rehearsal {
     night.forwards = true;
     movable.forEach(night::enqueue);
     night.run();
-    double bytes = movable.stream().mapToDouble(job -> job.bytes).sum();
+    double bytes = movable.stream().mapToDouble(job -> job.bytes).sum() + night.uncompressedBytes;
     boolean stopped = bytes > 0 && trunk.roomBytesPerS(0) <= 0;
     List<Bound> bounds = night.bounds(movable, bytes);
     double streamS =
@@ -153,6 +155,8 @@ final class Rehearsal {
                 .reduce(leadS + end.at(night.nowS), Math::max),
         floorS,
         movable.stream().mapToDouble(job -> job.memoryBytes).sum(),
+        bytes,
+        night.uncompressedBytes,
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,
@@ -219,7 +223,7 @@ final class Rehearsal {
         continue;
       }
       Ending ending = endings.remove();
-      if (ending.holds()) {
+      if (ending.atS == ending.stream.endS) {
         pass(ending.atS - nowS);
         finish(ending.stream);
         feed();
@@ -235,21 +239,16 @@ final class Rehearsal {
       released.add(early.remove());
     }
     Set<Transfer> later = new LinkedHashSet<>(hungry);
-    endings.stream().filter(Ending::holds).forEach(ending -> later.add(ending.stream));
+    later.addAll(running);
     for (Transfer stream : later) {
       if (stream.job.closesS > soonestS) {
-        stream.bytes = leftBytes(stream);
         allocator.release(stream.needs, stream.bytesPerS);
-        stream.bytesPerS = 0;
+        setRate(stream, 0);
         hungry.remove(stream);
         released.add(stream);
       }
     }
     feed();
-  }
-
-  private double leftBytes(Transfer stream) {
-    return stream.bytesPerS > 0 ? stream.bytesPerS * (stream.endS - nowS) : stream.bytes;
   }
 
   private void pass(double spanS) {
@@ -264,11 +263,18 @@ final class Rehearsal {
     if (trunk.roomBytesPerS(cut.bytesPerS()) <= 0) {
       chokedS += spanS;
     }
+    for (Transfer stream : raw) {
+      uncompressedBytes += spanS * stream.bytesPerS * (1 / stream.needs.packed() - 1);
+      allocator.release(stream.needs.raw(), stream.bytesPerS / stream.needs.packed());
+      setRate(stream, 0);
+    }
+    hungry.addAll(0, raw);
+    raw.clear();
   }
 
   private void finish(Transfer stream) {
     allocator.release(stream.needs, stream.bytesPerS);
-    stream.bytesPerS = 0;
+    setRate(stream, 0);
     left.add(stream.needs, -stream.move.bytes);
     hungry.remove(stream);
     Job job = stream.job;
@@ -297,6 +303,40 @@ final class Rehearsal {
         hungry.add(stream);
       }
     }
+    if (linksHaveRoom) {
+      hungry.removeIf(stream -> stream.bytesPerS == 0 && sendRaw(stream));
+      List.copyOf(running).stream().filter(this::sendRaw).forEach(hungry::remove);
+    }
+  }
+
+  /** As the dispatcher does, where the links have enough left to make that quicker. */
+  private boolean sendRaw(Transfer stream) {
+    Needs needs = stream.needs;
+    if (!needs.isCompressed() || raw.contains(stream)) {
+      return false;
+    }
+    double rawBytesPerS = allocator.rawInstead(needs, stream.bytesPerS);
+    if (rawBytesPerS > 0) {
+      setRate(stream, rawBytesPerS * needs.packed());
+      raw.add(stream);
+    }
+    return rawBytesPerS > 0;
+  }
+
+  private void setRate(Transfer stream, double bytesPerS) {
+    if (stream.bytesPerS > 0) {
+      stream.bytes = Math.max(0, stream.bytesPerS * (stream.endS - nowS));
+    }
+    stream.bytesPerS = bytesPerS;
+    if (bytesPerS > 0) {
+      stream.endS = nowS + stream.bytes / bytesPerS;
+      stream.job.startS = Math.min(stream.job.startS, nowS);
+      endings.add(new Ending(stream.endS, stream));
+      running.add(stream);
+    } else {
+      stream.endS = Double.NaN;
+      running.remove(stream);
+    }
   }
 
   /** The next move whose window lets it begin. */
@@ -321,7 +361,7 @@ final class Rehearsal {
     if (!linksHaveRoom) {
       return false;
     }
-    boolean begun = stream.bytesPerS > 0;
+    boolean begun = stream.bytesPerS > 0 || stream.bytes < stream.move.bytes;
     boolean far = !begun && passed >= Lookahead.NEAR;
     if (far && stream.job.moves.size() > 1 && stream.job.startS > nowS) {
       return false; // A group does not begin out of turn for the sake of one member.
@@ -338,12 +378,8 @@ final class Rehearsal {
     } else if (far && !isWorthRunningAhead(stream.move.ports)) {
       return false;
     }
-    double bytes = leftBytes(stream);
-    stream.bytesPerS = allocator.grant(stream.needs, stream.bytesPerS, top);
+    setRate(stream, allocator.grant(stream.needs, stream.bytesPerS, top));
     noteLinks();
-    stream.endS = nowS + bytes / stream.bytesPerS;
-    stream.job.startS = Math.min(stream.job.startS, nowS);
-    endings.add(new Ending(stream.endS, stream.bytesPerS, stream));
     return stream.bytesPerS >= (1 - NEGLIGIBLE) * top;
   }
 
@@ -362,11 +398,11 @@ final class Rehearsal {
     PlannedMove longest =
         jobs.stream()
             .flatMap(job -> job.moves.stream())
-            .max(Comparator.comparingDouble(PlannedMove::timeS))
+            .max(Comparator.comparingDouble(this::leastS))
             .orElseThrow();
     List<Bound> bounds = new ArrayList<>();
     bounds.add(new Bound(Kind.LINKS, "", bytes, bytes * nowS / offeredBytes));
-    bounds.add(new Bound(Kind.GUEST, longest.vm.name(), longest.bytes, longest.timeS()));
+    bounds.add(new Bound(Kind.GUEST, longest.vm.name(), longest.bytes, leastS(longest)));
     bounds.add(busiest(Kind.HOST, Resource.Kind.HOST));
     bounds.add(busiest(Kind.RACK, Resource.Kind.RACK));
     jobs.stream()
@@ -375,6 +411,12 @@ final class Rehearsal {
         .ifPresent(job -> bounds.add(new Bound(Kind.WINDOW, job.name, job.bytes, job.opensS)));
     bounds.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     return List.copyOf(bounds);
+  }
+
+  /** How long a move takes by itself, compressed or raw. */
+  private double leastS(PlannedMove move) {
+    double rawBytesPerS = Math.min(move.ports.raw().topPerS(), trunk.workingBytesPerS());
+    return Math.min(move.timeS(), move.bytes / move.ports.packed() / rawBytesPerS);
   }
 
   private Bound busiest(Kind kind, Resource.Kind of) {

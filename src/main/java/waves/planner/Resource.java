@@ -1,7 +1,8 @@
 package waves.planner;
 
 /**
- * Something that moves share, and that has a capacity: the links, a rack's uplink, a host's port.
+ * Something that moves share, and that has a capacity: the links, a rack's uplink, a host's port or
+ * cores.
  *
  * @param index its place among its {@link Resources}, by which a {@link Load} counts it
  * @param perS its capacity, in its own unit
@@ -14,6 +15,22 @@ public record Resource(int index, Kind kind, String name, double perS) {
   public enum Kind {
     LINKS,
     RACK,
-    HOST
+    HOST,
+    /** A host's cores for migration, in nanoseconds of their time. */
+    CORES
+  }
+
+  String words() {
+    return switch (kind) {
+      case LINKS -> "the links";
+      case RACK -> "rack " + name;
+      case HOST -> "host " + name;
+      case CORES -> "the cores of " + name;
+    };
+  }
+
+  /** Whether it is a host's port or cores. */
+  public boolean isOfHost() {
+    return kind == Kind.HOST || kind == Kind.CORES;
   }
 }

@@ -13,6 +13,8 @@ import waves.site.Limits;
 
 /** The list of resources that a site's moves share. Each is listed when a move first needs it. */
 public final class Resources {
+  static final double NANOS_A_SECOND = 1e9;
+
   private final List<Resource> all = new ArrayList<>(List.of(Resource.LINKS));
   private final Map<Kind, Map<String, Resource>> byName = new EnumMap<>(Kind.class);
 
@@ -31,6 +33,23 @@ public final class Resources {
               .and(named(Kind.RACK, host.rackKey(), limits.rackBudgetBytesPerS()), 1);
     }
     return needs;
+  }
+
+  /** The same and both hosts' cores, where the site and those hosts let the move be compressed. */
+  public Needs between(Host from, @Nullable Host to, Limits limits, Compression compression) {
+    Needs raw = between(from, to, limits);
+    boolean cores = from.migrationCores() > 0 && (to == null || to.migrationCores() > 0);
+    return limits.compression() && cores && !compression.isRaw()
+        ? raw.compressed(compression, cores(from), to == null ? null : cores(to))
+        : raw;
+  }
+
+  public Needs of(JointConvergence.Member member, Limits limits) {
+    return between(member.from(), member.to(), limits, member.compression());
+  }
+
+  private Resource cores(Host host) {
+    return named(Kind.CORES, host.name(), NANOS_A_SECOND * host.migrationCores());
   }
 
   /** A host's port, if any move has needed it. */

@@ -46,7 +46,7 @@ final class SlowHosts {
     double timeS(double portBytesPerS) {
       double rate = Math.min(move.topBytesPerS, portBytesPerS);
       double load = Math.min(MOST_LOAD, move.writesBytesPerS / rate);
-      return (double) move.vm.memoryBytes() / rate / (1 - load);
+      return move.packedBytes() / rate / (1 - load);
     }
 
     /** How much of the host's time it takes. */

@@ -58,19 +58,20 @@ public final class Timetable {
    * One VM of the group.
    *
    * @param copy with the group's terms, its throttle among them
-   * @param ports its hosts and racks, without the links
+   * @param ports its hosts and racks in round one, without the links
+   * @param later the same for catching up
    * @param last its slot in the timetable before
    * @param awaitedS it delays the commit by no more than this
    */
-  public record Member(Copy copy, Needs ports, Step step, Slot last, double awaitedS) {
+  public record Member(Copy copy, Needs ports, Needs later, Step step, Slot last, double awaitedS) {
 
     /** One that has yet to begin. */
-    public Member(Copy copy, Needs ports) {
-      this(copy, ports, Step.WAITING, Slot.NONE, Double.POSITIVE_INFINITY);
+    public Member(Copy copy, Needs ports, Needs later) {
+      this(copy, ports, later, Step.WAITING, Slot.NONE, Double.POSITIVE_INFINITY);
     }
 
     private Member after(Slot slot) {
-      return new Member(copy, ports, step, slot, awaitedS);
+      return new Member(copy, ports, later, step, slot, awaitedS);
     }
   }
 
@@ -120,6 +121,10 @@ public final class Timetable {
 
     Stint(Member member) {
       this.member = member;
+    }
+
+    Needs ports() {
+      return first ? member.ports : member.later;
     }
   }
 
@@ -193,8 +198,9 @@ public final class Timetable {
     var memory = new Load();
     double bytes = 0;
     for (Member member : members) {
-      memory.add(member.ports, (double) member.copy.vm().memoryBytes());
-      bytes += (double) member.copy.vm().memoryBytes();
+      double own = member.ports.packed() * (double) member.copy.vm().memoryBytes();
+      memory.add(member.ports, own);
+      bytes += own;
     }
     double flow = roomBytesPerS;
     for (Member member : members) {
@@ -225,23 +231,25 @@ public final class Timetable {
 
   private Stint enter(Member member) {
     var stint = new Stint(member);
-    double top = top(member);
+    double top = top(member.later);
     if (top <= 0) {
       return stint;
     }
     Copy copy = member.copy;
-    double firstS = copy.firstRound() ? wire(copy.unsent()) / top : 0;
+    double firstS = copy.firstRound() ? wire(copy.unsent(), member.ports) / top(member.ports) : 0;
     double waitS =
         (member.step == Step.WAITING ? member.last.leadS : lastTimeS) - member.last.catchUpLeadS;
     MemoryBytes behind =
         behind(copy, member.step == Step.CATCHING_UP ? 0 : Math.max(firstS, waitS));
-    double catchUpS = costs.price(copy.catchingUp(behind), new WireRate(top)).timeS();
+    double catchUpS =
+        costs.on(member.later).price(copy.catchingUp(behind), new WireRate(top)).timeS();
     stint.ownS = firstS + catchUpS;
-    stint.bytes = wire(behind);
+    stint.bytes = wire(behind, member.later);
     stint.topBytesPerS = stint.bytes > 0 ? stint.bytes / catchUpS : top;
     stint.holdBytesPerS =
         finalCopy
-            .holdRate(copy.writes().throttled(copy.terms().throttle()), costs.encoding())
+            .holdRate(
+                copy.writes().throttled(copy.terms().throttle()), costs.on(member.later).encoding())
             .bytesPerS();
     stint.bid = catchUpBid(member, behind.bytes());
     heldBytesPerS += stint.holdBytesPerS;
@@ -257,12 +265,12 @@ public final class Timetable {
     return new MemoryBytes(writes.dirtyAfter(now.bytes(), waitS));
   }
 
-  private double top(Member member) {
-    return Math.min(member.ports.topPerS(), roomBytesPerS);
+  private double top(Needs ports) {
+    return Math.min(ports.topPerS(), roomBytesPerS);
   }
 
-  private double wire(MemoryBytes amount) {
-    return costs.encoding().wire(amount).bytes();
+  private double wire(MemoryBytes amount, Needs ports) {
+    return costs.on(ports).encoding().wire(amount).bytes();
   }
 
   /** Shares out the flow, starting stints while there is rate. Returns what is left. */
@@ -287,8 +295,8 @@ public final class Timetable {
       }
       if (stint.bytes > 0) {
         double ownS = stint.bytes / stint.topBytesPerS;
-        laid.add(stint.member.ports, stint.bytes + stint.holdBytesPerS * (atS + ownS));
-        stint.topBytesPerS = stint.bytes / Math.max(laid.longestS(stint.member.ports) - atS, ownS);
+        laid.add(stint.ports(), stint.bytes + stint.holdBytesPerS * (atS + ownS));
+        stint.topBytesPerS = stint.bytes / Math.max(laid.longestS(stint.ports()) - atS, ownS);
       }
       stint.spareS = atS;
       running.add(stint);
@@ -319,8 +327,8 @@ public final class Timetable {
     heldBytesPerS -= member.step == Step.CATCHING_UP ? 0 : next.holdBytesPerS;
     if (member.copy.firstRound()) {
       next.first = true;
-      next.bytes = wire(member.copy.unsent());
-      next.topBytesPerS = top(member);
+      next.bytes = wire(member.copy.unsent(), member.ports);
+      next.topBytesPerS = top(member.ports);
       next.holdBytesPerS = 0;
       next.bid = firstBid(next);
       bids.add(next);
@@ -340,7 +348,8 @@ public final class Timetable {
   /** The same for round one. */
   private double firstBid(Stint stint) {
     Writes writes = stint.member.copy.writes();
-    double memory = (double) stint.member.copy.vm().memoryBytes();
+    double packed = stint.member.ports.packed() / stint.member.later.packed();
+    double memory = packed * (double) stint.member.copy.vm().memoryBytes();
     double waitS = atS - stint.catchUpLeadS;
     double soonerS = 1 + AHEAD_SHARE * Math.max(0, spanS - atS);
     return (1 + (writes.dirtyAfter(waitS + soonerS) - writes.dirtyAfter(waitS)) / soonerS) / memory;

@@ -13,7 +13,7 @@ import waves.site.Vm;
  * @param staged a declared group that cannot commit at once, and may cross VM by VM
  * @param throttled as far as its writes are known, it converges only under a throttle
  * @param cluster shared by units that talk mostly to each other
- * @param bytes predicted, resent pages included
+ * @param bytes predicted on the wire, resent pages included
  * @param startS forecast, from the moment of the backlog
  * @param releaseS on the same clock, when its window lets it begin
  * @param timeS how long it takes with the links to itself

@@ -106,6 +106,7 @@ public final class PlanReport {
     double movingBytes = plan.waves().stream().mapToDouble(WaveView::memoryBytes).sum();
     if (movingBytes > 0) {
       figures.add(Figures.sent(plan.sentBytes(), movingBytes));
+      figures.add(new Figure("On the wire", Figures.memory(plan.wireBytes())));
     }
     Figures.pauses(vms).ifPresent(figures::add);
     figures.add(

@@ -53,7 +53,7 @@ class ReportCommandTest {
     }
     assertThat(meanBytesPerS * summary.timeS())
         .isCloseTo(
-            requireNonNull(summary.bytesRatio()) * report.burnDown().getFirst().bytes(),
+            requireNonNull(summary.linkRatio()) * report.burnDown().getFirst().bytes(),
             withinPercentage(2));
   }
 

@@ -62,11 +62,38 @@ class AllocatorTest {
 
   @Test
   void aResourceInAnotherUnitBindsAtItsCost() {
-    Resource twoCores = resources.named(Kind.HOST, "cores", 2);
-    Needs needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25)).times(0.5);
-    assertThat(allocator.grant(needs.and(twoCores, 1 / (400 * MB)), 0, ALL))
-        .isCloseTo(800 * MB, within(1.0));
-    assertThat(allocator.used(Resource.LINKS)).isCloseTo(400 * MB, within(1.0));
+    Needs needs = compressed(2, 8);
+    assertThat(allocator.grant(needs, 0, ALL)).isCloseTo(400 * MB, within(1.0));
+    assertThat(allocator.free(needs)).isLessThan(1);
+    assertThat(allocator.free(needs.raw())).isEqualTo(1250 * MB);
+  }
+
+  @Test
+  void aCompressedMoveIsBoundByItsDestinationsCoresAndByItsStreamInMemory() {
+    assertThat(compressed(8, 0.25).topPerS()).isCloseTo(200 * MB, within(1.0));
+    assertThat(compressed(8, 8).topPerS()).isEqualTo(625 * MB);
+    assertThat(compressed(8, 0).isCompressed()).isFalse();
+    assertThat(compressed(0, 8).isCompressed()).isFalse();
+  }
+
+  @Test
+  void aMoveGoesRawOnlyWhereTheLinksLeaveItMoreMemoryASecond() {
+    Needs needs = compressed(2, 8);
+    allocator.limit(Resource.LINKS, 800 * MB);
+    double held = allocator.grant(needs, 0, ALL);
+    assertThat(allocator.rawInstead(needs, held)).isZero();
+    assertThat(allocator.used(Resource.LINKS)).isCloseTo(held, within(1.0));
+    allocator.limit(Resource.LINKS, 1000 * MB);
+    assertThat(allocator.rawInstead(needs, held)).isCloseTo(1000 * MB, within(1.0));
+  }
+
+  /** Memory that halves, at 400 MB/s a core. */
+  private Needs compressed(double sourceCores, double destinationCores) {
+    Host from = host("a", "r", 0, 25).withMigrationCores(sourceCores);
+    Host to = host("b", "r", 0, 25).withMigrationCores(destinationCores);
+    return resources
+        .between(from, to, LIMITS, new Compression(0.5, 400 * MB))
+        .and(Resource.LINKS, 1);
   }
 
   @Test
@@ -104,8 +131,15 @@ class AllocatorTest {
         int from = dice.nextInt(8);
         int to = dice.nextInt(8);
         Needs needs =
-            move(host("a", "r" + from % 3, from, 1 + 3 * from), host("b", "r" + to % 4, to, 25))
-                .times(dice.nextDouble(0.3, 1.1));
+            resources
+                .between(
+                    host("a", "r" + from % 3, from, 1 + 3 * from),
+                    host("b", "r" + to % 4, to, 25),
+                    LIMITS,
+                    dice.nextBoolean()
+                        ? Compression.RAW
+                        : new Compression(dice.nextDouble(0.2, 1), 250 * MB))
+                .and(Resource.LINKS, 1);
         double wanted = dice.nextDouble(1250 * MB);
         if (allocator.grant(needs, 0, wanted) < wanted) {
           assertThat(allocator.free(needs)).isLessThan(1);

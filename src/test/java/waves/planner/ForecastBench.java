@@ -15,12 +15,13 @@ import waves.simulation.Setup;
 import waves.simulation.Simulation;
 import waves.site.Vm;
 import waves.world.GuestLoad;
+import waves.world.GuestMemory;
 import waves.world.World;
 import waves.world.WorldReader;
 
 /**
  * Prints each site's forecast beside its simulated time. The forecast is given what a survey would
- * measure: every guest's writes and every link's load at time 0.
+ * measure: every guest's writes and compression, and every link's load at time 0.
  */
 final class ForecastBench {
   private ForecastBench() {}
@@ -48,7 +49,13 @@ final class ForecastBench {
   }
 
   static Plan plan(World world) {
-    return Planner.plan(Backlog.of(world.site(), 0), writes(world), links(world));
+    Map<String, Compression> compressions = new HashMap<>();
+    for (Vm vm : world.site().vms()) {
+      GuestMemory memory = world.memory(vm.name(), 0);
+      compressions.put(vm.name(), new Compression(memory.packed(), memory.coreBytesPerS()));
+    }
+    Backlog backlog = Backlog.of(world.site(), 0).withCompressions(compressions);
+    return Planner.plan(backlog, writes(world), links(world));
   }
 
   static Map<String, Writes> writes(World world) {

@@ -40,7 +40,7 @@ final class OrderBench {
     Backlog backlog = Backlog.of(site, 0);
     units = Job.of(backlog);
     var resources = new Resources();
-    units.forEach(job -> job.route(resources, site.limits()));
+    units.forEach(job -> job.route(resources, backlog));
     units.forEach(
         new Predictor(
                 backlog,

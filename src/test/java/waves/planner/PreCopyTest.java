@@ -116,6 +116,7 @@ class PreCopyTest {
             new Member(
                 Hall.vm("vm" + i, "a" + i % hosts, 16, 2, "g", "").withLimits(0.3, maxThrottle),
                 new Writes(300 * MB, 16 * GIB),
+                Compression.RAW,
                 new Host("a" + i % hosts, "a", "rack", 1L << 40, 96, 25 * GBPS),
                 null))
         .toList();

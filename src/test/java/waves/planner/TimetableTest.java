@@ -36,7 +36,8 @@ class TimetableTest {
       var vm =
           new Vm("vm" + i, from.name(), 8L << 30, 2, "", "g", "", 0.3, 0, null, null, List.of());
       Copy copy = Copy.of(vm, writes.get(i)).on(new Copy.Terms(writes.size(), WINDOW_S, 0, false));
-      members.add(new Timetable.Member(copy, resources.between(from, to, LIMITS)));
+      Needs ports = resources.between(from, to, LIMITS);
+      members.add(new Timetable.Member(copy, ports, ports));
     }
     return members;
   }

@@ -19,11 +19,16 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
+import waves.planner.Assessment;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Preview;
 import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Limits;
@@ -130,6 +135,14 @@ final class Drill {
   Drill evacuate() {
     simulation.begin(simulation.evacuation());
     return this;
+  }
+
+  /** The plan after a minute's survey. */
+  Assessment survey(Site site) {
+    ask(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    StatusSnapshot known = pass(60).look(StatusReader::snapshot);
+    Measurements measured = look(reader -> reader.measurements().get());
+    return new Preview(site, known.status(), known.vms(), measured).ofHall();
   }
 
   Drill pass(double spanS) {

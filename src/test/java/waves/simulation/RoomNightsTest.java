@@ -24,11 +24,7 @@ import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
 import waves.planner.Assessment;
 import waves.planner.LinkReading;
-import waves.scheduler.api.Measurements;
-import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
-import waves.scheduler.view.StatusReader;
-import waves.scheduler.view.StatusSnapshot;
 import waves.site.Flow;
 import waves.site.Site;
 import waves.site.Vm;
@@ -130,7 +126,7 @@ class RoomNightsTest {
     World world = Drill.hall(24);
     Tap deaf = (method, _, passOn) -> method.equals("counted") ? null : passOn.get();
     var drill = new Drill(world, Spoilt.dispatchers(() -> deaf));
-    Assessment plan = preview(drill, world.site());
+    Assessment plan = drill.survey(world.site());
     assertThat(plan.linksMeasured()).isFalse();
     assertThat(plan.binds()).anyMatch(words -> words.contains("no fresh counters"));
     assertThat(plan.timeS()).isCloseTo(drill.evacuate().finish().timeS(), withinPercentage(6));
@@ -157,16 +153,9 @@ class RoomNightsTest {
   void theCheckAllowsForTenantsAndForTheMarginOfCachedCounters() {
     World world = world(24, steady(30), 3);
     var drill = new Drill(world);
-    Assessment plan = preview(drill, world.site());
+    Assessment plan = drill.survey(world.site());
     assertThat(plan.linksMeasured()).isTrue();
     assertThat(plan.timeS()).isCloseTo(drill.evacuate().finish().timeS(), withinPercentage(4));
-  }
-
-  private static Assessment preview(Drill drill, Site site) {
-    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site)));
-    StatusSnapshot known = drill.pass(60).look(StatusReader::snapshot);
-    Measurements measured = drill.look(reader -> reader.measurements().get());
-    return new Preview(site, known.status(), known.vms(), measured).ofHall();
   }
 
   @ParameterizedTest

@@ -76,7 +76,7 @@ final class AdmissionCheck {
               ? destination(entry, vm, book, nowS)
               : null;
       if (to != null) {
-        members.add(new Member(vm, sampler.of(vm).writes, estate.host(vm.host()), to));
+        members.add(sampler.of(vm).member(vm, estate.host(vm.host()), to));
       } else if (migration == null || migration.group().abandoned() != null) {
         obstacle = obstacle(entry, vm, book, nowS);
       }

@@ -42,8 +42,8 @@ final class Backlogs {
 
   private static double hostS(Load count, Needs ports, int i) {
     Resource port = ports.resource(i);
-    double slip = port.perS() <= ports.streamPerS() ? NARROW_SLIP : 1;
-    return port.kind() == Kind.HOST ? slip * count.seconds(port) : 0;
+    double slip = port.perS() / ports.cost(i) <= ports.streamPerS() ? NARROW_SLIP : 1;
+    return port.isOfHost() ? slip * count.seconds(port) : 0;
   }
 
   /** How long the busiest of a move's ports that have less than this to carry needs for it. */
@@ -73,7 +73,7 @@ final class Backlogs {
   int hostsBusyFor(Needs ports, double seconds) {
     int busy = 0;
     for (int i = 0; i < ports.size(); i++) {
-      busy += ports.resource(i).kind() == Kind.HOST && hostS(left, ports, i) >= seconds ? 1 : 0;
+      busy += ports.resource(i).isOfHost() && hostS(left, ports, i) >= seconds ? 1 : 0;
     }
     return busy;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import waves.planner.Allocator;
+import waves.planner.Compression;
 import waves.planner.CostModel;
 import waves.planner.Needs;
 import waves.planner.Resource;
@@ -128,13 +129,17 @@ final class Bandwidth {
   }
 
   /** A move's hosts and racks. */
-  Needs ports(Host from, Host to) {
-    return resources.between(measured(from), measured(to), costs.limits());
+  Needs ports(Host from, Host to, Compression compression) {
+    return resources.between(measured(from), measured(to), costs.limits(), compression);
   }
 
   /** All that the links have. */
   double usableBytesPerS() {
     return allocator.offered(Resource.LINKS);
+  }
+
+  WireRate room() {
+    return new WireRate(usableBytesPerS());
   }
 
   /** The most that they have lately had. Anything less is a dip, which can be waited out. */

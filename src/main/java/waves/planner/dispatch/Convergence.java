@@ -186,7 +186,7 @@ final class Convergence {
   /** What it has got over dips and calms together, if dips have undone its work. */
   @Nullable WireRate meanRoom() {
     MemoryRate mean = headway.meanRate();
-    return mean == null ? null : bandwidth.costs().encoding().wire(mean);
+    return mean == null ? null : new WireRate(mean.bytesPerS() * wirePerMemoryByte());
   }
 
   /** For how long some member's hosts have not answered. */
@@ -373,6 +373,13 @@ final class Convergence {
     return startAgain ? new Failure(tooFast, false) : null;
   }
 
+  private double wirePerMemoryByte() {
+    return group.members().stream()
+            .mapToDouble(each -> each.wireBytesPerS((double) each.vm().memoryBytes()))
+            .sum()
+        / memoryBytes();
+  }
+
   private double streamsBytesPerS() {
     return group.members().stream().mapToDouble(each -> each.ports().topPerS()).sum();
   }
@@ -381,7 +388,7 @@ final class Convergence {
   private double copyAgainS() {
     var top = new WireRate(Math.min(streamsBytesPerS(), bandwidth.usual().bytesPerS()));
     double keptBytes = memoryBytes() - mark(0).leftBytes();
-    return keptBytes / (1 + bandwidth.costs().encoding().memory(top).bytesPerS());
+    return wirePerMemoryByte() * keptBytes / (1 + top.bytesPerS());
   }
 
   private Feasibility feasibility(List<Member> members, WireRate room) {
@@ -427,11 +434,12 @@ final class Convergence {
         throttle = 1 - (1 - throttle) * Math.pow(0.5, strikes - 1);
       }
       member.setThrottle(throttle);
+      member.holdCompressed(overCycle.compressed().get(i));
     }
     List<FinalCopy.Writer> estimators =
         group.members().stream()
             .filter(each -> each.to() != null)
-            .map(each -> new FinalCopy.Writer(each.slowed(), each.ports()))
+            .map(each -> new FinalCopy.Writer(each.slowed(), each.later()))
             .toList();
     finalCopy =
         strikes > 0

@@ -158,7 +158,7 @@ final class CriticalPath {
         underWay.add(migration.vm().name());
         stirred(migration.vm().name());
         if (migration.to() != null && group.convergence().blocked() == null) {
-          migration.reprice(migration.topBytesPerS());
+          migration.reprice();
           add(count, migration.ports(), migration.toGoBytes());
         }
       }
@@ -199,11 +199,11 @@ final class CriticalPath {
       }
       double top = Math.min(path.topPerS(), usableBytesPerS);
       var filled = new MemoryBytes(sampler.emptyPages.filledShare() * entry.memories[i]);
-      double more = entry.resendFactor * costs.encoding().wire(filled).bytes();
+      double more = entry.resendFactor * costs.on(path).encoding().wire(filled).bytes();
       if (NEAR_END * more / top >= countedLeftS) {
         Vm vm = entry.unit.vms().get(i);
         Copy copy = Copy.of(vm, sampler.of(vm).writes).inFirstRound(filled, MemoryBytes.NONE);
-        more = costs.price(copy, new WireRate(top)).wire().bytes();
+        more = costs.on(path).price(copy, new WireRate(top)).wire().bytes();
       }
       add(count, path, more);
       longestS = Math.max(longestS, more / top);
@@ -228,7 +228,7 @@ final class CriticalPath {
       var busiest = new MemoryRate(sampler.of(vm).busyBytesPerS * (1 - vm.maxThrottle()));
       double writes = bandwidth.costs().encoding().wire(busiest).bytesPerS();
       sum += writes;
-      if (writes > PreCopy.MOST_LOAD * entry.ports.get(i).topPerS()) {
+      if (writes > PreCopy.MOST_LOAD * entry.ports.get(i).raw().topPerS()) {
         return true;
       }
     }

@@ -57,7 +57,7 @@ final class DestinationPicker {
       var slowed =
           new MemoryRate(member.writes().throttled(throttles.getOrDefault(vm, 0.0)).bytesPerS());
       double writes = costs.encoding().wire(slowed).bytesPerS();
-      double need = Math.min(RATE_MARGIN * writes, unplaced(member).topBytesPerS(limits));
+      double need = Math.min(RATE_MARGIN * writes, member.to(null).topBytesPerS(limits));
       // A host that is as fast as its rack holds up no one, however many it takes.
       Predicate<Host> suits =
           host ->
@@ -75,9 +75,7 @@ final class DestinationPicker {
       placed.add(member);
     }
     // Making room for one may have moved another.
-    return placed.stream()
-        .map(m -> new Member(m.vm(), m.writes(), m.from(), book.hostOf(m.vm().name())))
-        .toList();
+    return placed.stream().map(m -> m.to(book.hostOf(m.vm().name()))).toList();
   }
 
   /** The members, each on the fastest host that is its own or could take it. Nothing is booked. */
@@ -93,7 +91,7 @@ final class DestinationPicker {
           best = host;
         }
       }
-      moved.add(new Member(member.vm(), member.writes(), member.from(), best));
+      moved.add(member.to(best));
     }
     return moved;
   }
@@ -102,7 +100,7 @@ final class DestinationPicker {
   private static Map<String, Double> throttlesOnAnyHost(
       List<Member> members, CostModel costs, WireRate room) {
     JointConvergence.Verdict verdict =
-        costs.judge(members.stream().map(DestinationPicker::unplaced).toList(), room);
+        costs.judge(members.stream().map(member -> member.to(null)).toList(), room);
     Map<String, Double> throttles = new HashMap<>();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
@@ -110,10 +108,6 @@ final class DestinationPicker {
           member.vm().name(), CostModel.throttleFor(verdict.throttles().get(i), member.vm()));
     }
     return throttles;
-  }
-
-  private static Member unplaced(Member member) {
-    return new Member(member.vm(), member.writes(), member.from(), null);
   }
 
   private static Predicate<Host> fasterInRack(Host slow) {

@@ -1,8 +1,11 @@
 package waves.planner.dispatch;
 
 import org.jspecify.annotations.Nullable;
+import waves.planner.Compression;
+import waves.planner.JointConvergence.Member;
 import waves.planner.Writes;
 import waves.planner.dispatch.WriteFit.Sample;
+import waves.site.Host;
 import waves.site.Units;
 import waves.site.Vm;
 
@@ -102,7 +105,11 @@ final class DirtyRateEstimator {
 
   boolean needsLong = true;
 
+  /** How its memory compresses, by its latest sample or stream. */
+  @Nullable Compression compression;
+
   // Kept by the sampler.
+  double compressionAskedAtS = Double.NEGATIVE_INFINITY;
 
   double awaitedUntilS = Double.NEGATIVE_INFINITY;
   double throttledAtS = Double.NEGATIVE_INFINITY;
@@ -113,6 +120,10 @@ final class DirtyRateEstimator {
     memoryBytes = (double) vm.memoryBytes();
     guess = Writes.guess(vm).orElse(null);
     writes = guess != null ? guess : new Writes(0, memoryBytes);
+  }
+
+  Member member(Vm now, Host from, @Nullable Host to) {
+    return new Member(now, writes, Compression.of(now, compression), from, to);
   }
 
   boolean isSampled() {

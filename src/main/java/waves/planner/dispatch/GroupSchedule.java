@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import waves.planner.Copy;
 import waves.planner.Load;
-import waves.planner.MemoryRate;
 import waves.planner.PauseBudget;
 import waves.planner.Resource;
 import waves.planner.Timetable;
@@ -134,7 +133,7 @@ final class GroupSchedule {
     double slowestS = 0;
     delayBytesPerS = 0;
     for (Migration member : members) {
-      member.reprice(member.topBytesPerS());
+      member.reprice();
       member.expectWait(toGoS - member.toGoS());
       slowestS = Math.max(slowestS, member.toGoS());
       delayBytesPerS += delayBytesPerS(member);
@@ -156,7 +155,7 @@ final class GroupSchedule {
     }
     double waitS = Math.max(0, layout.timeS() - member.schedule().slot().catchUpLeadS());
     double behind = step == Step.CATCHING_UP ? 0 : Timetable.behind(member.copy(), waitS).bytes();
-    return wire(member.estimator().writes.growthBytesPerS(behind));
+    return member.wireBytesPerS(member.estimator().writes.growthBytesPerS(behind));
   }
 
   private void lay(double nowS) {
@@ -193,7 +192,7 @@ final class GroupSchedule {
       whole &= member.to() != null && (member.isAble() || untried);
       through &= member.isPastRoundOne();
 
-      writesBytesPerS += member.estimator().writes.bytesPerS();
+      writesBytesPerS += member.writesBytesPerS();
     }
     double plannedS = layout.timeS();
     // Rate that such a group left unused would go to a new move, which it would then have to park.
@@ -208,8 +207,7 @@ final class GroupSchedule {
       if (!member.isPastRoundOne()) {
         // One that writes less than its share takes any stream that would be left over.
         boolean cheap =
-            member.estimator().writes.bytesPerS() * flowBytesPerS
-                <= writesBytesPerS * member.topBytesPerS();
+            member.writesBytesPerS() * flowBytesPerS <= writesBytesPerS * member.topBytesPerS();
         own.runFirstRound(linkBound && cheap ? 0 : inS, whole || member.failures() > 0);
       } else if (whole) {
         double horizonS =
@@ -233,7 +231,7 @@ final class GroupSchedule {
   private double earlyS(Migration member, double flowBytesPerS, double slowestS) {
     Copy copy = member.copy();
     double savedBytes =
-        delayBytesPerS * bandwidth.costs().encoding().wire(copy.unsent()).bytes() / flowBytesPerS;
+        delayBytesPerS * member.encoding().wire(copy.unsent()).bytes() / flowBytesPerS;
     return Math.min(MOST_TURNS_EARLY * slowestS, savedBytes / (1 + member.writesBytesPerS()));
   }
 
@@ -250,9 +248,5 @@ final class GroupSchedule {
       double roundS = Math.max(linksS, left.longestS(member.ports()));
       member.schedule().want((1 + member.leftBytes()) / Math.max(roundS, PauseBudget.SHORT_COPY_S));
     }
-  }
-
-  private double wire(double memoryBytesPerS) {
-    return bandwidth.costs().encoding().wire(new MemoryRate(memoryBytesPerS)).bytesPerS();
   }
 }

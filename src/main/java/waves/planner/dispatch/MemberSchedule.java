@@ -91,7 +91,8 @@ final class MemberSchedule {
         step() == Step.CATCHING_UP || (catchingUp && served)
             ? awaitedUntilS - nowS
             : Double.POSITIVE_INFINITY;
-    return new Timetable.Member(migration.copy(), migration.ports(), step(), slot, awaitedS);
+    return new Timetable.Member(
+        migration.copy(), migration.ports(), migration.later(), step(), slot, awaitedS);
   }
 
   void assign(Slot laid) {
@@ -104,7 +105,7 @@ final class MemberSchedule {
     // One that others have kept short of rate is not late by its own fault.
     boolean starved = migration.bytesPerS() < STARVED_SHARE * wantedBytesPerS;
     if (migration.isPastRoundOne() && (!catchingUp || starved)) {
-      migration.reprice(wantedBytesPerS);
+      migration.reprice();
       awaitedUntilS = nowS + AWAITED * migration.toGoS();
     }
     catchingUp = migration.isPastRoundOne();

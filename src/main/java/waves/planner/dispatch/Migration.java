@@ -1,6 +1,9 @@
 package waves.planner.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
+import waves.planner.Compression;
 import waves.planner.Copy;
 import waves.planner.Encoding;
 import waves.planner.JointConvergence.Member;
@@ -28,7 +31,13 @@ final class Migration {
   private static final double ADMIT_AGAIN_S = 0.5;
 
   /** What a price was worked out from, but for the rate. */
-  private record Basis(double heardAtS, boolean pastRoundOne, Writes writes, Copy.Terms terms) {}
+  private record Basis(
+      double heardAtS,
+      boolean pastRoundOne,
+      Writes writes,
+      Copy.Terms terms,
+      Needs ports,
+      Needs later) {}
 
   private final CommitGroup group;
   private final DirtyRateEstimator estimator;
@@ -38,8 +47,18 @@ final class Migration {
 
   private Vm vm;
   private @Nullable Host to;
+
+  /** What its ports were worked out from. */
+  private Compression compression = Compression.RAW;
+
+  /** Its ports without and with the links, compressed if they can be. */
   private Needs ports = UNPLACED;
+
   private Needs needs = UNPLACED;
+  private boolean heldCompressed = true;
+
+  /** Whether it is sent compressed just now, if it can be. */
+  private boolean compressed;
 
   /** Null before its admission, and between attempts. */
   private @Nullable CopyProgress attempt;
@@ -89,9 +108,10 @@ final class Migration {
         ? new Member(
             vm,
             estimator.writes,
+            compression,
             bandwidth.measured(from),
             to == null ? null : bandwidth.measured(to))
-        : new Member(vm, estimator.writes, from, to);
+        : new Member(vm, estimator.writes, compression, from, to);
   }
 
   @Nullable Host to() {
@@ -100,20 +120,72 @@ final class Migration {
 
   /** Its hosts and racks. */
   Needs ports() {
-    return ports;
+    return compressed ? ports : ports.raw();
+  }
+
+  /** The same for catching up. */
+  Needs later() {
+    return heldCompressed ? ports : ports.raw();
   }
 
   /** Its hosts and racks, and the links. */
   Needs needs() {
-    return needs;
+    return compressed ? needs : needs.raw();
   }
 
   /** Sets its destination, and takes in any change to the VM's limits. */
   void route(Vm now, @Nullable Host destination) {
     vm = now;
     to = destination;
-    ports = destination == null ? UNPLACED : bandwidth.ports(from, destination);
+    compression = known();
+    ports = destination == null ? UNPLACED : bandwidth.ports(from, destination, compression);
     needs = ports.and(Resource.LINKS, 1);
+    compressed = isStopping() ? requireNonNull(move()).pace().compress() : heldCompressed;
+  }
+
+  private Compression known() {
+    Move move = move();
+    if (move != null && stage() != Stage.PREPARING && !move.mayCompress()) {
+      return Compression.RAW;
+    } else if (move != null && move.compression() != null) {
+      estimator.compression = move.compression();
+    }
+    return Compression.of(vm, estimator.compression);
+  }
+
+  /** Takes in what has been measured of its compression, before its group is judged. */
+  void learn() {
+    if (!group.isStopping() && !known().isCloseTo(compression)) {
+      route(vm, to);
+      group.convergence().judgeSoon();
+    }
+  }
+
+  /** Takes its group's verdict on how it is to be held ready. */
+  void holdCompressed(boolean wanted) {
+    heldCompressed = wanted;
+  }
+
+  /** One that is to be held raw still compresses round one, if that is cheaper. */
+  void chooseEncoding() {
+    compressed =
+        heldCompressed
+            || (ports.isCompressed()
+                && !isPastRoundOne()
+                && bandwidth
+                    .costs()
+                    .first(copy(), ports, later(), bandwidth.room())
+                    .isCompressed());
+  }
+
+  /** Sends it raw until its encoding is next chosen. */
+  void sendRaw() {
+    compressed = false;
+  }
+
+  /** Whether its source is to compress. Where nothing is known of its memory, that finds out. */
+  boolean compresses() {
+    return ports().isCompressed() || (estimator.compression == null && !ports.isCompressed());
   }
 
   /** Says whether it should be admitted, so that its lanes are open when its rate comes. */
@@ -220,7 +292,7 @@ final class Migration {
 
   /** The fastest that it could go with the links to itself. */
   double topBytesPerS() {
-    return Math.min(ports.topPerS(), bandwidth.usableBytesPerS());
+    return Math.min(ports().topPerS(), bandwidth.usableBytesPerS());
   }
 
   /** The throttle that it needs to converge. */
@@ -252,7 +324,11 @@ final class Migration {
 
   /** What it would take to carry all its writes. */
   double writesBytesPerS() {
-    return encoding().wire(new MemoryRate(estimator.writes.bytesPerS())).bytesPerS();
+    return wireBytesPerS(estimator.writes.bytesPerS());
+  }
+
+  double wireBytesPerS(double memoryBytesPerS) {
+    return encoding().wire(new MemoryRate(memoryBytesPerS)).bytesPerS();
   }
 
   /** What it needs just to stay ready. */
@@ -295,15 +371,16 @@ final class Migration {
         group.size(), convergence.finalCopy().windowS(), throttle, convergence.throttlesEarly());
   }
 
-  /** Prices the rest at the given rate, if anything has changed. */
-  void reprice(double top) {
+  /** Prices the rest at its top rate, if anything has changed. */
+  void reprice() {
+    double top = topBytesPerS();
     double heardAtS = attempt != null && begun ? attempt.heardAtS() : 0;
-    var basis = new Basis(heardAtS, isPastRoundOne(), estimator.writes, terms());
+    var basis = new Basis(heardAtS, isPastRoundOne(), estimator.writes, terms(), ports(), later());
     if (top > 0
         && (price == null
             || !basis.equals(pricedOn)
             || Math.abs(top - pricedBytesPerS) > 0.01 * top)) {
-      price = bandwidth.costs().price(copy(), new WireRate(top));
+      price = bandwidth.costs().price(copy(), ports(), later(), bandwidth.room());
       pricedOn = basis;
       pricedBytesPerS = top;
     }
@@ -318,7 +395,7 @@ final class Migration {
     return price == null ? 0 : price.wire().bytes();
   }
 
-  private Encoding encoding() {
-    return bandwidth.costs().encoding();
+  Encoding encoding() {
+    return bandwidth.costs().on(ports()).encoding();
   }
 }

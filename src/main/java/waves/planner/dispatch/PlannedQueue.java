@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import waves.planner.Blocked;
 import waves.planner.Cut;
 import waves.planner.Goal;
+import waves.planner.Needs;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
 import waves.planner.Resources;
@@ -37,17 +38,22 @@ final class PlannedQueue {
   PlannedQueue(Plan plan, Cut cut) {
     Site site = plan.backlog().site();
     Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
+    double payloadShare = site.payloadShare();
     for (Unit unit : inOrder(plan, cut)) {
       var entry = new QueueEntry(unit);
       entry.place = entries.size();
       Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
       entry.urgent = goal != null && goal.priority() > 0;
+      double packedBytes = 0;
       for (Vm vm : unit.vms()) {
         byVm.put(vm.name(), entry);
         Host from = requireNonNull(hosts.get(vm.host()));
         Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
-        entry.ports.add(resources.between(from, to, site.limits()));
+        Needs ports = resources.between(from, to, site.limits(), plan.backlog().compression(vm));
+        entry.ports.add(ports);
+        packedBytes += ports.packed() * (double) vm.memoryBytes();
       }
+      entry.resendFactor = Math.max(1, payloadShare * unit.bytes() / packedBytes);
       entries.add(entry);
     }
     for (Wave wave : plan.waves()) {

@@ -23,8 +23,8 @@ final class QueueEntry {
   /** The estate's revision at which all its VMs were found to be waiting, or -1. */
   long waitingAt = -1;
 
-  /** Its predicted bytes over its memory. */
-  final double resendFactor;
+  /** Its predicted bytes over those of round one. */
+  double resendFactor;
 
   /** The hosts and racks on its VMs' ways to their planned destinations. */
   final List<Needs> ports = new ArrayList<>();
@@ -84,6 +84,5 @@ final class QueueEntry {
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
     memoryBytes = Arrays.stream(memories).sum();
     strict = unit.vms().stream().anyMatch(vm -> vm.maxThrottle() < 0.9);
-    resendFactor = Math.max(1, unit.bytes() / memoryBytes);
   }
 }

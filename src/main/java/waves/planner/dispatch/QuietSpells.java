@@ -8,8 +8,11 @@ import waves.planner.Cut;
 import waves.planner.Estate;
 import waves.planner.JointConvergence;
 import waves.planner.JointConvergence.Member;
+import waves.planner.Needs;
 import waves.planner.Price;
+import waves.planner.Resources;
 import waves.planner.WireRate;
+import waves.planner.Writes;
 import waves.planner.room.Rooms;
 import waves.site.Host;
 import waves.site.Vm;
@@ -153,9 +156,10 @@ final class QuietSpells {
       Vm vm = entry.unit.vms().get(i);
       Host host = estate.host(vm.host());
       DirtyRateEstimator estimator = estimators.get(i);
-      now.add(new Member(vm, estimator.writes, host, null));
-      then.add(
-          new Member(vm, estimator.isNoisy() ? estimator.quiet() : estimator.writes, host, null));
+      Member member = estimator.member(vm, host, null);
+      Writes quiet = estimator.isNoisy() ? estimator.quiet() : estimator.writes;
+      now.add(member);
+      then.add(new Member(vm, quiet, member.compression(), host, null));
     }
     return cost(now, room) - cost(then, room);
   }
@@ -168,10 +172,14 @@ final class QuietSpells {
       Member member = members.get(i);
       // One that its limit would block is priced as if it could be throttled.
       Vm vm = member.vm().withLimits(member.vm().maxDowntimeS(), 0.99);
-      double top = Math.min(room, member.topBytesPerS(costs.limits()));
+      Needs ports = new Resources().of(member, costs.limits());
+      Needs later = verdict.later(i, ports);
+      double top = Math.min(room, ports.raw().topPerS());
       double throttle = CostModel.throttleFor(verdict.throttles().get(i), vm);
       var terms = new Copy.Terms(1, verdict.windowS(), throttle, false);
-      Price price = costs.price(Copy.of(vm, member.writes()).on(terms), new WireRate(top));
+      Copy copy = Copy.of(vm, member.writes()).on(terms);
+      var all = new WireRate(room);
+      Price price = costs.price(copy, costs.first(copy, ports, later, all), later, all);
       bytes += price.wire().bytes() + THROTTLE_WEIGHT * price.throttleS() * top;
     }
     return bytes;

@@ -9,6 +9,7 @@ import java.util.Map;
 import waves.planner.Allocator;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
+import waves.planner.Needs;
 import waves.planner.NightEnd;
 import waves.planner.Pace;
 import waves.planner.Timetable.Step;
@@ -43,6 +44,11 @@ final class RateScheduler {
 
   /** A group whose hot sets are full loses nothing by a delay, but must not wait all night. */
   private static final double LEAST_BILLED_SHARE = 0.1;
+
+  /** Moves go raw once this share of the links has had no other use for this long. */
+  private static final double SPARE_SHARE = 0.01;
+
+  private static final double SPARE_S = 1;
 
   /** The kinds of group, in the order in which they are served. */
   private enum Priority {
@@ -86,6 +92,7 @@ final class RateScheduler {
   private double idleBytesPerS;
   private double endingBytesPerS;
   private boolean alert;
+  private double spareSinceS = Double.POSITIVE_INFINITY;
 
   /** How many more moves may begin at the cost of one under way. */
   private int mayPark;
@@ -142,9 +149,18 @@ final class RateScheduler {
       boolean yields = place.priority == Priority.PARKED;
       place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
-      publish(place.group, paces, nowS);
+      if (place.isUrgent()) {
+        speedUp(place.group, false);
+      }
       idleBytesPerS = yields ? idleBytesPerS : bandwidth.linksBytesPerS();
     }
+    boolean spare = bandwidth.linksBytesPerS() > SPARE_SHARE * bandwidth.usableBytesPerS();
+    spareSinceS = spare ? Math.min(spareSinceS, nowS) : Double.POSITIVE_INFINITY;
+    if (nowS - spareSinceS > SPARE_S) {
+      line.forEach(place -> speedUp(place.group, true));
+      line.forEach(place -> speedUp(place.group, false));
+    }
+    line.forEach(place -> publish(place.group, paces, nowS));
     // The next moves may stand ready for the ports of those that are about to end.
     ending.forEach(member -> allocator.release(member.ports(), member.bytesPerS()));
     line.forEach(place -> standBy(place.group));
@@ -153,7 +169,10 @@ final class RateScheduler {
   private void enter(CommitGroup group, double nowS) {
     if (group.isStopping()) {
       keep(group);
-    } else if (group.isActive()) {
+      return;
+    }
+    group.members().forEach(Migration::chooseEncoding);
+    if (group.isActive()) {
       group.schedule().advance(criticalPath.flowBytesPerS(), nowS);
       ease(group);
       line.add(place(group, nowS));
@@ -261,6 +280,31 @@ final class RateScheduler {
     return content;
   }
 
+  /**
+   * Sends raw those members that want all the rate that they can get, where the links have enough
+   * left to make that quicker. Their cores come free, so the launcher starts others on them.
+   *
+   * @param starved only those that have got no rate
+   */
+  private void speedUp(CommitGroup group, boolean starved) {
+    for (Migration member : group.members()) {
+      Needs packed = member.needs();
+      double rate = member.bytesPerS();
+      boolean hurried = member.schedule().wantedBytesPerS() >= member.topBytesPerS();
+      if (packed.isCompressed()
+          && hurried
+          && member.isAble()
+          && (group.isLone() || !member.isPastRoundOne())
+          && (!starved || rate == 0)) {
+        double raw = allocator.rawInstead(packed, rate);
+        if (raw > 0) {
+          member.sendRaw();
+          member.setRate(raw);
+        }
+      }
+    }
+  }
+
   private static boolean isNear(CommitGroup group, double withinS) {
     return !group.isLone() && group.isActive() && group.schedule().toGoS() <= withinS;
   }
@@ -361,8 +405,11 @@ final class RateScheduler {
       Pace before = move.pace();
       if (rate != before.bytesPerS()
           || throttle != before.throttle()
+          || member.compresses() != before.compress()
           || Math.abs(stopBelow - before.stopBelowBytes()) > 0.05 * stopBelow) {
-        paces.put(move.attempt(), new Pace(rate, throttle, stopBelow, member.throttle() > 0));
+        paces.put(
+            move.attempt(),
+            new Pace(rate, throttle, stopBelow, member.throttle() > 0, member.compresses()));
       }
     }
   }

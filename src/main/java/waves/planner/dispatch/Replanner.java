@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.Compression;
 import waves.planner.Cut;
 import waves.planner.Destinations;
 import waves.planner.Estate;
@@ -163,6 +164,7 @@ final class Replanner {
     }
     measured = true;
     Supplier<Map<String, Writes>> writes = sampler.measured();
+    Supplier<Map<String, Compression>> compressions = sampler.compressions();
     Map<String, LinkState> links = rooms.states(chatter.bytesPerS());
     boolean revised = changed;
     Map<String, String> earlier =
@@ -170,7 +172,12 @@ final class Replanner {
     estate.background(
         () ->
             prepare(
-                rearrange.apply(Planner.replan(backlog.get(), writes.get(), links, earlier)),
+                rearrange.apply(
+                    Planner.replan(
+                        backlog.get().withCompressions(compressions.get()),
+                        writes.get(),
+                        links,
+                        earlier)),
                 revised),
         result -> {
           arrived = result;

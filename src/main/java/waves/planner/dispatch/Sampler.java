@@ -9,7 +9,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import waves.planner.Compression;
 import waves.planner.Directives.Sampling;
 import waves.planner.Estate;
 import waves.planner.Unit;
@@ -34,6 +37,9 @@ final class Sampler {
   /** A shorter night is over before a sample of a tail pays for leaving its guest unwatched. */
   private static final double LEAST_TAIL_NIGHT_S = 10 * DirtyRateEstimator.TAIL_S;
 
+  /** How far a guest's memory compresses changes slowly, and its stream shows any change. */
+  private static final double COMPRESSION_FRESH_S = 1800;
+
   /** An answer that is this late is taken for lost. */
   private static final double LOST_S = 2;
 
@@ -52,6 +58,7 @@ final class Sampler {
 
   private final Deque<DirtyRateEstimator> round = new ArrayDeque<>();
   private final List<Sampling> orders = new ArrayList<>();
+  private final List<String> compressionOrders = new ArrayList<>();
   private double credit;
   private boolean outdated;
 
@@ -128,6 +135,24 @@ final class Sampler {
 
       estimator.awaitedUntilS = nowS + windowS + LOST_S;
       orders.add(new Sampling(estimator.vm, windowS));
+      askCompression(estimator, nowS);
+    }
+  }
+
+  private void askCompression(DirtyRateEstimator estimator, double nowS) {
+    double freshS = estimator.compression == null ? LOST_S : COMPRESSION_FRESH_S;
+    if (nowS - estimator.compressionAskedAtS > freshS
+        && estate.inventory().limits().compression()
+        && estate.vm(estimator.vm) instanceof Vm vm
+        && vm.compression().allowed()) {
+      estimator.compressionAskedAtS = nowS;
+      compressionOrders.add(estimator.vm);
+    }
+  }
+
+  void sampledCompression(String vm, Compression compression) {
+    if (estimators.get(vm) instanceof DirtyRateEstimator estimator) {
+      estimator.compression = compression;
     }
   }
 
@@ -184,6 +209,12 @@ final class Sampler {
     }
   }
 
+  /** Hands over the VMs whose compression is to be sampled. */
+  void drainCompressionOrders(List<String> into) {
+    into.addAll(compressionOrders);
+    compressionOrders.clear();
+  }
+
   private void meet(int most, double nowS) {
     for (int i = Math.min(most, strangers.size()); i > 0; i--) {
       DirtyRateEstimator estimator = strangers.removeFirst();
@@ -206,18 +237,27 @@ final class Sampler {
 
   /** The guests that have had their first samples by now, for another thread to gather. */
   Supplier<Map<String, Writes>> measured() {
-    List<DirtyRateEstimator> known = new ArrayList<>(everyone.size());
-    List<Writes> writes = new ArrayList<>(everyone.size());
+    return gather(estimator -> estimator.measured ? estimator.writes : null);
+  }
+
+  Supplier<Map<String, Compression>> compressions() {
+    return gather(estimator -> estimator.compression);
+  }
+
+  private <T> Supplier<Map<String, T>> gather(Function<DirtyRateEstimator, @Nullable T> figure) {
+    List<String> vms = new ArrayList<>(everyone.size());
+    List<T> figures = new ArrayList<>(everyone.size());
     for (DirtyRateEstimator estimator : everyone) {
-      if (estimator.measured) {
-        known.add(estimator);
-        writes.add(estimator.writes);
+      T known = figure.apply(estimator);
+      if (known != null) {
+        vms.add(estimator.vm);
+        figures.add(known);
       }
     }
     return () -> {
-      Map<String, Writes> measured = new LinkedHashMap<>();
-      for (int i = 0; i < known.size(); i++) {
-        measured.put(known.get(i).vm, writes.get(i));
+      Map<String, T> measured = new LinkedHashMap<>();
+      for (int i = 0; i < vms.size(); i++) {
+        measured.put(vms.get(i), figures.get(i));
       }
       return measured;
     };

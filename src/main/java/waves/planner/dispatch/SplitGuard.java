@@ -177,6 +177,6 @@ final class SplitGuard {
   /** The destination is a host's name, or empty if it is not known. */
   private Member member(Vm vm, String destination) {
     Host to = destination.isEmpty() ? null : estate.host(destination);
-    return new Member(vm, sampler.of(vm).writes, estate.host(vm.host()), to);
+    return sampler.of(vm).member(vm, estate.host(vm.host()), to);
   }
 }

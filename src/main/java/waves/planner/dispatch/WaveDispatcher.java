@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import waves.planner.Blocked;
+import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.Estate;
@@ -117,6 +118,11 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public void sampledCompression(String vm, Compression compression, double nowS) {
+    sampler.sampledCompression(vm, compression);
+  }
+
+  @Override
   public void counted(LinkReading reading, double nowS) {
     rooms.counted(reading, nowS);
   }
@@ -145,6 +151,7 @@ public final class WaveDispatcher implements Dispatcher {
       directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), estate, nowS));
     }
     sampler.tick(directives.samples, nowS);
+    sampler.drainCompressionOrders(directives.compressionSamples);
     return directives;
   }
 
@@ -191,6 +198,7 @@ public final class WaveDispatcher implements Dispatcher {
     }
     int stuck = 0;
     for (CommitGroup group : List.copyOf(groups.all())) {
+      group.members().forEach(Migration::learn);
       Convergence.Failure failure = group.convergence().review(room, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
@@ -319,5 +327,10 @@ public final class WaveDispatcher implements Dispatcher {
   @Override
   public Supplier<Map<String, Writes>> measured() {
     return sampler.measured();
+  }
+
+  @Override
+  public Supplier<Map<String, Compression>> measuredCompression() {
+    return sampler.compressions();
   }
 }

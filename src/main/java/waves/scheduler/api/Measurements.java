@@ -1,6 +1,8 @@
 package waves.scheduler.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.planner.Compression;
 import waves.planner.LinkState;
 
 /**
@@ -28,6 +30,15 @@ public record Measurements(
   /** A link's state to plan from. */
   public record CountedLink(String link, LinkState state) {}
 
-  /** A guest's hot set, its writes to that, and its writes to the rest of its memory. */
-  public record Guest(String vm, double dirtyBytesPerS, double hotBytes, double tailBytesPerS) {}
+  /**
+   * A guest's hot set, its writes to that, and its writes to the rest of its memory.
+   *
+   * @param compression null where its hypervisor takes no sample, or it may not be compressed
+   */
+  public record Guest(
+      String vm,
+      double dirtyBytesPerS,
+      double hotBytes,
+      double tailBytesPerS,
+      @Nullable Compression compression) {}
 }

@@ -18,6 +18,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.PublishedMove;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
+import waves.planner.Compression;
 import waves.planner.Controls;
 import waves.planner.Fit;
 import waves.planner.Goal;
@@ -42,6 +43,7 @@ public final class Preview {
   private final Status status;
   private final Map<String, VmStatus> known = new LinkedHashMap<>();
   private final Map<String, Writes> measured = new HashMap<>();
+  private final Map<String, Compression> compressions = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
   private final PastMoves pastMoves;
 
@@ -63,6 +65,9 @@ public final class Preview {
         measured.put(
             vm.name(),
             new Writes(guest.dirtyBytesPerS(), guest.hotBytes(), guest.tailBytesPerS(), tailBytes));
+        if (guest.compression() instanceof Compression compression) {
+          compressions.put(vm.name(), compression);
+        }
       }
     }
     files.links().forEach(link -> links.put(link.name(), LinkState.uncounted(link)));
@@ -244,7 +249,8 @@ public final class Preview {
             Set.copyOf(status.hosts().off()),
             request.getAllowStaging() || (status.stagingAll() && !isIdle()),
             clock.acknowledgedEpochMs());
-    return like(new Backlog(site, goals, Map.of(), controls, start, impediments()), request);
+    return like(
+        new Backlog(site, goals, Map.of(), controls, start, impediments(), compressions), request);
   }
 
   /** The same work, after the plan that the request names, if it names one. */

@@ -18,6 +18,7 @@ import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
+import waves.planner.Compression;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
@@ -109,6 +110,7 @@ public final class StatusReader {
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
+    Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
     double emptyShare = dispatcher.emptyShare();
     double startS = view.habits().startS();
     double sweepS = view.habits().sweepS();
@@ -118,6 +120,7 @@ public final class StatusReader {
     Impediments impediments = view.impediments();
     return () -> {
       Map<String, Writes> measured = known.get();
+      Map<String, Compression> compressions = packed.get();
       int wanted = 0;
       List<Measurements.Guest> guests = new ArrayList<>();
       for (Tracked vm : vms) {
@@ -127,7 +130,11 @@ public final class StatusReader {
           if (writes != null) {
             guests.add(
                 new Measurements.Guest(
-                    vm.name(), writes.hotBytesPerS(), writes.hotBytes(), writes.tailBytesPerS()));
+                    vm.name(),
+                    writes.hotBytesPerS(),
+                    writes.hotBytes(),
+                    writes.tailBytesPerS(),
+                    compressions.get(vm.name())));
           }
         }
       }

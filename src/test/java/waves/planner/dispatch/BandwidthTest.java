@@ -7,6 +7,7 @@ import static waves.site.Units.MB;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.planner.Compression;
 import waves.planner.CostModel;
 import waves.planner.Encoding;
 import waves.planner.Load;
@@ -28,7 +29,8 @@ class BandwidthTest {
   private Needs intoOneRack(String name, double gbps) {
     return bandwidth.ports(
         new Host("a-" + name, "a", name, 1L << 30, 1, gbps * GBPS),
-        new Host("b-" + name, "b", "rack", 1L << 30, 1, 100 * GBPS));
+        new Host("b-" + name, "b", "rack", 1L << 30, 1, 100 * GBPS),
+        Compression.RAW);
   }
 
   private void leave(double megabytesPerS) {

@@ -1,0 +1,154 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static waves.site.Units.GBPS;
+import static waves.site.Units.GIB;
+import static waves.site.Units.MB;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.Summary;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.site.CompressionPolicy;
+import waves.site.Evacuation;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.GuestLoad;
+import waves.world.GuestMemory;
+import waves.world.LinkLoad;
+import waves.world.Steps;
+import waves.world.World;
+
+/** How the dispatcher spends cores. A core packs 250 MB/s to 0.4, and the link has 3,500 MB/s. */
+class CompressedNightsTest {
+  private static final GuestMemory USUAL = new GuestMemory(0.4, 250 * MB);
+
+  private static World hall(int vms, double cores, UnaryOperator<Vm> change) {
+    World world = Drill.hall(vms, vm -> change.apply(vm.withMemory(16L << 30)));
+    Site site = world.site();
+    var hosts = site.hosts().stream().map(host -> host.withMigrationCores(cores)).toList();
+    return packing(world.withSite(site.withHosts(hosts)), Steps.constant(USUAL));
+  }
+
+  private static World packing(World world, Steps<GuestMemory> memory) {
+    Map<String, Steps<GuestMemory>> memories = new HashMap<>();
+    world.site().vms().forEach(vm -> memories.put(vm.name(), memory));
+    return world.withMemories(memories);
+  }
+
+  /** Every guest writes so fast to 1 GiB, and tenants leave the link this much. */
+  private static World writing(World world, double writesMbS, double roomMbS) {
+    Map<String, Steps<GuestLoad>> guests = new HashMap<>();
+    var load = Steps.constant(new GuestLoad(writesMbS * MB, (long) GIB));
+    world.site().vms().forEach(vm -> guests.put(vm.name(), load));
+    var link = Steps.constant(new LinkLoad(40 * GBPS, 40 * GBPS - roomMbS * MB));
+    return new World(world.site(), guests, Map.of("link", link), List.of(), List.of())
+        .withMemories(world.memories());
+  }
+
+  private static Summary night(World world) {
+    Summary night = new Drill(world).evacuate().finish();
+    assertThat(night.moved()).isEqualTo(world.site().vms().size());
+    assertThat(night.aborts()).isZero();
+    return night;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0.43", "2, 0.46"})
+  void asManyStreamsRunAsFillTheLinkCompressed(double cores, double mostRatio) {
+    assertThat(night(hall(48, cores, vm -> vm)).ratio()).isLessThan(mostRatio);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6})
+  void aHallWithTooFewCoresToFillTheLinkIsNoSlowerThanRaw(int vms) {
+    World world = hall(vms, 1, vm -> vm);
+    assertThat(night(world).timeS()).isLessThan(night(world.withMemories(Map.of())).timeS() + 1.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void guestsThatOutrunTheirCoresCatchUpRawAndUnthrottled(boolean grouped) {
+    World world = writing(hall(4, 2, grouped ? Drill::inGroup : vm -> vm), 600, 2700);
+    assertThat(night(world).throttleS()).isZero();
+  }
+
+  @Test
+  void aGuestThatOnlyCompressionLetsConvergeMoves() {
+    assertThat(night(writing(hall(1, 6, vm -> vm.withLimits(0.3, 0)), 600, 400)).timeS())
+        .isLessThan(30);
+  }
+
+  @Test
+  void aGuestWhoseMemoryStopsCompressingGoesOnRaw() {
+    var stops = new Steps.Change<>(10, new GuestMemory(1, 250 * MB));
+    World world =
+        packing(writing(hall(1, 2, vm -> vm), 20, 450), new Steps<>(USUAL, List.of(stops)));
+    var drill = new Drill(world).evacuate();
+    assertThat(drill.finish().timeS()).isLessThan(41);
+    assertThat(drill.schedule.toString()).containsSubsequence(",compress,", ",raw,", ",commit,");
+  }
+
+  @Test
+  void aDriverThatTakesNoSampleIsCompressedFromWhatItsStreamShows() {
+    Tap deaf = (method, _, passOn) -> method.equals("sampledCompression") ? null : passOn.get();
+    var drill = new Drill(hall(48, 6, vm -> vm), Spoilt.dispatchers(() -> deaf));
+    assertThat(drill.evacuate().finish().ratio()).isLessThan(0.46);
+  }
+
+  @Test
+  void whatForbidsCompressionIsSentRawAndPlannedSo() {
+    World vms = hall(12, 6, vm -> vm.withCompression(new CompressionPolicy(false, 0.4)));
+    World all = hall(12, 6, vm -> vm.withCompression(new CompressionPolicy(true, 0.4)));
+    Site site = all.site();
+    World off =
+        all.withSite(
+            new Site(
+                site.links(),
+                site.limits().withCompression(false),
+                site.evacuation(),
+                site.hosts(),
+                site.vms(),
+                List.of()));
+    for (World world : List.of(vms, off)) {
+      var drill = new Drill(world);
+      Assessment plan = drill.survey(world.site());
+      assertThat(plan.wireBytes()).isCloseTo(plan.sentBytes(), withinPercentage(1));
+      assertThat(drill.evacuate().finish().ratio()).isGreaterThan(1);
+      assertThat(drill.schedule.toString()).doesNotContain("compress");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48, 6", "96, 2"})
+  void aSurveysForecastHolds(int vms, double cores) {
+    World world = hall(vms, cores, vm -> vm);
+    var drill = new Drill(world);
+    Assessment plan = drill.survey(world.site());
+    assertThat(plan.packedShare()).isEqualTo(1);
+    assertThat(plan.wireBytes()).isLessThan(plan.sentBytes());
+    assertThat(plan.timeS()).isCloseTo(drill.evacuate().finish().timeS(), withinPercentage(5));
+  }
+
+  @Test
+  void aHallFitsOnCompressionOnlyOnceThatIsMeasuredOrStated() {
+    World world = hall(48, 6, vm -> vm);
+    Site site = world.site().withEvacuation(new Evacuation("a", "b", 150.0, null));
+    Assessment blind = Assessment.of(Backlog.of(site, 0), Map.of(), Map.of());
+    assertThat(blind.fits()).isFalse();
+    assertThat(blind.remedies()).anyMatch(words -> words.contains("waves survey"));
+
+    var policy = new CompressionPolicy(true, 0.4);
+    Site stated = site.withVms(site.vms().stream().map(vm -> vm.withCompression(policy)).toList());
+    assertThat(Assessment.of(Backlog.of(stated, 0), Map.of(), Map.of()).fits()).isTrue();
+    assertThat(new Drill(world.withSite(site)).survey(site).fits()).isTrue();
+  }
+}
