@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.sflow.Collector;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.net.Address;
@@ -30,6 +32,7 @@ public final class Agent implements Closeable {
   private final HypervisorDriver driver;
   private final StreamSettings settings;
   private final StreamServer streams;
+  private @Nullable Collector collector;
   private boolean warm;
 
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
@@ -42,6 +45,11 @@ public final class Agent implements Closeable {
         new StreamSettings(
             credentials, config.localAddress(), config.scale(), config.clock()::nowS);
     streams = new StreamServer(settings, config.listen());
+  }
+
+  /** Takes its host's flow samples at this address, from now until it is closed. */
+  public void collectFlows(Address address) throws IOException {
+    collector = new Collector(address, config.clock()::nowS);
   }
 
   /** Tries its certificate and its code on a move to itself. Once is enough for a process. */
@@ -68,14 +76,29 @@ public final class Agent implements Closeable {
           new Incarnation(
               config.host(), addresses, settings, streams, hypervisor, loop, schedulers)) {
         lost.thenRun(incarnation::hypervisorLost);
+        feedFlows(loop);
         end = incarnation.run();
       }
+    }
+  }
+
+  private void feedFlows(Loop loop) {
+    if (collector instanceof Collector source) {
+      Loop.Event handOver =
+          (core, nowS) -> {
+            Collector.Batch batch = source.take();
+            core.flowsSampled(batch.samples(), batch.spanS(), batch.badDatagrams(), nowS);
+          };
+      source.announceTo(() -> loop.post(handOver));
     }
   }
 
   @Override
   public void close() {
     streams.close();
+    if (collector != null) {
+      collector.close();
+    }
   }
 
   /** A guest that stands stopped is waiting for this agent, so then the warm-up comes later. */

@@ -13,6 +13,7 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.site.Addresses;
 
 /** The effects that look at guests or carry out an outcome, and so need no stream. */
 final class Guests {
@@ -33,10 +34,23 @@ final class Guests {
   void list() {
     commands.aside(
         () -> {
-          List<Guest> guests = hypervisor.guests().stream().map(Guests::toWire).toList();
+          List<Guest> guests = hypervisor.guests().stream().map(this::withAddresses).toList();
           loop.post((core, nowS) -> core.listed(guests, nowS));
         },
         _ -> loop.post((core, nowS) -> core.listed(null, nowS)));
+  }
+
+  /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
+  private Guest withAddresses(waves.agent.hypervisor.Guest guest) {
+    Guest.Builder listed = toWire(guest).toBuilder();
+    try {
+      if (listed.getState() == GuestState.RUNNING) {
+        hypervisor.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
+      }
+    } catch (IOException e) {
+      LOG.debug("no addresses vm={}", guest.vm(), e);
+    }
+    return listed.build();
   }
 
   void sample(String vm, double windowS) {

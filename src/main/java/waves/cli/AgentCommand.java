@@ -8,10 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
+import waves.agent.sflow.Collector;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
@@ -66,6 +68,12 @@ final class AgentCommand implements Callable<Integer> {
   @Nullable InetAddress localAddress;
 
   @Option(
+      names = "--sflow",
+      paramLabel = "ADDRESS:PORT",
+      description = "Where to take sFlow from this host's virtual switch. Default: 127.0.0.1:6343.")
+  @Nullable String sflow;
+
+  @Option(
       names = "--scale",
       paramLabel = "N",
       description = "For the lab: one real byte stands for N. Default: 1.")
@@ -86,6 +94,7 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Agent agent = open()) {
+      collectFlows(agent);
       if (check) {
         agent.warmUp();
         return Exit.OK;
@@ -93,6 +102,22 @@ final class AgentCommand implements Callable<Integer> {
       agent.run();
     }
     throw new IOException("another agent has taken over host " + host);
+  }
+
+  /** Another collector may have the usual port, and moves need no samples. */
+  private void collectFlows(Agent agent) {
+    try {
+      agent.collectFlows(sflow == null ? Collector.USUAL : Address.parse(sflow));
+    } catch (IOException | IllegalArgumentException e) {
+      if (sflow != null) {
+        throw new BadInput("--sflow %s: %s".formatted(sflow, e.getMessage()));
+      }
+      LoggerFactory.getLogger(Agent.class)
+          .warn(
+              "takes no flow samples; give another --sflow address={} cause=\"{}\"",
+              Collector.USUAL,
+              e.getMessage());
+    }
   }
 
   private Agent open() throws IOException {

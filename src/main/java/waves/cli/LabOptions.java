@@ -49,6 +49,7 @@ final class LabOptions {
   @Nullable Integer scale;
 
   @Mixin RoundTrip roundTrip;
+  @Mixin FlowSampling flowSampling;
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
@@ -108,6 +109,8 @@ final class LabOptions {
     if (site.toRealPath().startsWith(out.toFile().getCanonicalFile().toPath())) {
       throw new BadInput("the site lies inside --out, which a lab replaces; choose another folder");
     }
+    // Real guests have no network, and so give no samples in any case.
+    world = emulation() == null ? flowSampling.appliedTo(world) : world;
     return new LabSettings(
         allowStaging ? world.withSite(world.site().withStaging()) : world,
         out,

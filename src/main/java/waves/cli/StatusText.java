@@ -109,6 +109,7 @@ final class StatusText {
       String wave =
           status.wave() > 0 ? "; wave %d of %d".formatted(status.wave(), status.waves()) : "";
       out.printf("  left      %,.0f GiB of memory%s%n", status.bytesLeft() / GIB, wave);
+      out.println("  chatter   " + status.chatter().words());
     }
     if (status.memoryBytesPerS() > 0) {
       double leased =

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,12 +26,15 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
+import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
 import waves.site.Site;
 import waves.site.SiteReader;
+import waves.site.SiteWriter;
 import waves.site.Times;
+import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.LinkLoad;
@@ -62,6 +67,13 @@ final class SurveyCommand extends SteeringCommand {
       description = "Write the measurements to SITE/lab, which must not exist, to rehearse with.")
   boolean writeLab;
 
+  @Option(
+      names = "--write-traffic",
+      paramLabel = "FILE",
+      description =
+          "Wait for precise flow rates, and write them as a traffic.csv to this new file.")
+  @Nullable Path trafficFile;
+
   /** What a survey found. {@code lab} is where the measurements were written. */
   record Survey(
       List<String> problems,
@@ -69,6 +81,7 @@ final class SurveyCommand extends SteeringCommand {
       Paths paths,
       Cpus cpus,
       Measurements measurements,
+      TrafficSurvey traffic,
       Assessment plan,
       @Nullable String lab) {}
 
@@ -78,21 +91,29 @@ final class SurveyCommand extends SteeringCommand {
   int run(ApiClient client) throws IOException, InterruptedException {
     // Finds the leader while the files are read.
     new Ahead<>(client::status);
-    Site site = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
+    Site files = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
     double longestS = Times.seconds(longest);
     Path lab = siteDir.resolve("lab");
-    if (writeLab && Files.exists(lab)) {
-      throw new BadInput(lab + " exists. Move it away first: a survey overwrites nothing.");
+    if (writeLab) {
+      requireNew(lab);
     }
-    inventory = Inventories.encode(site);
+    if (trafficFile != null) {
+      requireNew(trafficFile);
+    }
+    inventory = Inventories.encode(files);
     Ack ack = send(client);
     if (!ack.accepted()) {
       print(ack, out -> describe(ack, out));
       return exitStatus(ack);
     }
+    long began = System.nanoTime();
     Measurements measured = measure(client, longestS);
+    double leftS = longestS - (System.nanoTime() - began) / 1e9;
+    SampledFlows sampled =
+        trafficFile == null ? client.traffic() : TrafficSurvey.precise(client, leftS);
+    Site site = withSampled(files, sampled);
     if (writeLab) {
-      WorldWriter.writeLab(world(site, measured), lab);
+      WorldWriter.writeLab(world(site, measured).withSite(files), lab);
     }
     var known = new Ahead<>(() -> Knowledge.of(client, measured));
     var planning = new Ahead<>(() -> known.get().appliedTo(site).ofHall());
@@ -106,12 +127,43 @@ final class SurveyCommand extends SteeringCommand {
         .forEach(problems::add);
     cpus.misfits().stream().map(SurveyCommand::words).forEach(problems::add);
     add(problems, "No word on processors", cpus.unanswered());
+    if (trafficFile != null && sampled.coverage().seenShare() > 0) {
+      SiteWriter.writeTraffic(site.traffic(), trafficFile);
+    } else if (trafficFile != null) {
+      problems.add(
+          "No flow between VMs was sampled, so %s was not written.".formatted(trafficFile));
+    }
     Assessment plan = planning.get();
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
-        new Survey(problems, cold, paths, cpus, measured, plan, writeLab ? lab.toString() : null);
+        new Survey(
+            problems,
+            cold,
+            paths,
+            cpus,
+            measured,
+            TrafficSurvey.of(sampled, site, plan),
+            plan,
+            writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
     return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  private static void requireNew(Path path) {
+    if (Files.exists(path)) {
+      throw new BadInput(path + " exists. Move it away first: a survey overwrites nothing.");
+    } else if (!Files.isDirectory(path.toAbsolutePath().resolveSibling("."))) {
+      throw new BadInput(path + " is in no folder that exists.");
+    }
+  }
+
+  /** The cluster may know VMs that the files lack. */
+  private static Site withSampled(Site files, SampledFlows sampled) {
+    Set<String> vms = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
+    return files.withTraffic(
+        sampled.flows().stream()
+            .filter(flow -> vms.contains(flow.from()) && vms.contains(flow.to()))
+            .toList());
   }
 
   @Override
@@ -277,6 +329,7 @@ final class SurveyCommand extends SteeringCommand {
       out.println("Every agent and hypervisor answers.");
     }
     survey.problems().forEach(problem -> out.println("PROBLEM  " + problem));
+    survey.traffic().print(out);
     StatusText.printLinks(measured.links(), out);
     out.println();
     PlanText.printVerdict(site, survey.plan(), out);

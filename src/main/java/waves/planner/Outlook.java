@@ -2,6 +2,8 @@ package waves.planner;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import waves.site.Units;
 
 /**
  * A dispatcher's account of the rest of the night.
@@ -19,7 +21,37 @@ public record Outlook(
     List<LinkOutlook> links,
     Map<String, Obstacle> blocked,
     Map<String, String> unheard,
-    List<String> warnings) {
+    List<String> warnings,
+    Chatter chatter) {
+
+  /** With nothing known of chatter. */
+  public Outlook(
+      double remainingS,
+      int wave,
+      int waves,
+      List<LinkOutlook> links,
+      Map<String, Obstacle> blocked,
+      Map<String, String> unheard,
+      List<String> warnings) {
+    this(remainingS, wave, waves, links, blocked, unheard, warnings, Chatter.NONE);
+  }
+
+  /**
+   * The traffic between VMs in different halls now, in the migration's direction.
+   *
+   * @param plannedBytesPerS by the traffic that the present plan was made from
+   * @param measuredBytesPerS by the latest flow samples alone; null if there are none
+   */
+  public record Chatter(double plannedBytesPerS, @Nullable Double measuredBytesPerS) {
+    public static final Chatter NONE = new Chatter(0, null);
+
+    public String words() {
+      String planned = "%.2f Gbps".formatted(plannedBytesPerS / Units.GBPS);
+      return measuredBytesPerS == null
+          ? planned + " planned; no flow samples"
+          : "%.2f Gbps measured, %s planned".formatted(measuredBytesPerS / Units.GBPS, planned);
+    }
+  }
 
   /** One link's load as last measured, the age of that measurement, and the state to plan from. */
   public record LinkOutlook(

@@ -35,6 +35,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
+import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Backend;
 import waves.scheduler.http.EventSource;
@@ -42,6 +43,7 @@ import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
 import waves.scheduler.view.DryRun;
+import waves.scheduler.view.FlowReport;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
@@ -190,6 +192,12 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<Measurements>> measurements() {
     return read(view -> reader(view).measurements())
+        .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Optional<SampledFlows>> traffic() {
+    return read(FlowReport::of)
         .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
   }
 

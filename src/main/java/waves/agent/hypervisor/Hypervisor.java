@@ -32,6 +32,14 @@ public interface Hypervisor extends Closeable {
     return guests().stream().filter(guest -> guest.vm().equals(vm)).findAny();
   }
 
+  /**
+   * A running guest's MAC addresses, and its IP addresses if they are known, to match flow samples
+   * to it. It is asked at each listing.
+   */
+  default List<String> addresses(String vm) throws IOException {
+    return List.of();
+  }
+
   /** Watches a running guest for a while, and returns how many distinct bytes it wrote. */
   long sampleDirtyBytes(String vm, double windowS) throws IOException;
 

@@ -27,6 +27,9 @@ public final class Collector implements Closeable {
   private static final int MOST_WAITING = 4096;
   private static final int SOCKET_BYTES = 1 << 20;
 
+  /** Samples gather for this long, so that they seldom wake the agent's decisions. */
+  private static final double BATCH_S = 0.5;
+
   /** A switch that is silent for longer was not sampling. One that is sends counters, at least. */
   private static final double SILENT_S = 65;
 
@@ -39,6 +42,7 @@ public final class Collector implements Closeable {
   private double spanS;
   private long badDatagrams;
   private double heardAtS = Double.NEGATIVE_INFINITY;
+  private double announceAtS = Double.NEGATIVE_INFINITY;
   private Runnable listener = () -> {};
   private boolean announced;
   private boolean warned;
@@ -92,7 +96,10 @@ public final class Collector implements Closeable {
       spanS += nowS - heardAtS;
     }
     heardAtS = nowS;
-    announce();
+    if (nowS >= announceAtS || waiting.size() >= MOST_WAITING / 2) {
+      announceAtS = nowS + BATCH_S;
+      announce();
+    }
   }
 
   private synchronized void drop(ProtocolException fault) {

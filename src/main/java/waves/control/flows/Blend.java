@@ -62,10 +62,14 @@ final class Blend {
     return flows;
   }
 
-  /** The listed flows' traffic over what the data says. */
+  /**
+   * The listed flows' traffic over what the data says. One that has soared says nothing of others.
+   */
   private double scale() {
-    double expected = checks.stream().mapToDouble(Check::expected).sum();
-    double seen = checks.stream().mapToDouble(Check::seen).sum();
+    List<Check> fair =
+        checks.stream().filter(c -> c.seen < c.expected || !differs(c.seen, c.expected)).toList();
+    double expected = fair.stream().mapToDouble(Check::expected).sum();
+    double seen = fair.stream().mapToDouble(Check::seen).sum();
     return differs(seen, expected) && expected > 0 ? seen / expected : 1;
   }
 

@@ -87,7 +87,8 @@ public final class FlowTable {
   /** States what it holds, and then lets that fade. */
   public FlowSummary summarize() {
     creditGuests();
-    FlowSummary.Builder summary = FlowSummary.newBuilder().setBadDatagrams(badDatagrams);
+    FlowSummary.Builder summary =
+        FlowSummary.newBuilder().setBadDatagrams(badDatagrams).setWatchedS((float) watchedS);
     for (String vm : running == null ? List.<String>of() : running) {
       Double guestS = watchedSByGuest.get(vm);
       if (guestS != null) {

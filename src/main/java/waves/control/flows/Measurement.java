@@ -22,6 +22,8 @@ final class Measurement {
   /** Fewer samples than this are one sample, faded or not. */
   private static final double LONE = 1.5;
 
+  private static final double PRECISE = 300;
+
   private static final class Tally {
     double bytes;
     double samples;
@@ -120,15 +122,15 @@ final class Measurement {
     double all = matchedBytes + foreignBytes + ambiguousBytes;
     double bytes = 0;
     double lone = 0;
-    double error = 0;
+    double precise = 0;
     for (Tally tally : tallies.values()) {
       bytes += tally.bytes;
       lone += tally.samples < LONE ? tally.bytes : 0;
-      error += tally.bytes / Math.sqrt(Math.max(1, tally.samples));
+      precise += tally.samples >= PRECISE ? tally.bytes : 0;
     }
     return new SampleQuality(
         bytes > 0 ? 1 - lone / bytes : 0,
-        bytes > 0 ? error / bytes : 1,
+        bytes > 0 ? precise / bytes : 0,
         all > 0 ? foreignBytes / all : 0,
         all > 0 ? ambiguousBytes / all : 0);
   }

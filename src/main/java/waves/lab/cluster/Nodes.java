@@ -156,6 +156,7 @@ public final class Nodes {
         "--hypervisor",
         qemu == null ? StandInDriver.uri(hypervisor) : qemu.uri(hypervisor, agent.host().name()));
     option(command, "--listen", agent.listen());
+    option(command, "--sflow", agent.listen());
     option(command, "--local-address", agent.dialsFrom());
     agent.byLink().forEach((link, address) -> option(command, "--advertise", link + "=" + address));
     shared(command, agent.node());
@@ -171,6 +172,9 @@ public final class Nodes {
     option(command, "--socket", sockets.resolve(hypervisor.name()));
     if (qemu == null) {
       option(command, "--scale", plan.scale());
+      plan.layout().agents().stream()
+          .filter(agent -> agent.hypervisor().equals(hypervisor.name()))
+          .forEach(agent -> option(command, "--sflow", agent.host().name() + "=" + agent.listen()));
     } else {
       option(command, "--empty-share", qemu.emptyShare());
       option(command, "--libvirt", qemu.libvirt());

@@ -13,6 +13,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.audit.evidence.EvidenceWriter;
+import waves.net.Address;
 import waves.site.Vm;
 import waves.world.World;
 import waves.world.WorldReader;
@@ -34,6 +35,9 @@ public final class HypervisorMain implements Callable<Integer> {
 
   @Option(names = "--host", description = "A host to serve. Default: all of them.")
   private List<String> hosts = new ArrayList<>();
+
+  @Option(names = "--sflow", description = "HOST=ADDRESS:PORT, where a host's switch sends to.")
+  private List<String> collectors = new ArrayList<>();
 
   public static void main(String[] args) {
     int status = new CommandLine(new HypervisorMain()).execute(args);
@@ -59,6 +63,13 @@ public final class HypervisorMain implements Callable<Integer> {
     for (Vm vm : world.site().vms()) {
       standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
     }
+    var switches = new StandInSwitches(world, standIn);
+    for (String collector : collectors) {
+      int split = collector.lastIndexOf('=');
+      switches.connect(
+          collector.substring(0, split), Address.parse(collector.substring(split + 1)));
+    }
+    Thread.ofPlatform().daemon().name("switches").start(switches::run);
     var console = new Console(standIn, HypervisorMain::tellLab);
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     Thread.ofPlatform().daemon().name("console").start(() -> input.lines().forEach(console::obey));

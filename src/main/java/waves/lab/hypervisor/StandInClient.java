@@ -20,6 +20,7 @@ import waves.agent.compression.Codec;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
+import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
 final class StandInClient implements Hypervisor {
@@ -46,6 +47,11 @@ final class StandInClient implements Hypervisor {
   @Override
   public List<Guest> guests() throws IOException {
     return call(Request.Verb.LIST, "", 0).guests();
+  }
+
+  @Override
+  public List<String> addresses(String vm) {
+    return List.of(VirtualSwitches.macOf(vm));
   }
 
   @Override

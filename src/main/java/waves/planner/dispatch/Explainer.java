@@ -72,7 +72,9 @@ final class Explainer {
         rooms.outlooks(chatter.bytesPerS(), nowS),
         blocked,
         queue.unheard(),
-        warnings);
+        warnings,
+        new Outlook.Chatter(
+            current == null ? 0 : current.cut().bytesPerS(), replanner.measuredChatterBytesPerS()));
   }
 
   /** The members that have turned back cannot set out again while one of their group is stuck. */

@@ -16,9 +16,10 @@ import waves.site.Units;
 import waves.site.Vm;
 
 /**
- * Keeps the chatter that the order causes from filling the links. It has the order made from app
- * labels once the counters refute the traffic data. It holds back units whose chatter would not
- * fit, those of apps that are already split last of all. If none fits, it says so.
+ * Keeps the chatter that the order causes from filling the links. It has the order made from flow
+ * samples and app labels alone once the counters refute the traffic data. It holds back units whose
+ * chatter would not fit, those of apps that are already split last of all. If none fits, it says
+ * so.
  *
  * <p>The log has the amount of chatter. A failover forgets the rest, and the new leader judges the
  * traffic data afresh.
@@ -251,8 +252,9 @@ public final class ChatterGuard {
     return new Obstacle(
         meter.unlistedBytesPerS() > meter.predictedBytesPerS()
             ? load
-                + "; the order needs to know which VMs talk to which: give the site a true"
-                + " traffic.csv, or app labels, and run `waves survey` on it"
+                + "; the order needs to know which VMs talk to which: turn on the hosts' flow"
+                + " samples, or give the site a true traffic.csv or app labels and run `waves"
+                + " survey` on it"
             : load + "; quieten the VMs that talk most, or add a link",
         null);
   }
@@ -264,8 +266,8 @@ public final class ChatterGuard {
       return List.of("no more moves start, as " + obstacle.words());
     } else if (refuted) {
       return List.of(
-          "the links' counters contradict traffic.csv, so VMs now move app by app: give the site a"
-              + " true traffic.csv, and run `waves survey` on it");
+          "the links' counters contradict traffic.csv, so it is set aside: turn on the hosts' flow"
+              + " samples, or give the site a true traffic.csv and run `waves survey` on it");
     }
     return List.of();
   }

@@ -127,6 +127,10 @@ public final class ApiClient implements AutoCloseable {
     return get("/v1/measurements", Measurements.class);
   }
 
+  public SampledFlows traffic() throws IOException {
+    return get("/v1/traffic", SampledFlows.class);
+  }
+
   public Paths paths() throws IOException {
     return read(
         transport.toLeader("/v1/paths", post("application/json", new byte[0])), Paths.class);

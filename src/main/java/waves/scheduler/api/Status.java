@@ -1,7 +1,9 @@
 package waves.scheduler.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Outlook;
 import waves.site.Units;
 
 /**
@@ -45,6 +47,7 @@ public record Status(
     double bytesLeft,
     double memoryBytesPerS,
     List<LinkStatus> links,
+    Outlook.Chatter chatter,
     boolean assumesMtu,
     List<VmStatus> stopped,
     List<VmStatus> moving,
@@ -60,6 +63,11 @@ public record Status(
     Hosts hosts,
     Racks racks) {
   public static final int MOST_LISTED = 100;
+
+  /** A stored record may be from before chatter was reported. */
+  public Status {
+    chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
+  }
 
   /** Where the evacuation stands. */
   public enum State {

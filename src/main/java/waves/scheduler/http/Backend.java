@@ -12,6 +12,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
+import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.raft.ReplicatedLog;
 import waves.scheduler.view.StatusSnapshot;
@@ -38,6 +39,8 @@ public interface Backend {
   EventSource events();
 
   CompletableFuture<Optional<Measurements>> measurements();
+
+  CompletableFuture<Optional<SampledFlows>> traffic();
 
   /** Has the agents try the paths between the halls. */
   CompletableFuture<Optional<Paths>> paths();

@@ -7,6 +7,7 @@ import waves.control.proto.PastEvacuation;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
+import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.view.StatusSnapshot;
@@ -43,6 +44,10 @@ final class Leading {
 
   long lastEvent() {
     return led(backend.lastEvent());
+  }
+
+  SampledFlows traffic() {
+    return led(backend.traffic());
   }
 
   Paths paths() {

@@ -18,6 +18,7 @@ import waves.scheduler.api.Night;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Replica;
+import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Route.Access;
@@ -95,6 +96,12 @@ final class Routes {
             listings,
             Measurements.class,
             _ -> leader.measurements()),
+        read(
+            "/v1/traffic",
+            "Who talks to whom, as flow samples show it.",
+            listings,
+            SampledFlows.class,
+            _ -> leader.traffic()),
         read(
             "/v1/night",
             "The whole record of the present evacuation, or of an earlier one.",

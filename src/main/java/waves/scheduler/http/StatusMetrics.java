@@ -52,6 +52,10 @@ final class StatusMetrics {
         "finish.timestamp.seconds",
         "The finish, forecast or past",
         seconds(status.finishEpochMs()));
+    String chatter = "Traffic between VMs in different halls, by the plan or by flow samples";
+    gauge("chatter.bytes.per.second", chatter, status.chatter().plannedBytesPerS(), "by", "plan");
+    gauge(
+        "chatter.bytes.per.second", chatter, status.chatter().measuredBytesPerS(), "by", "samples");
     gauge("late", "1 if the deadline is or will be missed", status.late() ? 1 : 0);
     gauge("racks.safe", "Racks that are safe to power off", status.racks().safe().size());
   }

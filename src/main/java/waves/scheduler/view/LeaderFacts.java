@@ -43,6 +43,7 @@ record LeaderFacts(
         List.copyOf(live.links()),
         new HashMap<>(live.blocked()),
         new HashMap<>(live.unheard()),
-        List.copyOf(live.warnings()));
+        List.copyOf(live.warnings()),
+        live.chatter());
   }
 }

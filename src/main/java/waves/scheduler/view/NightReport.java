@@ -107,6 +107,9 @@ public final class NightReport {
               "Carried of leased",
               "%.1f of %.1f Gbps".formatted(carried / Units.GBPS, leased / Units.GBPS)));
     }
+    if (underWay) {
+      figures.add(new Report.Figure("Chatter now", status.chatter().words()));
+    }
     return figures;
   }
 

@@ -138,6 +138,7 @@ public final class StatusSnapshot {
         tally.bytesLeft,
         rows.flights().values().stream().mapToDouble(one -> one.copy().memoryBytesPerS()).sum(),
         facts.links(),
+        facts.outlook().chatter(),
         facts.assumesMtu(),
         tally.stopped(),
         tally.moving(),
