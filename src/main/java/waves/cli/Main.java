@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -91,7 +92,8 @@ public final class Main {
   /** Runs a command, and fails it if any of its standard output was lost. */
   static int run(PrintStream stdout, String... args) {
     // Unlike picocli's own, this writer reports the errors that the stream swallows.
-    var out = new PrintWriter(stdout, true, stdout.charset());
+    // A locale's ASCII would turn names into question marks, in JSON that is read back too.
+    var out = new PrintWriter(stdout, true, StandardCharsets.UTF_8);
     CommandLine command = commandLine(args).setOut(out);
     int status = command.execute(args);
     if (out.checkError()) {

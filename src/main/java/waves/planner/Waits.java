@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Waits(Map<String, String> byVm, @Nullable String rest, ToIntFunction<String> wave) {
   public static final Waits NONE = new Waits(Map.of(), null, _ -> 0);
 
+  /** How the clause begins for a VM that no priority would bring forward. */
+  public static final String FOR_WINDOW = "its window opens at ";
+
   public String of(String vm) {
     return byVm.getOrDefault(vm, rest != null ? rest : "it waits for its turn");
   }

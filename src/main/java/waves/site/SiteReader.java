@@ -241,9 +241,12 @@ public final class SiteReader {
     }
     boolean date = cell.contains(":") || cell.indexOf('-') > 0;
     boolean duration = Character.isLetter(cell.charAt(cell.length() - 1));
-    return date
-        ? Moment.at(row.parsed(column, Times::epochMs, 0L))
-        : Moment.after(duration ? row.parsed(column, Times::seconds, 0.0) : row.number(column));
+    if (date) {
+      return row.parsed(
+              column, text -> Optional.of(Moment.at(Times.epochMs(text))), Optional.<Moment>empty())
+          .orElse(null);
+    }
+    return Moment.after(duration ? row.parsed(column, Times::seconds, 0.0) : row.number(column));
   }
 
   private static Flow flow(Row row) {

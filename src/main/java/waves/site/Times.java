@@ -53,7 +53,11 @@ public final class Times {
 
   /** An ISO date and time. One that names no offset is in this machine's time zone. */
   public static long epochMs(String text) {
-    String iso = text.strip().replaceFirst("(?<=\\d) (?=\\d)", "T").replace(" ", "");
+    String iso =
+        text.strip()
+            .replaceFirst("(?<=\\d) (?=\\d)", "T")
+            .replace(" ", "")
+            .replaceFirst("(?<=:[\\d.]{2,12}[+-]\\d\\d)(?=\\d\\d$)", ":");
     var format = DateTimeFormatter.ISO_DATE_TIME.withZone(ZoneId.systemDefault());
     try {
       return ZonedDateTime.parse(iso, format).toInstant().toEpochMilli();

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -120,6 +123,15 @@ class PlanCommandTest {
         .containsExactly(
             Instant.parse("2099-01-31T01:00:00Z"), Instant.parse("2099-01-31T01:05:00Z"));
     assertThat(rows.get(2)).isEqualTo("late,1,1,,,,");
+  }
+
+  @Test
+  void aPlanKeepsNamesInAnAsciiLocale() throws IOException {
+    write("10m", "", "Raë,a1,1,1,,\n");
+    var bytes = new ByteArrayOutputStream();
+    Main.run(
+        new PrintStream(bytes, true, StandardCharsets.US_ASCII), "plan", site.toString(), "--json");
+    assertThat(bytes.toString(StandardCharsets.UTF_8)).contains("Raë");
   }
 
   private void write(String within, String linkExtra, String vms) throws IOException {

@@ -13,6 +13,12 @@ class WhenTest {
       ZonedDateTime.parse("2030-03-30T23:00+01:00[Europe/Berlin]");
 
   @Test
+  void anOffsetMayLackItsColon() {
+    assertThat(When.epochMs("2030-01-31 06:00:00+0530"))
+        .isEqualTo(When.epochMs("2030-01-31T00:30Z"));
+  }
+
+  @Test
   void aTimeOfDayIsTheNextOneOnTheWallClock() {
     assertThat(at("23:30")).isEqualTo("2030-03-30T22:30:00Z");
     assertThat(at("6:00")).isEqualTo("2030-03-31T04:00:00Z");

@@ -41,6 +41,7 @@ class WindowsTest {
     Drill drill = new Drill(world).evacuate().pass(30);
     assertThat(drill.ledger().fleet().vmsLeft()).isEqualTo(2);
     assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("window opens at");
+    assertThat(drill.look(reader -> reader.vm("vm1")).fix()).isNull();
     assertThat(drill.look(StatusReader::snapshot).status().finishEpochMs())
         .isGreaterThan(Scene.EPOCH_MS + 700_000);
     Summary summary = drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 10).finish();
@@ -68,7 +69,10 @@ class WindowsTest {
     World world = Drill.hall(30, vm -> timed(vm, null, 30.0));
     List<Blocked> blocked = plan(world).blocked();
     assertThat(blocked).hasSizeBetween(10, 16).allMatch(vm -> vm.cause() == Blocked.Cause.WINDOW);
-    Summary summary = new Drill(world).evacuate().finish();
+    Drill drill = new Drill(world).evacuate().pass(3);
+    assertThat(drill.look(StatusReader::snapshot).status().warnings())
+        .anyMatch(text -> text.contains("forecast to be late"));
+    Summary summary = drill.finish();
     assertThat(summary.blocked())
         .hasSizeBetween(10, 16)
         .allMatch(vm -> vm.reason().contains("window"));

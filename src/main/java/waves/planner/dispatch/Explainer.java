@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Blocked;
 import waves.planner.Estate;
 import waves.planner.Obstacle;
 import waves.planner.Outlook;
@@ -64,6 +65,16 @@ final class Explainer {
     }
     List<String> warnings = new ArrayList<>(chatter.warnings(nowS));
     warnings.addAll(troubles);
+    for (Blocked late : current == null ? List.<Blocked>of() : current.plan().blocked()) {
+      if (late.cause() == Blocked.Cause.WINDOW
+          && !blocked.containsKey(late.vm())
+          && estate.goal(late.vm()) != null) {
+        warnings.add(
+            "%s is forecast to be late, and `waves plan` names any others: %s"
+                .formatted(late.vm(), late.reason()));
+        break;
+      }
+    }
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
         stopped != null ? Double.POSITIVE_INFINITY : leftS,

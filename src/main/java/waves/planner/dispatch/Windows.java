@@ -8,6 +8,7 @@ import waves.planner.Estate;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
 import waves.planner.Unit;
+import waves.planner.Waits;
 import waves.planner.WindowMisses;
 import waves.site.SwitchWindow;
 
@@ -94,8 +95,7 @@ final class Windows {
       queue.setAside(entry, miss.words(), nowS + BLOCKED_LOOK_AGAIN_S);
     } else if (waitS > 0) {
       String opens = SwitchWindow.words(unit.window().opensEpochMs());
-      queue.setAside(
-          entry, "its window opens at " + opens, nowS + Math.min(waitS, BLOCKED_LOOK_AGAIN_S));
+      queue.setAside(entry, Waits.FOR_WINDOW + opens, nowS + Math.min(waitS, BLOCKED_LOOK_AGAIN_S));
     }
     return miss != null || waitS > 0;
   }

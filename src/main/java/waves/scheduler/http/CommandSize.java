@@ -9,6 +9,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import waves.control.proto.Command;
+import waves.control.proto.Inventory;
 import waves.site.BadInput;
 import waves.site.Json;
 
@@ -95,7 +96,10 @@ final class CommandSize {
   private void count(FieldDescriptor field) {
     boolean name = field.getType() == FieldDescriptor.Type.STRING;
     heapBytes += name ? BYTES_A_NAME : BYTES_A_NUMBER;
-    if (name && ++names > MOST_NAMES) {
+    // An inventory's addresses and labels name nothing, and grow with the hall.
+    if (name
+        && !field.getFile().equals(Inventory.getDescriptor().getFile())
+        && ++names > MOST_NAMES) {
       throw new BadInput("A command may have %,d names. Split it up.".formatted(MOST_NAMES));
     }
   }

@@ -121,7 +121,7 @@ record VmRows(
         vm.vm().maxThrottle(),
         flight != null && flying ? flight.copy() : null,
         reason.text(),
-        inQueue && waits.rest() == null
+        inQueue && waits.rest() == null && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
             ? Shell.command("waves move --first", vm.name())
             : reason.fix(),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
