@@ -7,13 +7,14 @@ import ssl
 import subprocess
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from .history import lines
 
 CALL_LIMIT_S = 3
 START_S = 4
+FOLLOWS_WITHIN_S = 20
 
 
 def parsed(text):
@@ -116,6 +117,22 @@ class Cluster:
         done = self.run(*words, "--cluster", self.file, "--as", who, "--json")
         return self.recorder.add("cli", sent=sent, done=time.time(), words=list(map(str, words)), request=request,
                                  who=who, status=done.returncode, body=parsed(done.stdout), error=done.stderr, **notes)
+
+    @contextmanager
+    def following_events(self):
+        """Runs `waves events --follow` beside the block, and records what it printed beside a later reading."""
+        words = ["events", "--cluster", str(self.file), "--as", "viewer:eve"]
+        path = self.out / "events.jsonl"
+        with path.open("w") as out, subprocess.Popen([self.waves, *words, "--follow"], stdout=out) as reader:
+            try:
+                yield
+                again = [json.loads(line) for line in self.run(*words).stdout.splitlines()]
+                deadline = time.time() + FOLLOWS_WITHIN_S
+                while len(lines(path)) < len(again) and time.time() < deadline:
+                    time.sleep(0.2)
+                self.recorder.add("events", lines=lines(path)[:len(again)], again=again, alive=reader.poll() is None)
+            finally:
+                reader.kill()
 
     def guests_file(self):
         return next((self.lab / "evidence").glob("hypervisor-*"))

@@ -1,6 +1,6 @@
 """Every item, by the witness that it rests on or the scenario that it needs."""
 from ..item import ITEMS
-from . import guests, links, racks, answers, reports, churn, defects, replicas, reverts, splits, steering
+from . import guests, links, racks, answers, reports, churn, defects, events, replicas, reverts, splits, steering
 
-__all__ = ["ITEMS", "guests", "links", "racks", "answers", "reports", "churn", "defects", "replicas",
-           "reverts", "splits", "steering"]
+__all__ = ["ITEMS", "guests", "links", "racks", "answers", "reports", "churn", "defects", "events",
+           "replicas", "reverts", "splits", "steering"]

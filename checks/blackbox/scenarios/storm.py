@@ -26,10 +26,11 @@ def rage(night):
 def play(night):
     night.caller.try_doors()
     night.damage.copy_disks()
-    night.begin()
-    rage(night)
-    night.settle()
-    night.end()
+    with night.cluster.following_events():
+        night.begin()
+        rage(night)
+        night.settle()
+        night.end()
 
 
 SCENARIO = Scenario("storm", play, cuts)

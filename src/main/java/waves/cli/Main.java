@@ -61,6 +61,7 @@ public final class Main {
           "resolve",
           "racks",
           "history",
+          "events",
           "report",
           "replicas",
           "token",

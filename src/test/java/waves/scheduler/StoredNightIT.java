@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +135,15 @@ class StoredNightIT {
           .hasSameSizeAs(guests)
           .usingRecursiveFieldByFieldElementComparatorOnFields("vm", "host", "switchedEpochMs")
           .containsAll(moved(then));
+
+      Map<String, @Nullable String> believed = new HashMap<>();
+      client
+          .events(0L)
+          .read(line -> {
+            believed.put(String.valueOf(line.vm()), line.host());
+            return true;
+          });
+      assertThat(now.vms()).allMatch(vm -> vm.host().equals(believed.get(vm.vm())));
     }
   }
 

@@ -89,7 +89,7 @@ public final class ApiServer implements AutoCloseable {
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = new CompressionStrategy(null, new Gzip(1));
     config.jetty.addConnector((server, http) -> connector(server, http, listen));
-    for (Route route : new Routes(backend, meters::scrape).all()) {
+    for (Route route : new Routes(backend, forwarder, gate, meters::scrape).all()) {
       Timer timer =
           Timer.builder("waves.api.requests")
               .description("Requests served")
@@ -149,7 +149,7 @@ public final class ApiServer implements AutoCloseable {
         Object result = route.handler().handle(context);
         if (result instanceof String text) {
           context.contentType("text/plain; version=0.0.4; charset=utf-8").result(text);
-        } else {
+        } else if (!(result instanceof Route.Streamed)) {
           context.contentType(ContentType.JSON).result(Json.MAPPER.writeValueAsBytes(result));
         }
       } catch (Refusal.NotLeader e) {

@@ -12,6 +12,7 @@ import waves.report.Report;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.EventLine;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Night;
@@ -20,6 +21,7 @@ import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Transport;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Route.Access;
 import waves.scheduler.http.Route.Parameter;
@@ -30,20 +32,23 @@ final class Routes {
   private final Quota reads = new Quota(512, "reads");
   private final Quota listings = new Quota(4, "reads of every VM");
   private final Quota pages = new Quota(8, "reports");
+  private final Quota streams = new Quota(32, "readers of events");
   private final Quota probes = new Quota(64, "health checks");
   private final Backend backend;
   private final Leading leader;
   private final Steering steering;
   private final Lookups lookups;
+  private final EventStreams events;
   private final Membership membership;
   private final Monitoring monitoring;
 
-  Routes(Backend backend, Supplier<String> processMetrics) {
+  Routes(Backend backend, Transport forwarder, Gate gate, Supplier<String> processMetrics) {
     this.backend = backend;
     leader = new Leading(backend);
     var bodies = new Bodies();
     steering = new Steering(backend, leader, bodies);
     lookups = new Lookups(leader);
+    events = new EventStreams(backend, leader, forwarder, gate);
     membership = new Membership(backend, leader, bodies);
     monitoring = new Monitoring(backend, processMetrics);
   }
@@ -90,6 +95,21 @@ final class Routes {
             reads,
             Action[].class,
             _ -> leader.snapshot().actions()),
+        read(
+            "/v1/events",
+            "What the log has decided, in order, one JSON line each. 410 if the next is no longer"
+                + " kept.",
+            streams,
+            EventLine.class,
+            events::serve,
+            new Parameter("after", long.class, false),
+            new Parameter("follow", boolean.class, false)),
+        read(
+            EventStreams.LAST_PATH,
+            "The index of the last event.",
+            reads,
+            EventLine.LastEvent.class,
+            _ -> new EventLine.LastEvent(leader.lastEvent())),
         read(
             "/v1/measurements",
             "What the leader has measured.",

@@ -1,0 +1,55 @@
+package waves.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.EventLine;
+import waves.scheduler.api.EventReader;
+import waves.site.Json;
+
+@Command(
+    name = "events",
+    description = "Print what the log has decided, in order, one JSON line each.")
+final class EventsCommand extends ClientCommand {
+  @Option(names = "--follow", description = "Then wait for more, through any failover.")
+  boolean follow;
+
+  @Option(
+      names = "--after",
+      paramLabel = "N",
+      description =
+          "Go on from the line with this index. Default: from the first event, or the present state"
+              + " if that is no longer kept.")
+  @Nullable Long after;
+
+  @Override
+  int run(ApiClient client) throws IOException, InterruptedException {
+    // Names survive any locale, and cannot steer a terminal.
+    ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+    EventReader events = client.events(after);
+    if (follow) {
+      PrintWriter err = spec.commandLine().getErr();
+      events.follow(line -> print(json, line), outage -> err.println("Still trying. " + outage));
+    } else {
+      events.read(line -> print(json, line));
+    }
+    return Exit.OK;
+  }
+
+  private boolean print(ObjectWriter json, EventLine line) {
+    PrintWriter out = spec.commandLine().getOut();
+    try {
+      out.println(json.writeValueAsString(line));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+    return !out.checkError();
+  }
+}

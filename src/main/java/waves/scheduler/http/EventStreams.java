@@ -1,0 +1,168 @@
+package waves.scheduler.http;
+
+import com.google.common.primitives.Longs;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.EventRecords;
+import waves.control.proto.EventRecord;
+import waves.scheduler.EventLog;
+import waves.scheduler.api.EventLine;
+import waves.scheduler.api.EventLine.Kind;
+import waves.scheduler.api.EventLine.LastEvent;
+import waves.scheduler.api.Transport;
+import waves.site.BadInput;
+import waves.site.Json;
+
+/**
+ * Streams events from this replica's own ledger, each reader on its own thread. It first catches up
+ * with the index that the leader has proved, so a stream has all that committed before it was asked
+ * for.
+ */
+final class EventStreams {
+  static final String LAST_PATH = "/v1/events/last";
+
+  private static final Duration HEARTBEAT = Duration.ofSeconds(2);
+  private static final Duration CATCH_UP = Duration.ofSeconds(3);
+
+  private final Backend backend;
+  private final Leading leader;
+  private final Transport forwarder;
+  private final Gate gate;
+
+  EventStreams(Backend backend, Leading leader, Transport forwarder, Gate gate) {
+    this.backend = backend;
+    this.leader = leader;
+    this.forwarder = forwarder;
+    this.gate = gate;
+  }
+
+  Route.Streamed serve(Context context) {
+    Long after = after(context);
+    boolean follow = follow(context);
+    long last = lastEvent();
+    EventSource events = backend.events();
+    if (after != null && after > last) {
+      throw new BadInput(
+          "The last event is %d, so %d is not from this cluster.".formatted(last, after));
+    } else if (!events.await(last, CATCH_UP)) {
+      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is catching up.");
+    }
+    long from = after == null ? 0 : after;
+    Optional<List<EventRecord>> first = events.after(from);
+    if (after != null && first.isEmpty()) {
+      throw new Refusal(HttpStatus.GONE, behind(after));
+    }
+    context.contentType(EventLine.CONTENT_TYPE).header(EventLine.LAST_HEADER, Long.toString(last));
+    try {
+      var out = new BufferedOutputStream(context.res().getOutputStream());
+      long position =
+          first.isEmpty() ? writeSum(events.sum(), out) : writeAll(from, first.get(), out);
+      stream(context, position, follow ? Long.MAX_VALUE : last, out);
+      out.flush();
+    } catch (IOException | IllegalStateException | Refusal ended) {
+      // The reader has left or lost its right to read, or this scheduler is stopping. It learns why
+      // if it asks again.
+      EventLog.info("event_stream_ended", "cause", ended.toString());
+    }
+    return new Route.Streamed();
+  }
+
+  private void stream(Context context, long from, long last, OutputStream out) throws IOException {
+    EventSource events = backend.events();
+    for (long position = from; position < last && backend.log().health().ready(); ) {
+      out.flush();
+      boolean news = events.await(position + 1, HEARTBEAT);
+      gate.admit(context, Route.Access.READ);
+      Optional<List<EventRecord>> next = news ? events.after(position) : Optional.of(List.of());
+      if (next.isEmpty()) {
+        write(
+            EventLine.ofStream(
+                null, Kind.TOO_FAR_BEHIND, System.currentTimeMillis(), behind(position)),
+            out);
+        return;
+      } else if (!news) {
+        out.write('\n');
+      }
+      position = writeAll(position, next.get(), out);
+    }
+  }
+
+  private static long writeAll(long after, List<EventRecord> events, OutputStream out)
+      throws IOException {
+    long index = after;
+    for (EventRecord event : events) {
+      write(EventLine.of(++index, event), out);
+    }
+    return index;
+  }
+
+  private static long writeSum(EventRecords.Sum sum, OutputStream out) throws IOException {
+    long epochMs = System.currentTimeMillis();
+    write(EventLine.ofStream(null, Kind.RESET, epochMs, null), out);
+    for (EventRecord event : sum.events()) {
+      write(EventLine.of(null, event), out);
+    }
+    write(EventLine.ofStream(sum.index(), Kind.CAUGHT_UP, epochMs, null), out);
+    return sum.index();
+  }
+
+  private static void write(EventLine line, OutputStream out) throws IOException {
+    out.write(Json.MAPPER.writeValueAsBytes(line));
+    out.write('\n');
+  }
+
+  private static String behind(long index) {
+    return "Too far behind: event %d is no longer kept. To start afresh from the present state, read again without `after`."
+        .formatted(index + 1);
+  }
+
+  private long lastEvent() {
+    if (!backend.log().health().ready()) {
+      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail());
+    }
+    try {
+      return leader.lastEvent();
+    } catch (Refusal.NotLeader follower) {
+      return lastEventOfLeader();
+    }
+  }
+
+  private long lastEventOfLeader() {
+    try {
+      HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, HttpRequest.Builder::GET);
+      if (answer.statusCode() != 200) {
+        throw new IOException("The leader answered with status " + answer.statusCode() + ".");
+      }
+      return Json.MAPPER.readValue(answer.body(), LastEvent.class).index();
+    } catch (IOException e) {
+      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static @Nullable Long after(Context context) {
+    String given = context.queryParam("after");
+    Long index = given == null ? null : Longs.tryParse(given);
+    if (given != null && (index == null || index < 0)) {
+      throw new BadInput("`after` must be the index of an event, or 0.");
+    }
+    return index;
+  }
+
+  private static boolean follow(Context context) {
+    return switch (context.queryParam("follow")) {
+      case "true" -> true;
+      case "false" -> false;
+      case null -> false;
+      default -> throw new BadInput("`follow` must be true or false.");
+    };
+  }
+}

@@ -1,0 +1,146 @@
+package waves.scheduler.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static waves.scheduler.LocalCluster.OPERATOR;
+import static waves.scheduler.LocalCluster.VIEWER;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import waves.scheduler.LocalCluster;
+import waves.scheduler.StillDispatcher;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.EventLine;
+import waves.scheduler.api.EventLine.Kind;
+import waves.scheduler.api.EventReader;
+import waves.site.BadInput;
+import waves.site.Site;
+import waves.site.SiteReader;
+import waves.site.Vm;
+
+/** Readers of events, against three real schedulers. */
+@Timeout(180)
+class EventsIT {
+  private static final StillDispatcher DISPATCHER = new StillDispatcher(60, Map.of());
+
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private LocalCluster cluster;
+  private ApiClient operator;
+  private ApiClient viewer;
+  private Site site;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    cluster = new LocalCluster(folder, 3).startAll(_ -> DISPATCHER);
+    operator = cluster.client(OPERATOR);
+    viewer = cluster.client(VIEWER);
+    site = SiteReader.read(Path.of("examples/demo")).withTraffic(List.of());
+  }
+
+  @AfterEach
+  void stop() {
+    threads.shutdownNow();
+    threads.close();
+    operator.close();
+    viewer.close();
+    cluster.close();
+  }
+
+  /** Each VM that is new, or on another host than before, makes one event. */
+  private void survey(int vms, String host) throws IOException {
+    List<Vm> listed =
+        IntStream.range(0, vms)
+            .mapToObj(i ->
+                new Vm("vm" + i, host, 1 << 20, 0.001, "", "", "", 0.3, 0.9, null, null, List.of()))
+            .toList();
+    assertThat(operator.survey(site.withVms(listed)).accepted()).isTrue();
+  }
+
+  private List<EventLine> read(@Nullable Long after) throws Exception {
+    List<EventLine> lines = new ArrayList<>();
+    viewer.events(after).read(lines::add);
+    return lines;
+  }
+
+  @Test
+  void aReaderGetsEachEventOnceWhileEverySchedulerIsRestarted() throws Exception {
+    assertThat(read(null)).isEmpty();
+    BlockingQueue<EventLine> heard = new LinkedBlockingQueue<>();
+    var following =
+        threads.submit(() -> {
+          viewer.events(null).follow(heard::add, _ -> {});
+          return "over";
+        });
+    List<EventLine> lines = new ArrayList<>();
+    for (String id : List.of("s0", "s1", "s2")) {
+      cluster.stop(id);
+      survey(lines.size() + 1, "a-1");
+      lines.add(heard.poll(60, SECONDS));
+      cluster.start(id, _ -> DISPATCHER);
+    }
+    assertThat(lines).extracting(EventLine::index).containsExactly(1L, 2L, 3L);
+    assertThat(lines).extracting(EventLine::vm).containsExactly("vm0", "vm1", "vm2");
+    assertThat(read(1L)).isEqualTo(lines.subList(1, 3));
+    assertThat(following).isNotDone();
+    assertThatThrownBy(() -> read(4L))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("last event is 3");
+  }
+
+  @Test
+  void aStuckReaderHoldsUpNothingAndLearnsHowToStartAfresh() throws Exception {
+    survey(4_000, "a-1");
+    var stuck = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    List<Long> indexes = new ArrayList<>();
+    var slow =
+        threads.submit(() -> {
+          viewer
+              .events(0L)
+              .follow(
+                  line -> {
+                    stuck.complete(true);
+                    return released.join() && indexes.add(line.index());
+                  },
+                  _ -> {});
+          return "over";
+        });
+    stuck.get();
+    for (int round = 0; round < 30; round++) {
+      survey(4_000, round % 2 == 0 ? "a-2" : "a-3");
+    }
+    released.complete(true);
+
+    assertThatThrownBy(slow::get)
+        .cause()
+        .isInstanceOf(EventReader.TooFarBehind.class)
+        .hasMessageContaining("without `after`");
+    assertThat(indexes).isEqualTo(LongStream.rangeClosed(1, indexes.size()).boxed().toList());
+    assertThatThrownBy(() -> read(5L)).isInstanceOf(EventReader.TooFarBehind.class);
+
+    List<EventLine> afresh = read(null);
+    assertThat(afresh.getFirst().event()).isEqualTo(Kind.RESET);
+    assertThat(afresh.subList(1, afresh.size() - 1))
+        .hasSize(4_000)
+        .allMatch(line -> line.index() == null && "a-3".equals(line.host()));
+    assertThat(afresh.getLast().event()).isEqualTo(Kind.CAUGHT_UP);
+    assertThat(afresh.getLast().index()).isEqualTo(31 * 4_000L);
+  }
+}
