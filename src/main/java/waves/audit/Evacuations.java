@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
@@ -19,7 +20,8 @@ import waves.site.Vm;
  * change only with no move under way, so each evacuation begins with every guest on one host.
  */
 final class Evacuations {
-  private static final Set<Action> BEGINS = Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS);
+  private static final Set<Action> BEGINS =
+      Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS, Action.RETURN);
 
   private Evacuations() {}
 
@@ -27,13 +29,19 @@ final class Evacuations {
   static List<Request> changes(Site site, List<Request> requests, Gaps gaps) {
     List<Request> changes = new ArrayList<>();
     List<String> halls = List.of(site.evacuation().from(), site.evacuation().to());
-    for (Request request : requests) {
+    boolean returning = false;
+    for (Request asked : requests) {
+      Request request =
+          asked.action() == Action.RETURN && !returning
+              ? as(asked, Action.HALLS, halls.reversed(), asked.outcome())
+              : asked;
       if (request.action() != Action.HALLS || request.names().equals(halls)) {
         continue;
       }
       if (request.outcome() == Outcome.ACKNOWLEDGED) {
         changes.add(request);
         halls = request.names();
+        returning = asked.action() == Action.RETURN;
       } else if (request.outcome() == Outcome.UNANSWERED) {
         gaps.addClients("no client knows whether the halls were changed");
       }
@@ -90,6 +98,11 @@ final class Evacuations {
     boolean reversed = !from.equals(own.from());
     for (Event event : upToEnd) {
       switch (event) {
+        case Request request when request.action() == Action.RETURN -> {
+          if (request.sentS() >= change.sentS()) {
+            events.addAll(forThoseThatLeft(request, before));
+          }
+        }
         case Request request -> {
           if (request.sentS() >= change.sentS() || outlasts(request)) {
             events.add(request);
@@ -128,6 +141,29 @@ final class Evacuations {
       }
     }
     return new Night(run.world.withSite(site), List.of(events), run, closed);
+  }
+
+  /** The cluster may not know where a guest began that was booted during the night. */
+  private static List<Request> forThoseThatLeft(Request back, Night before) {
+    List<String> sure = new ArrayList<>();
+    List<String> unsure = new ArrayList<>();
+    for (GuestHistory guest : before.guests()) {
+      if (!guest.boots.isEmpty()) {
+        unsure.add(guest.vm().name());
+      } else if (before.behind(guest.vm().host())) {
+        sure.add(guest.vm().name());
+      }
+    }
+    Outcome doubtful = back.outcome() == Outcome.REFUSED ? Outcome.REFUSED : Outcome.UNANSWERED;
+    return Stream.of(
+            as(back, Action.EVACUATE, sure, back.outcome()),
+            as(back, Action.EVACUATE, unsure, doubtful))
+        .filter(request -> !request.names().isEmpty())
+        .toList();
+  }
+
+  private static Request as(Request request, Action action, List<String> names, Outcome outcome) {
+    return new Request(request.sentS(), request.atS(), action, names, 0, outcome);
   }
 
   /** Whether the request may still be in force in the next evacuation. */

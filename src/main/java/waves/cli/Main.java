@@ -47,6 +47,7 @@ public final class Main {
           "survey",
           "evacuate",
           "move",
+          "return",
           "status",
           "why",
           "pause",

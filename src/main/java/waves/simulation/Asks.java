@@ -104,7 +104,7 @@ public final class Asks {
       asks.add(new Ask(Action.START, List.of(), asked.getStartEpochMs() / 1e3));
     }
     if (asked.getHostsCount() + asked.getRacksCount() == 0) {
-      asks.add(new Ask(Action.EVACUATE, List.of(), 0));
+      asks.add(new Ask(asked.getBack() ? Action.RETURN : Action.EVACUATE, List.of(), 0));
       return asks;
     }
     List<String> hosts = new ArrayList<>(asked.getHostsList());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -129,6 +130,8 @@ final class Meddler {
     Command.Builder command = Command.newBuilder().setSurvey(swapped);
     if (idle && random.nextBoolean()) {
       command.getEvacuateBuilder().setInventory(swapped);
+    } else if (ledger != null && !WayBack.hasBegun(ledger.fleet().all()) && random.nextBoolean()) {
+      command.getEvacuateBuilder().setBack(true);
     }
     if (!insist(command)) {
       files.swapHalls();

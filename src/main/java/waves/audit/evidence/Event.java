@@ -231,6 +231,8 @@ public sealed interface Event {
     DEADLINE,
     /** From now on, empty the first of the named halls into the second. */
     HALLS,
+    /** Swap the halls, unless the last change was such a swap, and move back the VMs that left. */
+    RETURN,
     /** The inventory that came with {@link #HALLS} leaves out the named hosts. */
     LEAVE_OUT
   }

@@ -90,7 +90,7 @@ final class Details {
   }
 
   private static String evacuate(Evacuate asked) {
-    return "evacuate"
+    return (asked.getBack() ? "return" : "evacuate")
         + only(asked.hasStartEpochMs(), " --start " + time(asked.getStartEpochMs()))
         + only(asked.getAllowStaging(), " --allow-staging")
         + only(asked.getLikeCount() > 0, " --like PLAN")

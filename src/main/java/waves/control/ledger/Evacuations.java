@@ -27,6 +27,9 @@ final class Evacuations {
   }
 
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
+    if (request.getBack()) {
+      return goBack(request);
+    }
     Stocktaking stock = intake == null ? null : new Stocktaking(ledger, intake);
     Fleet next = stock == null ? ledger.fleet() : stock.next();
     Set<String> scope = scope(next, request);
@@ -61,6 +64,65 @@ final class Evacuations {
       }
     });
     return reply;
+  }
+
+  /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
+  private Reply.Builder goBack(Evacuate request) throws Refusal {
+    boolean begins = !WayBack.hasBegun(ledger.fleet().all());
+    boolean idle = ledger.fleet().vmsLeft() == 0;
+    boolean adds = begins || returning().stream().anyMatch(Evacuations::isLeftBehind);
+    Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
+    if (begins) {
+      swapHalls();
+    } else if (start != null && !adds) {
+      requireStartsAbout(start);
+    }
+    Reply.Builder reply = requests.send(returning());
+    Evacuation site = ledger.fleet().site().evacuation();
+    ledger.setClock(ledger.clock().afterEvacuate(site, start, adds, idle, epochMs));
+    ledger.changeSettings(settings ->
+        settings.setStagingAll(request.getAllowStaging() || (settings.getStagingAll() && !begins)));
+    List<String> displaced =
+        returning().stream()
+            .filter(vm -> vm.due() && !isOpen(vm.state().getOriginalHost()))
+            .map(Tracked::name)
+            .toList();
+    return displaced.isEmpty()
+        ? reply
+        : reply.setMessage(
+            "%,d of them, such as %s, will get another host, since their own is gone, off or cordoned"
+                .formatted(displaced.size(), displaced.getFirst()));
+  }
+
+  private void swapHalls() throws Refusal {
+    Fleet out = ledger.fleet();
+    WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings());
+    var stock = new Stocktaking(ledger, new Intake(way.inventory()));
+    if (way.moving().isEmpty()) {
+      throw new Refusal(
+          "no VM that began in %s runs in %s, but for any that are excluded"
+              .formatted(out.inventory().getFromHall(), out.inventory().getToHall()));
+    }
+    stock.apply(hosts, epochMs);
+    Fleet back = ledger.fleet();
+    way.hosts()
+        .forEach((vm, host) -> {
+          if (back.find(vm) != null) {
+            back.update(vm, state -> state.setOriginalHost(host));
+          }
+        });
+  }
+
+  private List<Tracked> returning() {
+    return ledger.fleet().all().stream().filter(vm -> vm.state().hasOriginalHost()).toList();
+  }
+
+  private static boolean isLeftBehind(Tracked vm) {
+    return vm.present() && !vm.state().getExcluded() && vm.state().getCancelled();
+  }
+
+  private boolean isOpen(String host) {
+    return ledger.fleet().findHost(host) != null && ledger.controls().takesVms(host);
   }
 
   /** Replaces the plan that the evacuation follows, if one is given. */

@@ -246,8 +246,9 @@ public final class Fleet {
     if (hall.equals(tracked.host().hall())) {
       return null;
     }
-    var goal =
-        new Goal(hall, retreating ? tracked.cameFrom() : state.getHome(), state.getPriority());
+    boolean returning = state.hasOriginalHost() && hall.equals(inventory.getToHall());
+    String home = returning ? state.getOriginalHost() : state.getHome();
+    var goal = new Goal(hall, retreating ? tracked.cameFrom() : home, state.getPriority());
     return state.hasPublished() && !retreating && hall.equals(inventory.getToHall())
         ? goal.like(state.getPublished().getHost(), state.getPublished().getSwitchS())
         : goal;

@@ -109,7 +109,12 @@ final class HostRecords {
         }
         setPresence(guest.getVm(), host.name(), true);
         if (ledger.format().atLeast(Format.V2)) {
-          fleet.update(guest.getVm(), state -> state.setSeen(true).clearMissing());
+          // Only wrong files ever had a VM that was never seen anywhere else.
+          String home =
+              fleet.get(guest.getVm()).state().getMissing()
+                  ? host.name()
+                  : fleet.get(guest.getVm()).state().getHome();
+          fleet.update(guest.getVm(), state -> state.setSeen(true).clearMissing().setHome(home));
         }
         requestIfLeaving(fleet.get(guest.getVm()));
       }

@@ -17,7 +17,7 @@ public final class Intake {
   final Fleet fleet;
   private @Nullable Comparison comparison;
 
-  private Intake(Inventory inventory) {
+  Intake(Inventory inventory) {
     fleet = Fleet.asListed(inventory);
   }
 

@@ -23,8 +23,12 @@ final class Requests {
   /** Asks for every VM on these hosts, with its group. */
   Reply.Builder empty(Set<String> scope) {
     Fleet fleet = ledger.fleet();
-    List<Tracked> leaving =
-        fleet.all().stream().filter(vm -> scope.contains(vm.host().name())).toList();
+    return send(fleet.all().stream().filter(vm -> scope.contains(vm.host().name())).toList());
+  }
+
+  /** Asks for these VMs to leave the hall, with their groups. */
+  Reply.Builder send(List<Tracked> leaving) {
+    Fleet fleet = ledger.fleet();
     List<Tracked> named = withMates(leaving).stream().filter(vm -> !excluded(vm)).toList();
     request(named, fleet.site().evacuation().to(), 0);
     return Reply.newBuilder()

@@ -5,6 +5,7 @@ import java.util.List;
 import waves.control.proto.Attempt;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmState;
+import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Vm;
 import waves.site.VmRules;
@@ -256,6 +257,14 @@ final class Stocktaking {
     return ledger.format().atLeast(Format.V2) && known.present() && known.seen();
   }
 
+  /** Whether the files now put in the other hall a VM that was seen in the hall being emptied. */
+  private boolean hasLeftCold(Tracked known, Vm vm) {
+    return ledger.format().atLeast(Format.V2)
+        && known.seen()
+        && next.findHost(vm.host()) instanceof Host host
+        && host.hall().equals(next.inventory().getToHall());
+  }
+
   private VmState.Builder carry(Tracked known, Vm vm) {
     VmState.Builder state = known.state().toBuilder();
     boolean corrected =
@@ -264,13 +273,19 @@ final class Stocktaking {
                 && !vm.host().equals(known.listed().host()))
             || isMisplaced(known, vm);
     if (corrected || needsAHost(known, vm)) {
-      state.setHost(vm.host()).setHome(vm.host()).clearGone().clearMissing().clearSeen();
+      state
+          .setHost(vm.host())
+          .setHome(hasLeftCold(known, vm) ? state.getHome() : vm.host())
+          .clearGone()
+          .clearMissing()
+          .clearSeen();
     }
     if (opensRecord()) {
       state
           .setTriedEarlier(wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
           .clearLeftHost()
+          .clearOriginalHost()
           .clearPublished()
           .clearPriority()
           .clearAttempts()

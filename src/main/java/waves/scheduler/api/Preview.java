@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EvacuationClock;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Evacuate;
 import waves.control.proto.PublishedMove;
 import waves.planner.Assessment;
@@ -95,6 +96,18 @@ public final class Preview {
   public @Nullable Fit fitOfNewWork(Evacuate request) {
     Backlog backlog = newWork(request);
     return backlog == null ? null : Fit.of(backlog, measured, links, pastMoves);
+  }
+
+  /** The verdict on a way back. The files must be its inventory. */
+  public Fit fitOfWayBack(WayBack way, Evacuate request) {
+    Map<String, Goal> goals = new LinkedHashMap<>();
+    way.hosts()
+        .forEach((vm, host) -> {
+          if (way.moving().contains(vm)) {
+            goals.put(vm, new Goal(site.evacuation().to(), host, 0));
+          }
+        });
+    return Fit.of(backlog(goals, request), measured, links, pastMoves);
   }
 
   private @Nullable Backlog newWork(Evacuate request) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.SetSchedule;
@@ -85,11 +86,17 @@ final class CommandReader {
         > MOST_BYTES_BESIDE_INVENTORY) {
       throw new BadInput("A command may have 4 MiB beside its inventory. Split it up.");
     }
+    Evacuate evacuate = command.getEvacuate();
     Cancel cancel = command.getCancel();
     SetSchedule schedule = command.getSetSchedule();
     SetVmLimits limits = command.getSetVmLimits();
     if (cancel.getEverything() && cancel.getVmsCount() + cancel.getGroupsCount() > 0) {
       throw new BadInput("Cancel vms and groups, or else everything.");
+    } else if (evacuate.getBack()
+        && (evacuate.hasInventory()
+            || evacuate.getRacksCount() + evacuate.getHostsCount() + evacuate.getLikeCount() > 0)) {
+      throw new BadInput(
+          "The way back takes no inventory, racks, hosts or plan. Survey new files first.");
     } else if (command.hasSetSchedule() && schedule.getAllFields().isEmpty()) {
       throw new BadInput("Give start_epoch_ms, deadline_epoch_ms or both.");
     } else if (command.hasSetVmLimits() && !limits.hasMaxDowntimeS() && !limits.hasMaxThrottle()) {

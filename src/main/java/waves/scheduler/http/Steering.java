@@ -1,16 +1,23 @@
 package waves.scheduler.http;
 
+import com.google.common.collect.Maps;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import waves.control.Veto;
 import waves.control.ledger.Inventories;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
 import waves.planner.Fit;
+import waves.report.Notice;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Preview;
 import waves.scheduler.view.StatusSnapshot;
@@ -89,6 +96,8 @@ final class Steering {
       if (site == null
           || snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
         return Veto.NONE;
+      } else if (asked.getBack()) {
+        return misfitOfWayBack(snapshot, asked);
       }
       Fit plan =
           new Preview(site, snapshot.status(), snapshot.vms(), leader.measurements())
@@ -97,6 +106,41 @@ final class Steering {
     } catch (BadInput unknownPlace) {
       return new Veto(String.valueOf(unknownPlace.getMessage()), false);
     }
+  }
+
+  /**
+   * Racks that were called safe may be without power, and their VMs would then go to other hosts.
+   */
+  private Veto misfitOfWayBack(StatusSnapshot snapshot, Evacuate asked) {
+    WayBack way = snapshot.wayBack();
+    if (way == null || way.moving().isEmpty()) {
+      return Veto.NONE;
+    }
+    Set<String> wanted =
+        new HashSet<>(Maps.filterKeys(way.hosts(), way.moving()::contains).values());
+    List<String> silent =
+        snapshot.hosts().stream()
+            .filter(host ->
+                wanted.contains(host.host())
+                    && !host.connected()
+                    && !host.cordoned()
+                    && host.state() != HostStatus.State.OFF)
+            .map(HostStatus::host)
+            .toList();
+    if (!silent.isEmpty()) {
+      return new Veto(
+          "original hosts do not answer: %s. Power them on, cordon them, or set \"anyway\", which sends their VMs elsewhere while they are silent. Either way, use a new id"
+              .formatted(Notice.names(silent)),
+          true);
+    }
+    Fit plan =
+        new Preview(
+                Inventories.decode(way.inventory()),
+                snapshot.status(),
+                snapshot.vms(),
+                leader.measurements())
+            .fitOfWayBack(way, asked);
+    return plan.fits() ? Veto.NONE : new Veto(words(plan), true);
   }
 
   private static String words(Fit plan) {

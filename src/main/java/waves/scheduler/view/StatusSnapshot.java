@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Inventories;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;
 import waves.planner.Outlook;
@@ -65,6 +67,16 @@ public final class StatusSnapshot {
   /** The latest inventory as it was given, or null before the first. */
   public @Nullable Site site() {
     return facts.site();
+  }
+
+  /** What a way back would do, or null if none could begin now. */
+  public @Nullable WayBack wayBack() {
+    Site site = facts.site();
+    return site == null
+            || facts.vms().stream().anyMatch(Tracked::due)
+            || WayBack.hasBegun(facts.vms())
+        ? null
+        : WayBack.of(Inventories.encode(site), facts.vms(), facts.settings());
   }
 
   public List<HostStatus> hosts() {

@@ -177,6 +177,10 @@ final class RandomEntries {
 
   private void evacuate(Command.Builder command) {
     var evacuate = command.getEvacuateBuilder();
+    if (ledger.hasInventory() && oneIn(6)) {
+      evacuate.setBack(true);
+      return;
+    }
     if (oneIn(2)) {
       evacuate.setInventory(inventory());
     }

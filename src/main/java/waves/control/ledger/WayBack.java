@@ -1,0 +1,81 @@
+package waves.control.ledger;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import waves.control.proto.Inventory;
+import waves.control.proto.Settings;
+import waves.control.proto.VmSpec;
+import waves.control.proto.VmState;
+
+/**
+ * The evacuation that undoes the present one.
+ *
+ * @param inventory the same, with the halls swapped
+ * @param hosts by VM that is to return, the host that it began on. It is empty for one that only
+ *     goes with its group
+ * @param moving those of them that run in the other hall and are not excluded
+ */
+public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String> moving) {
+  /**
+   * A VM that began in the other hall, or was first booted there, stays unless its group returns.
+   */
+  public static WayBack of(Inventory out, Collection<Tracked> vms, Settings settings) {
+    Map<String, String> halls = new HashMap<>();
+    out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
+    Map<String, String> hosts = new LinkedHashMap<>();
+    Set<String> groups = new HashSet<>();
+    for (Tracked vm : vms) {
+      VmState state = vm.state();
+      String began = halls.get(state.getHome());
+      // Later files may have dropped the hosts that were emptied.
+      boolean left =
+          began == null
+              ? state.getGoalHall().equals(out.getToHall())
+              : began.equals(out.getFromHall());
+      if (left) {
+        hosts.put(vm.name(), state.getHome());
+        groups.add(vm.group());
+      }
+    }
+    groups.remove("");
+    Set<String> moving = new HashSet<>();
+    for (Tracked vm : vms) {
+      if (groups.contains(vm.group())) {
+        hosts.putIfAbsent(vm.name(), "");
+      }
+      if (hosts.containsKey(vm.name())
+          && vm.present()
+          && !vm.state().getExcluded()
+          && vm.host().hall().equals(out.getToHall())) {
+        moving.add(vm.name());
+      }
+    }
+    return new WayBack(swapped(out, EvacuationClock.of(settings)), hosts, moving);
+  }
+
+  /** Whether the present evacuation is a way back. */
+  public static boolean hasBegun(Collection<Tracked> vms) {
+    return vms.stream().anyMatch(vm -> vm.state().hasOriginalHost());
+  }
+
+  /** Clock times were for the way out. The way back gets as long as that had. */
+  private static Inventory swapped(Inventory out, EvacuationClock clock) {
+    Inventory.Builder back =
+        out.toBuilder().setFromHall(out.getToHall()).setToHall(out.getFromHall());
+    if (out.hasByEpochMs()) {
+      long beganMs = Math.max(clock.acknowledgedEpochMs(), clock.startEpochMs());
+      back.setWithinS(Math.max(1, Math.abs(out.getByEpochMs() - beganMs) / 1e3));
+    }
+    for (int place = 0; place < out.getVmsCount(); place++) {
+      VmSpec vm = out.getVms(place);
+      if (vm.getNotBefore().hasAtEpochMs() || vm.getNotAfter().hasAtEpochMs()) {
+        back.setVms(place, vm.toBuilder().clearNotBefore().clearNotAfter());
+      }
+    }
+    return back.build();
+  }
+}
