@@ -40,6 +40,8 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     destination = attempt.getDestination();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
+    // Until the first poll, which a quarter of a small guest could be sent before.
+    stream.expect(attempt.getMemoryBytes());
   }
 
   void lease(List<Lane> lanes, double untilS) {

@@ -13,8 +13,13 @@ public final class CompressionStage {
   private static final int LEAST_BATCH_BYTES = 128 << 10;
   private static final int MOST_BATCH_BYTES = 2 << 20;
 
-  /** However large the scale, the largest batch is many times a zstd frame's own overhead. */
-  private static final int MOST_DIVISOR = 128;
+  /**
+   * A batch has costs of its own, in bytes and in waking threads, that no scale makes smaller. So
+   * it may stand for this many times as much memory, and has at least half a kilobyte.
+   */
+  private static final int MOST_COARSENESS = 4;
+
+  private static final int MOST_DIVISOR = 256;
 
   private static final int BATCHES_A_SAMPLE = 2;
 
@@ -35,7 +40,7 @@ public final class CompressionStage {
   /** One real byte stands for {@code scale} modelled ones. */
   public CompressionStage(int scale) {
     this.scale = scale;
-    divisor = Math.min(scale, MOST_DIVISOR);
+    divisor = Math.clamp(scale / MOST_COARSENESS, 1, MOST_DIVISOR);
     // Enough for a batch that zstd makes larger, and its header.
     buffers = new Buffers(mostBatchBytes() + mostBatchBytes() / 128 + 512);
   }

@@ -25,10 +25,13 @@ final class Intake {
   private static final int BULK_BYTES = 192 << 10;
   private static final double BULK_SHARE_OF_REST = 0.25;
 
-  /** A batch is the least of these two, within the stage's limits. */
+  /** A batch is the least of these three, within the stage's limits. */
   private static final double BATCH_S = 0.1;
 
   private static final double BATCH_SHARE_OF_REST = 1.0 / 16;
+
+  /** The lanes idle until the first batch is done, so the first are small. */
+  private static final double BATCH_SHARE_OF_READ = 1.0 / 8;
 
   /** The lanes are kept supplied for this many times as long as a batch takes. */
   private static final double DELAYS_AHEAD = 1.5;
@@ -225,8 +228,8 @@ final class Intake {
   }
 
   private int batchBytes() {
-    double bytes =
-        Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_S * bytesPerS / chooser.packed());
+    double bytes = Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_SHARE_OF_READ * readBytes);
+    bytes = Math.min(bytes, BATCH_S * bytesPerS / chooser.packed());
     return (int) Math.clamp(bytes, stage.leastBatchBytes(), stage.mostBatchBytes());
   }
 

@@ -50,12 +50,12 @@ final class ModelledCodecs implements Supplier<Codec> {
     private final Codec real = new ZstdCodec();
     private long lateNanos;
 
-    /** The world knows one share and one speed for a guest, whatever the effort. */
+    /** The world knows one share and one speed for a guest, so the cheapest effort serves. */
     @Override
     public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
       long beganNanos = System.nanoTime();
       int bytes = from.remaining();
-      real.compress(from, to, Effort.USUAL);
+      real.compress(from, to, Effort.QUICK);
       hold(beganNanos, bytes / realBytesPerS());
     }
 

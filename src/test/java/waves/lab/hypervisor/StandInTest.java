@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.compression.CompressionStage;
-import waves.agent.compression.ZstdCodec;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.audit.evidence.Event;
@@ -130,7 +129,7 @@ class StandInTest extends HypervisorContract {
     var stage = new CompressionStage(scale);
     var stream = ByteBuffer.allocate(2 * stage.sampleBytes());
     new Outgoing(Paging.of(4L << 30, scale), 0, 0, 0).fill(stream, packed, 0);
-    assertThat(stage.sample(stream.array(), ZstdCodec::new).packed())
+    assertThat(stage.sample(stream.array(), new ModelledCodecs(() -> 1e12)).packed())
         .isCloseTo(packed, withinPercentage(2));
   }
 
