@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import waves.planner.Job.PlannedMove;
 import waves.planner.graph.Arrangement;
@@ -22,6 +24,9 @@ final class Ordering {
 
   /** A job is planned to end this share of its window before that closes. */
   private static final double WINDOW_IN_HAND = 0.3;
+
+  /** A published order holds until it adds this share of the room in chatter, as a mean. */
+  private static final double MOST_EXTRA_CHATTER = 0.05;
 
   private static final Comparator<Job> MOST_URGENT_FIRST =
       Comparator.<Job, Boolean>comparing(job -> !job.split)
@@ -62,13 +67,23 @@ final class Ordering {
       order.get(i).cluster = clusters.count() + i;
     }
     List<Job> arranged = new ArrayList<>();
-    for (int node : Arrangement.of(graph)) {
+    int[] best = Arrangement.of(graph);
+    for (int node : best) {
       Job job = free.get(node);
       job.cluster = clusters.of(node);
       arranged.add(job);
     }
-    order.addAll(asPublished(arranged));
+    List<Job> published = asPublished(arranged);
+    double mostExtra = MOST_EXTRA_CHATTER * roomBytesPerS * bytes;
+    boolean holds = cost(graph, free, published) - Arrangement.cost(graph, best) <= mostExtra;
+    order.addAll(holds ? published : arranged);
     return withEnds(withinWindows(withEnds(order, roomBytesPerS), roomBytesPerS), roomBytesPerS);
+  }
+
+  private static double cost(Graph graph, List<Job> byNode, List<Job> order) {
+    Map<Job, Integer> nodes = new HashMap<>();
+    byNode.forEach(job -> nodes.put(job, nodes.size()));
+    return Arrangement.cost(graph, order.stream().map(nodes::get).mapToInt(node -> node).toArray());
   }
 
   private static List<Job> withEnds(List<Job> order, double roomBytesPerS) {

@@ -43,7 +43,7 @@ final class Halls {
     scale = setup.scale();
     network = new Network(scene, setup.roundTripS());
     links = new Links(scene);
-    switches = new VirtualSwitches<>(scene.world, SimulatedSwitch::key);
+    switches = VirtualSwitches.keyed(scene.world);
     schedule = new Schedule(scene, scheduleCsv);
     scene
         .world

@@ -1,15 +1,10 @@
 package waves.simulation;
 
-import static waves.world.VirtualSwitches.ONE_IN;
-import static waves.world.VirtualSwitches.PACKET_BYTES;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import waves.control.flows.FlowKey;
 import waves.control.flows.FlowSamples;
 import waves.control.host.HostAgent;
-import waves.site.Addresses;
 import waves.world.Defects;
 import waves.world.VirtualSwitches;
 
@@ -29,14 +24,6 @@ final class SimulatedSwitch {
   SimulatedSwitch(Halls halls, Node node) {
     this.halls = halls;
     this.node = node;
-  }
-
-  static FlowKey key(VirtualSwitches.Card from, VirtualSwitches.Card to) {
-    return new FlowKey(
-        Addresses.key(from.mac),
-        Addresses.key(from.ipv4),
-        Addresses.key(to.mac),
-        Addresses.key(to.ipv4));
   }
 
   /** These are the guests that run here from now on. */
@@ -81,8 +68,7 @@ final class SimulatedSwitch {
           guests,
           sinceS,
           halls.scene.samplingRandom,
-          (key, count) ->
-              drawn.add(new FlowSamples(key, count, (double) count * ONE_IN * PACKET_BYTES)));
+          (key, count) -> drawn.add(VirtualSwitches.samples(key, count)));
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import waves.control.flows.FlowKey;
+import waves.control.flows.FlowSamples;
 import waves.site.Addresses;
 import waves.site.Flow;
 import waves.site.Vm;
@@ -71,6 +73,22 @@ public final class VirtualSwitches<P> {
         streamsByVm.put(flow.to(), new Stream<>(flow.from(), samplesPerS, made));
       }
     }
+  }
+
+  /** With each packet as an agent's collector would read it. */
+  public static VirtualSwitches<FlowKey> keyed(World world) {
+    return new VirtualSwitches<>(
+        world,
+        (from, to) ->
+            new FlowKey(
+                Addresses.key(from.mac),
+                Addresses.key(from.ipv4),
+                Addresses.key(to.mac),
+                Addresses.key(to.ipv4)));
+  }
+
+  public static FlowSamples samples(FlowKey key, long count) {
+    return new FlowSamples(key, count, (double) count * ONE_IN * PACKET_BYTES);
   }
 
   /** The MAC address that a guest's hypervisor reports. */

@@ -99,6 +99,27 @@ class ConstraintsTest {
     }
   }
 
+  @Test
+  void aPublishedOrderHoldsUntilItsChatterTurnsOutHeavy() {
+    hall.host("b0", 4096, 1024, 25);
+    List<String> published = List.of("x1", "y1", "x2", "y2");
+    published.forEach(name -> hall.add(name, "a0", 8, ""));
+    hall.talk("x1", "x2", 100);
+    assertThat(orderLike(published)).isEqualTo(published);
+    hall.talk("x1", "x2", 20_000);
+    List<String> order = orderLike(published);
+    assertThat(Math.abs(order.indexOf("x1") - order.indexOf("x2"))).isOne();
+  }
+
+  private List<String> orderLike(List<String> published) {
+    Backlog backlog = Backlog.of(hall.site(), 0);
+    Map<String, Goal> goals = new LinkedHashMap<>(backlog.goals());
+    goals.replaceAll((vm, goal) -> goal.like("b0", 1 + published.indexOf(vm)));
+    return Planner.plan(backlog.withGoals(goals), Map.of(), Map.of()).units().stream()
+        .map(Unit::name)
+        .toList();
+  }
+
   private static VmRules needs(String... labels) {
     return VmRules.NONE.withPlacement(List.of(labels), false, "");
   }

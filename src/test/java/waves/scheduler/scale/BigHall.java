@@ -11,6 +11,9 @@ import waves.world.generate.Recipe;
 
 /** A plain generated hall, with spare destinations added until there is a host for 9 VMs. */
 record BigHall(int vms, int shrink) {
+  /** Whether hosts give flow samples: off, on, or blind, which also leaves out the traffic data. */
+  static final String FLOWS = System.getenv().getOrDefault("FLOWS", "on");
+
   private static final int VMS_A_HOST = 9;
   private static final int HOSTS_A_RACK = 4;
 
@@ -31,6 +34,11 @@ record BigHall(int vms, int shrink) {
     }
     return world.withSite(
         new Site(
-            site.links(), site.limits(), site.evacuation(), hosts, site.vms(), site.traffic()));
+            site.links(),
+            site.limits(),
+            site.evacuation(),
+            hosts,
+            site.vms(),
+            FLOWS.equals("blind") ? List.of() : site.traffic()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -18,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import waves.control.flows.FlowKey;
+import waves.control.flows.FlowSamples;
 import waves.control.proto.Attempt;
 import waves.control.proto.ToAgent;
 import waves.net.ClusterFile;
@@ -30,6 +34,7 @@ import waves.site.Host;
 import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.Steps;
+import waves.world.VirtualSwitches;
 import waves.world.World;
 
 /**
@@ -46,6 +51,8 @@ public final class Crowd implements AutoCloseable {
   private final Semaphore dialling = new Semaphore(MOST_DIALLING);
   private final long beganNanos = System.nanoTime();
   private final World world;
+  private final @Nullable VirtualSwitches<FlowKey> switches;
+  private final SplittableRandom random = new SplittableRandom(1);
   private final Consumer<String> out;
   private final List<Redialer> dialers = new ArrayList<>();
   private final Map<String, PaperHost> byName = new ConcurrentHashMap<>();
@@ -54,6 +61,7 @@ public final class Crowd implements AutoCloseable {
   private Crowd(World world, Consumer<String> out) {
     this.out = out;
     this.world = world;
+    switches = BigHall.FLOWS.equals("off") ? null : VirtualSwitches.keyed(world);
     loop.setRemoveOnCancelPolicy(true);
   }
 
@@ -133,6 +141,17 @@ public final class Crowd implements AutoCloseable {
 
   double nowS() {
     return (System.nanoTime() - beganNanos) / 1e9;
+  }
+
+  /** What a switch samples of its guests' packets in a span of time; null if switches give none. */
+  @Nullable List<FlowSamples> samples(Set<String> guests, double spanS) {
+    if (switches == null) {
+      return null;
+    }
+    List<FlowSamples> drawn = new ArrayList<>();
+    switches.draw(
+        guests, spanS, random, (key, count) -> drawn.add(VirtualSwitches.samples(key, count)));
+    return drawn;
   }
 
   Steps<GuestLoad> loads(String vm) {

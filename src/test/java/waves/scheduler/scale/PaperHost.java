@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
+import waves.control.flows.FlowSamples;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
@@ -23,7 +24,9 @@ import waves.net.Connection;
 import waves.net.Need;
 import waves.net.Redialer;
 import waves.simulation.FluidCopy;
+import waves.site.Addresses;
 import waves.site.Vm;
+import waves.world.VirtualSwitches;
 
 /**
  * The product's {@link HostAgent} on real connections, over a hypervisor and streams that are only
@@ -38,6 +41,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   private final List<Redialer> redialers = new CopyOnWriteArrayList<>();
   private @Nullable Future<?> alarm;
   private long term;
+  private double sampledToS = Double.NaN;
 
   PaperHost(Crowd crowd, String name, List<Vm> vms) {
     this.crowd = crowd;
@@ -48,6 +52,23 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   void start() {
     soon(agent::start);
+    soon(this::sampleFlows);
+  }
+
+  private void sampleFlows(double nowS) {
+    double spanS = Double.isNaN(sampledToS) ? 0 : nowS - sampledToS;
+    List<FlowSamples> samples = crowd.samples(guests.keySet(), spanS);
+    sampledToS = nowS;
+    if (samples != null) {
+      agent.flowsSampled(samples, spanS, 0, nowS);
+    }
+  }
+
+  private void wake(double nowS) {
+    if (agent.flowsDueAtS() <= nowS) {
+      sampleFlows(nowS);
+    }
+    agent.wake(nowS);
   }
 
   void dialsWith(Redialer redialer) {
@@ -106,7 +127,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     if (alarm != null) {
       alarm.cancel(false);
     }
-    alarm = Double.isFinite(atS) ? crowd.after(atS - crowd.nowS(), agent::wake) : null;
+    alarm = Double.isFinite(atS) ? crowd.after(atS - crowd.nowS(), this::wake) : null;
   }
 
   @Override
@@ -224,6 +245,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   private void house(String vm, long memoryBytes, double vcpus, GuestState state) {
     var guest = Guest.newBuilder().setVm(vm).setMemoryBytes(memoryBytes).setVcpus(vcpus);
+    guest.addAddresses(Addresses.key(VirtualSwitches.macOf(vm)));
     guests.put(vm, guest.setState(state).build());
   }
 
