@@ -1,5 +1,6 @@
 package waves.lab.cluster;
 
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,9 +88,16 @@ final class ControlPaths {
     return new Wiring(routes, agentsByAddress(layout), distance);
   }
 
+  /** Across machines, agents share their machine's address, and so cannot be told by it. */
   static Map<String, String> agentsByAddress(Layout layout) {
     Map<String, String> nodes = new LinkedHashMap<>();
-    layout.agents().forEach(agent -> nodes.put(agent.dialsFrom(), agent.node()));
+    Multimaps.index(layout.agents(), Layout.Agent::dialsFrom)
+        .asMap()
+        .forEach((address, agents) -> {
+          if (agents.size() == 1) {
+            nodes.put(address, agents.iterator().next().node());
+          }
+        });
     return nodes;
   }
 
