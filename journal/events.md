@@ -38,3 +38,13 @@ line after them has. With an index on each, a reader that lost its connection am
 Every seed of `bench/faults` now has a reader that goes from replica to replica. It must end with the hypervisors' hosts
 and with status's blocks and racks, and must see no admission into a safe rack. In the outside check's storm (seed 3: four
 freezes, four wiped disks, a rewind, kills and cuts) one `waves events --follow` lived through the night and passed all 56 cases.
+
+## The resume program
+
+The first idea was to hold the destination's report until the program had ended, so that the log would repeat it. But
+until that report a commit can be reverted, and the guest counts as stopped. Keeping the results in the agent alone loses
+a run when the agent dies. So the entry that records the resume also records that a run is owed. The listing reports the
+result, and a new incarnation is told what is still owed. A program thus runs at least once, and sometimes twice.
+
+It does not run at a source that resumes its guest after an abort or a revert, since the guest never ran elsewhere. Its
+start waits up to a second for other guests of the host that are stopped. That is a precaution, and its gain was not measured.

@@ -74,7 +74,14 @@ public final class Agent implements Closeable {
       var schedulers = new Schedulers(config, settings.credentials(), loop, awaited);
       try (var incarnation =
           new Incarnation(
-              config.host(), addresses, settings, streams, hypervisor, loop, schedulers)) {
+              config.host(),
+              addresses,
+              settings,
+              streams,
+              hypervisor,
+              loop,
+              schedulers,
+              config.onResume())) {
         lost.thenRun(incarnation::hypervisorLost);
         feedFlows(loop);
         end = incarnation.run();

@@ -25,7 +25,8 @@ public record AgentConfig(
     Map<String, Address> advertised,
     @Nullable InetAddress localAddress,
     int scale,
-    ProcessClock clock) {
+    ProcessClock clock,
+    @Nullable ResumeProgram onResume) {
   public static final String OTHER_LINKS = "*";
 
   /** Refuses what no source could use. */

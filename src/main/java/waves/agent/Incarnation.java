@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
@@ -40,6 +42,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     SUPERSEDED
   }
 
+  private final String host;
+  private final @Nullable ResumeProgram onResume;
   private final ProcessClock clock;
   private final Loop loop;
   private final Uplink schedulers;
@@ -61,7 +65,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       StreamServer streams,
       Hypervisor hypervisor,
       Loop loop,
-      Uplink schedulers) {
+      Uplink schedulers,
+      @Nullable ResumeProgram onResume) {
+    this.host = host;
+    this.onResume = onResume;
     this.clock = loop.clock();
     this.settings = settings;
     this.streams = streams;
@@ -156,6 +163,23 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void superseded() {
     superseded = true;
+  }
+
+  @Override
+  public boolean hasResumeProgram() {
+    return onResume != null;
+  }
+
+  @Override
+  public void runResumeProgram(String vm) {
+    ResumeProgram program = Objects.requireNonNull(onResume);
+    Thread.ofPlatform()
+        .name("resume-program")
+        .daemon()
+        .start(() -> {
+          String failure = program.run(vm, host);
+          loop.post((agent, nowS) -> agent.programEnded(vm, failure, nowS));
+        });
   }
 
   @Override

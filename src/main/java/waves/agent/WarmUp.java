@@ -98,7 +98,8 @@ final class WarmUp {
       DummyHypervisor hypervisor) {
     return Thread.startVirtualThread(() -> {
       try (var incarnation =
-          new Incarnation(host, Map.of(), settings, streams, hypervisor, loop, new Leader(loop))) {
+          new Incarnation(
+              host, Map.of(), settings, streams, hypervisor, loop, new Leader(loop), null)) {
         incarnation.run();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -13,11 +14,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
+import waves.agent.ResumeProgram;
 import waves.agent.sflow.Collector;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
 import waves.site.BadInput;
+import waves.site.Times;
 
 @Command(
     name = "agent",
@@ -72,6 +75,22 @@ final class AgentCommand implements Callable<Integer> {
       paramLabel = "ADDRESS:PORT",
       description = "Where to take sFlow from this host's virtual switch. Default: 127.0.0.1:6343.")
   @Nullable String sflow;
+
+  @Option(
+      names = "--on-resume",
+      paramLabel = "PROGRAM",
+      defaultValue = "${env:WAVES_ON_RESUME}",
+      description =
+          "Run PROGRAM VM HOST when a guest has resumed here after a move. It must be safe to"
+              + " repeat. Default: WAVES_ON_RESUME.")
+  @Nullable Path onResume;
+
+  @Option(
+      names = "--on-resume-timeout",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "When to kill that program. Default: ${DEFAULT-VALUE}.")
+  String onResumeTimeout;
 
   @Option(
       names = "--scale",
@@ -133,7 +152,12 @@ final class AgentCommand implements Callable<Integer> {
               advertised,
               localAddress,
               scale,
-              new ProcessClock(clock)));
+              new ProcessClock(clock),
+              onResume == null
+                  ? null
+                  : new ResumeProgram(
+                      onResume,
+                      Duration.ofMillis(Math.round(Times.seconds(onResumeTimeout) * 1000)))));
     } catch (IllegalArgumentException e) {
       throw new BadInput(String.valueOf(e.getMessage()));
     }

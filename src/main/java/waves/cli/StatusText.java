@@ -187,6 +187,15 @@ final class StatusText {
     section(out, "\nUNKNOWN", status.unknown(), vms.unknown(), StatusText::stuck, "unknown");
     section(out, "\nGONE", status.gone(), vms.gone(), StatusText::stuck, "gone");
     section(out, "\nBlocked", status.blocked(), vms.blocked(), StatusText::stuck, "blocked");
+    if (status.failedProgramCount() > 0) {
+      out.printf(
+          "%nRESUME PROGRAM FAILED (%,d), though the guests run%n", status.failedProgramCount());
+      status.failedPrograms().stream()
+          .limit(MOST_SHOWN)
+          .forEach(failed ->
+              out.printf("  %s on %s: %s%n", failed.vm(), failed.host(), failed.reason()));
+      out.println("    " + Status.FailedProgram.ADVICE);
+    }
     if (vms.coldMoves() > 0) {
       out.printf(
           "%nTo move cold (%,d): %s%n    For each one's reason, run: waves status --cold%n",

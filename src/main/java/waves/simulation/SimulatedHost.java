@@ -417,7 +417,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     node.after(Delays.COMMAND_S, work);
   }
 
-  private void tell(Consumer<HostAgent> event) {
+  void tell(Consumer<HostAgent> event) {
     tell(Delays.COMMAND_S, event);
   }
 

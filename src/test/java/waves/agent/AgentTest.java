@@ -157,7 +157,8 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
         advertised,
         null,
         1,
-        new ProcessClock(null));
+        new ProcessClock(null),
+        null);
   }
 
   private void welcome(long incarnation) {

@@ -14,6 +14,7 @@ final class Census {
 
   private final long incarnation;
   private final HostEffects effects;
+  private final ResumePrograms programs;
 
   private long finished;
   private long finishedWhenAsked;
@@ -26,7 +27,8 @@ final class Census {
   private long acknowledged;
   private double sendAtS;
 
-  Census(long incarnation, HostEffects effects, double nowS) {
+  Census(long incarnation, HostEffects effects, ResumePrograms programs, double nowS) {
+    this.programs = programs;
     this.incarnation = incarnation;
     this.effects = effects;
     dueAtS = nowS;
@@ -35,6 +37,11 @@ final class Census {
 
   void attemptFinished(double nowS) {
     finished++;
+    listSoon(nowS);
+  }
+
+  /** A listing that is being made will have the news anyway. */
+  void listSoon(double nowS) {
     if (!asking) {
       dueAtS = nowS;
     }
@@ -44,9 +51,7 @@ final class Census {
     acknowledged = grant.getListingSeq();
     if (grant.getRelist() != 0 && grant.getRelist() != relist) {
       relist = grant.getRelist();
-      if (!asking) {
-        dueAtS = nowS;
-      }
+      listSoon(nowS);
     }
   }
 
@@ -67,7 +72,8 @@ final class Census {
         || latest.getAnswered() != (guests != null)
         || latest.getFinished() != finishedWhenAsked
         || latest.getRelist() != relistWhenAsked
-        || !latest.getGuestsList().equals(known)) {
+        || !latest.getGuestsList().equals(known)
+        || !latest.getProgramsList().equals(programs.results())) {
       latest =
           Listing.newBuilder()
               .setIncarnation(incarnation)
@@ -76,6 +82,7 @@ final class Census {
               .setRelist(relistWhenAsked)
               .setAnswered(guests != null)
               .addAllGuests(known)
+              .addAllPrograms(programs.results())
               .build();
       sendAtS = nowS;
     }

@@ -17,6 +17,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
 import waves.control.proto.Order;
+import waves.control.proto.Outcome;
 import waves.control.proto.Progress;
 import waves.control.proto.Sample;
 import waves.control.proto.Sampled;
@@ -34,6 +35,7 @@ public final class HostAgent {
 
   private final HostEffects effects;
   private final Sides sides;
+  private final ResumePrograms programs;
   private final Map<String, String> samplers = new HashMap<>();
   private final FlowReporter flows = new FlowReporter();
   private Join join;
@@ -58,11 +60,13 @@ public final class HostAgent {
       HostEffects effects) {
     this.effects = effects;
     sides = new Sides(host, effects);
+    programs = new ResumePrograms(effects);
     join =
         Join.newBuilder()
             .setNonce(nonce)
             .putAllAddresses(addresses)
             .setAssumesMtu(assumesMtu)
+            .setHasResumeProgram(effects.hasResumeProgram())
             .build();
   }
 
@@ -141,7 +145,8 @@ public final class HostAgent {
           new Member(
               incarnation,
               new Reporter(incarnation, sides, effects),
-              new Census(incarnation, effects, nowS));
+              new Census(incarnation, effects, programs, nowS));
+      welcome.getProgramsOwedList().forEach(programs::owe);
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);
       }
@@ -258,6 +263,15 @@ public final class HostAgent {
     }
   }
 
+  /** {@code failure} is empty if the resume program succeeded. */
+  public void programEnded(String vm, String failure, double nowS) {
+    programs.ended(vm, failure);
+    if (member != null) {
+      member.census().listSoon(nowS);
+    }
+    advance(nowS);
+  }
+
   public void prepared(long attempt, double nowS) {
     if (sides.get(attempt) instanceof Destination destination) {
       answer(attempt, _ -> destination.prepared(), nowS);
@@ -339,6 +353,12 @@ public final class HostAgent {
       member.reporter().reportNow(nowS);
       if (side.step == Step.DONE) {
         member.census().attemptFinished(nowS);
+        if (side instanceof Destination
+            && (side.outcome == Outcome.COMMITTED || side.outcome == Outcome.LANDED)) {
+          programs.owe(side.attempt.getVm());
+        } else if (side.outcome == Outcome.LANDED) {
+          programs.forget(side.attempt.getVm());
+        }
       }
     }
   }
@@ -361,6 +381,7 @@ public final class HostAgent {
       for (Side side : sides.all()) {
         nextS = Math.min(nextS, side.wakeAtS());
       }
+      nextS = Math.min(nextS, programs.advance(sides, nowS));
     }
     if (nextS != wakeAtS) {
       wakeAtS = nextS;

@@ -30,6 +30,14 @@ public interface HostEffects {
   /** A grant breaks an invariant of the leases, and is treated as lost. */
   default void refusedGrant(String scheduler, String why) {}
 
+  /** Whether the operator has a program for guests that resume here after a move. */
+  default boolean hasResumeProgram() {
+    return false;
+  }
+
+  /** Answered by {@link HostAgent#programEnded}. It holds up no command. */
+  default void runResumeProgram(String vm) {}
+
   /** Answered by {@link HostAgent#listed}. */
   void list();
 

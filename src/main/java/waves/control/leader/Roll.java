@@ -140,6 +140,9 @@ final class Roll {
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
             .addAllAttempts(ledger.attempts().awaiting(session.host));
+    if (ledger.hasInventory()) {
+      welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));
+    }
     effects.send(session.host, ToAgent.newBuilder().setWelcome(welcome).build());
     announceTo(session);
   }

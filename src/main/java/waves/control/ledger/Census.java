@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import com.google.common.base.Ascii;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,11 +11,15 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
+import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
+import waves.control.proto.VmState;
 import waves.site.SiteCheck;
 
 /** Compares a hypervisor's listing with the ledger, where no move can explain a difference. */
 public final class Census {
+  private static final int MOST_FAILURE_CHARS = 600;
+
   private Census() {}
 
   /** The record that would bring the ledger into line, or null if none is needed or safe. */
@@ -45,7 +50,16 @@ public final class Census {
         record.addFound(guest);
       }
     }
-    if (record.getFoundCount() + record.getGoneCount() + record.getSeenCount() == 0) {
+    for (ProgramResult result : listing.getProgramsList()) {
+      if (isNews(ledger.fleet(), host, result)) {
+        record.addPrograms(result.toBuilder().setFailure(failure(result)));
+      }
+    }
+    if (record.getFoundCount()
+            + record.getGoneCount()
+            + record.getSeenCount()
+            + record.getProgramsCount()
+        == 0) {
       return null;
     }
     return record
@@ -62,6 +76,20 @@ public final class Census {
     return fleet.find(guest.getVm()) != null
         || (guest.getVm().length() <= SiteCheck.MOST_NAME_CHARS
             && fleet.all().size() + foundAlready < SiteCheck.MOST_VMS);
+  }
+
+  /** Whether the result is of a run that the host owes, and differs from the last. */
+  static boolean isNews(Fleet fleet, String host, ProgramResult result) {
+    if (!fleet.residents(host).contains(result.getVm())) {
+      return false;
+    }
+    VmState state = fleet.get(result.getVm()).state();
+    return state.getProgramOwed()
+        && (result.getFailure().isEmpty() || !failure(result).equals(state.getProgramFailure()));
+  }
+
+  static String failure(ProgramResult result) {
+    return Ascii.truncate(result.getFailure(), MOST_FAILURE_CHARS, "...");
   }
 
   /** Whether the listing was made after every move that the ledger has the host through with. */

@@ -60,6 +60,7 @@ public final class Fleet {
   private final Set<String> spanningHalls = new HashSet<>();
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
   private final Set<String> missing = new TreeSet<>();
+  private final Set<String> owingPrograms = new TreeSet<>();
   private final Set<String> returning = new TreeSet<>();
   private @Nullable ListMultimap<String, Host> racksToEmpty;
   private int vmsLeft;
@@ -210,6 +211,19 @@ public final class Fleet {
     return Collections.unmodifiableSet(returning);
   }
 
+  /** The host's VMs for which its resume program has yet to succeed. */
+  public List<String> programsOwed(String host) {
+    return residents(host).stream().filter(owingPrograms::contains).toList();
+  }
+
+  /** The VMs for which the resume program last failed, by name. */
+  public List<Tracked> programsFailed() {
+    return owingPrograms.stream()
+        .map(this::get)
+        .filter(vm -> !vm.state().getProgramFailure().isEmpty())
+        .toList();
+  }
+
   public int vmsLeft() {
     return vmsLeft;
   }
@@ -351,6 +365,9 @@ public final class Fleet {
   }
 
   private void count(Tracked tracked, int sign) {
+    if (tracked.present() && tracked.state().getProgramOwed()) {
+      list(owingPrograms, tracked, sign);
+    }
     if (tracked.missing()) {
       list(missing, tracked, sign);
     }

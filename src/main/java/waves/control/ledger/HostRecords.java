@@ -7,6 +7,7 @@ import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;
 import waves.control.proto.Joined;
 import waves.control.proto.Outcome;
+import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Settings;
 import waves.control.proto.VmSpec;
@@ -35,8 +36,12 @@ final class HostRecords {
           AgentState.newBuilder()
               .setNonce(joined.getJoin().getNonce())
               .setAssumesMtu(joined.getJoin().getAssumesMtu())
+              .setHasResumeProgram(joined.getJoin().getHasResumeProgram())
               .putAllAddresses(joined.getJoin().getAddressesMap());
       succeed(host, next, "the agent of " + host + " restarted");
+      if (!next.getHasResumeProgram() && ledger.hasInventory()) {
+        ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
+      }
     }
   }
 
@@ -94,6 +99,9 @@ final class HostRecords {
     if (!Census.isCurrent(ledger, host.name(), record.getIncarnation(), record.getFinished())) {
       return;
     }
+    record.getProgramsList().stream()
+        .filter(result -> Census.isNews(fleet, host.name(), result))
+        .forEach(this::noteProgram);
     for (String vm : record.getGoneList()) {
       if (fleet.residents(host.name()).contains(vm) && Census.isAtRest(ledger, vm, host.name())) {
         setPresence(vm, host.name(), false);
@@ -124,6 +132,21 @@ final class HostRecords {
     }
   }
 
+  private void noteProgram(ProgramResult result) {
+    if (result.getFailure().isEmpty()) {
+      excuseProgram(result.getVm());
+    } else {
+      ledger
+          .fleet()
+          .update(result.getVm(), state -> state.setProgramFailure(Census.failure(result)));
+      told.ofVm(Kind.PROGRAM_FAILED, result.getVm(), result.getFailure());
+    }
+  }
+
+  private void excuseProgram(String vm) {
+    ledger.fleet().update(vm, state -> state.clearProgramOwed().clearProgramFailure());
+  }
+
   private void discover(Guest guest, Host host) {
     Limits limits = ledger.fleet().site().limits();
     VmSpec spec =
@@ -142,7 +165,9 @@ final class HostRecords {
 
   private void setPresence(String vm, String host, boolean present) {
     Fleet fleet = ledger.fleet();
-    fleet.update(vm, state -> state.setHost(host).setGone(!present));
+    fleet.update(
+        vm,
+        state -> state.setHost(host).setGone(!present).clearProgramOwed().clearProgramFailure());
     String why = ledger.agent(host).getOff() ? " was declared off" : " does not run it";
     told.ofVm(present ? Kind.FOUND : Kind.GONE, vm, present ? "" : host + why);
     fleet.reviewFound(fleet.get(vm).group(), epochMs);

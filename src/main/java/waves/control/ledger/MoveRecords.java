@@ -209,6 +209,11 @@ final class MoveRecords {
         if (attempt.getOutcome() == Outcome.COMMITTED) {
           next.setOutcome(Outcome.LANDED);
           told.ofMove(Kind.RESUMED, attempt, "");
+          ledger
+              .fleet()
+              .update(
+                  attempt.getVm(),
+                  state -> state.setProgramOwed(agent.getHasResumeProgram()).clearProgramFailure());
         }
       }
       put(next);

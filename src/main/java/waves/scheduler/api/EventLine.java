@@ -41,6 +41,7 @@ public record EventLine(
     UNBLOCKED,
     RACK_SAFE,
     RACK_UNSAFE,
+    PROGRAM_FAILED,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,

@@ -24,6 +24,7 @@ import waves.site.Units;
  * @param coldMoves the VMs that cannot move live, whether or not they have been asked to
  * @param waiting why the queued VMs wait, the commonest reason first
  * @param stagingAll the operator has let every group of this evacuation be staged
+ * @param failedPrograms the first of the guests for which an agent's resume program failed
  * @param warnings what holds up the whole evacuation, each with the way out
  */
 public record Status(
@@ -60,6 +61,8 @@ public record Status(
     List<String> stagingGroups,
     boolean stagingAll,
     List<String> warnings,
+    int failedProgramCount,
+    List<FailedProgram> failedPrograms,
     Hosts hosts,
     Racks racks) {
   public static final int MOST_LISTED = 100;
@@ -190,6 +193,11 @@ public record Status(
    * @param vms how many
    */
   public record Guests(String host, int vms, List<String> names) {}
+
+  /** A guest that has moved and runs, though the resume program failed for it. */
+  public record FailedProgram(String vm, String host, String reason) {
+    public static final String ADVICE = "To run it again, restart that host's agent.";
+  }
 
   /** A guest that a host holds though the log does not have it there. It is not moved. */
   public record Stray(String guest, String host, String reason) {

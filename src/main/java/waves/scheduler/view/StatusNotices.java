@@ -25,6 +25,7 @@ final class StatusNotices {
     var attention = new StatusNotices();
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
+    attention.programs(status);
     attention.coldMoves(vms);
     attention.vms(
         vms.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
@@ -89,6 +90,16 @@ final class StatusNotices {
             Notice.names(some.stream().map(VmStatus::vm).toList()),
             "Not due to leave, so %s will not be empty.".formatted(status.fromHall()),
             some.getFirst().fix()));
+  }
+
+  private void programs(Status status) {
+    for (Status.FailedProgram failed : status.failedPrograms()) {
+      warn(
+          "resume program",
+          failed.vm(),
+          "On %s, %s. %s".formatted(failed.host(), failed.reason(), Status.FailedProgram.ADVICE),
+          null);
+    }
   }
 
   private void coldMoves(List<VmStatus> vms) {

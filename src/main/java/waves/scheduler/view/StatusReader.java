@@ -79,6 +79,7 @@ public final class StatusReader {
             rows(flights(_ -> true), vms),
             leaderFacts.hosts(),
             leaderFacts.unlisted(),
+            stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
             links(),
             view.slowHosts(),

@@ -41,6 +41,7 @@ public final class StatusSnapshot {
       VmRows rows,
       List<HostFacts> hosts,
       List<String> unlisted,
+      List<Tracked> programsFailed,
       PowerOff powerOff,
       List<Status.LinkStatus> links,
       Map<String, Double> slowHosts,
@@ -165,6 +166,13 @@ public final class StatusSnapshot {
         List.copyOf(settings.getStagingGroupsList()),
         settings.getStagingAll(),
         facts.outlook().warnings(),
+        facts.programsFailed().size(),
+        facts.programsFailed().stream()
+            .limit(Status.MOST_LISTED)
+            .map(vm ->
+                new Status.FailedProgram(
+                    vm.name(), vm.host().name(), vm.state().getProgramFailure()))
+            .toList(),
         hostSummary(tally),
         hosts.get().summary());
   }

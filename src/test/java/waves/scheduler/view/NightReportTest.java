@@ -22,7 +22,7 @@ class NightReportTest {
         "racks": {"reserved": []},
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
-        "stopped": [], "moving": [], "splits": [], "warnings": [],
+        "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
         "waiting": [{"vms": 1, "example": "wiki", "reason": "why", "routine": %s}]},
        "vms": [
         {"vm": "trial", "state": "MOVED", "hall": "a", "home": "a-1", "host": "a-1",
@@ -57,6 +57,7 @@ class NightReportTest {
           "links": [], "racks": {"reserved": []},
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
+          "failed_programs": [],
           "stopped": [], "moving": [], "splits": [], "warnings": [], "waiting": []},
          "vms": [
           {"vm": "committed", "state": "STOPPED", "hall": "b", "due_in": "b", "home": "a-1",

@@ -1,0 +1,99 @@
+package waves.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator's program for a guest that has resumed on this host. Its arguments are the VM and
+ * the host.
+ */
+public record ResumeProgram(Path program, Duration limit) {
+  private static final Logger LOG = LoggerFactory.getLogger(ResumeProgram.class);
+  private static final int MOST_BYTES_KEPT = 300;
+
+  /** A child that it has left behind may hold its standard error open for ever. */
+  private static final Duration LAST_WORDS_WITHIN = Duration.ofMillis(200);
+
+  /** Refuses what could never run. */
+  public ResumeProgram {
+    program = program.toAbsolutePath();
+    if (!Files.isRegularFile(program) || !Files.isExecutable(program)) {
+      throw new IllegalArgumentException(program + " is not a program that this user can run");
+    } else if (!limit.isPositive()) {
+      throw new IllegalArgumentException("the time limit of " + program + " must be above 0");
+    }
+  }
+
+  /** Waits for it, and returns why it failed, or an empty string. */
+  String run(String vm, String host) {
+    String failure;
+    try {
+      failure =
+          await(
+              new ProcessBuilder(program.toString(), vm, host)
+                  .redirectInput(Redirect.DISCARD.file())
+                  .redirectOutput(Redirect.DISCARD)
+                  .start());
+    } catch (IOException | InterruptedException e) {
+      failure = "could not be run: " + e.getMessage();
+    }
+    if (failure.isEmpty()) {
+      return "";
+    }
+    LOG.warn("the resume program failed vm={} cause=\"{}\"", vm, failure);
+    return program + " " + failure;
+  }
+
+  private String await(Process process) throws InterruptedException {
+    Queue<Byte> tail = EvictingQueue.create(MOST_BYTES_KEPT);
+    Thread reader = Thread.ofPlatform().daemon().start(() -> drain(process.getErrorStream(), tail));
+    boolean ended = process.waitFor(limit);
+    if (!ended) {
+      List<ProcessHandle> children = process.descendants().toList();
+      process.toHandle().destroyForcibly();
+      children.forEach(ProcessHandle::destroyForcibly);
+    } else if (process.exitValue() == 0) {
+      return "";
+    }
+    reader.join(LAST_WORDS_WITHIN);
+    String how =
+        ended
+            ? "ended with status " + process.exitValue()
+            : "was killed after " + limit.toMillis() / 1e3 + " s";
+    synchronized (tail) {
+      String words =
+          new String(Bytes.toArray(tail), UTF_8)
+              .lines()
+              .map(String::strip)
+              .filter(line -> !line.isEmpty())
+              .collect(Collectors.joining("; "));
+      return words.isEmpty() ? how : how + ": " + words;
+    }
+  }
+
+  private static void drain(InputStream errors, Queue<Byte> tail) {
+    byte[] buffer = new byte[8192];
+    try (errors) {
+      for (int read = errors.read(buffer); read >= 0; read = errors.read(buffer)) {
+        synchronized (tail) {
+          tail.addAll(Bytes.asList(buffer).subList(Math.max(0, read - MOST_BYTES_KEPT), read));
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("lost the resume program's output", e);
+    }
+  }
+}
