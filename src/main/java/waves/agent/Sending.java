@@ -1,10 +1,13 @@
 package waves.agent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Handshake;
@@ -27,6 +30,9 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
 
   /** Stands for a destination that was never heard, since the wire's figures are finite. */
   private static final double LONGEST_SILENCE_S = 1e6;
+
+  /** A stream closes while its guest is stopped, and its figures can wait. */
+  private static final long LOG_AFTER_MS = 300;
 
   private final OutgoingStream stream;
   private final int scale;
@@ -149,23 +155,24 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     super.close();
     stream.close();
     if (started) {
-      // Later, since the leader is waiting for what the loop does next.
-      host.loop()
-          .post((_, _) -> {
-            StreamStatus status = stream.status();
-            double usedShare = status.carriedBytes() / Math.max(1, status.leasedBytes());
-            LOG.info(
-                "closed {} lease_used_pct={} compressed_bytes={} left_bytes={}",
-                id,
-                Math.round(1000 * usedShare) / 10.0,
-                Math.round(status.compressed().inBytes()),
-                Math.round(status.compressed().outBytes()));
-          });
+      CompletableFuture.delayedExecutor(LOG_AFTER_MS, MILLISECONDS, Thread::startVirtualThread)
+          .execute(this::logUse);
     }
   }
 
   private IOException otherKind() {
     return new IOException(destination + " has another kind of hypervisor");
+  }
+
+  private void logUse() {
+    StreamStatus status = stream.status();
+    double usedShare = status.carriedBytes() / Math.max(1, status.leasedBytes());
+    LOG.info(
+        "closed {} lease_used_pct={} compressed_bytes={} left_bytes={}",
+        id,
+        Math.round(1000 * usedShare) / 10.0,
+        Math.round(status.compressed().inBytes()),
+        Math.round(status.compressed().outBytes()));
   }
 
   /** The lanes are read on the loop, so that no lease comes between them and the answer. */

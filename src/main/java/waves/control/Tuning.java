@@ -21,6 +21,9 @@ public record Tuning(long leastAllowanceBytes, double spareShare) {
    */
   public static final double MOST_BURST_S = 0.017;
 
+  /** A group of so many has its hosts to itself while it is stopped. */
+  public static final int LARGE_GROUP = 16;
+
   /** The allowance of a lane that is open and has no rate. It only keeps the connection. */
   public long idleAllowanceBytes() {
     return leastAllowanceBytes / 16;

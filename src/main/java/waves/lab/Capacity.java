@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import waves.control.Tuning;
 import waves.lab.cluster.LabPlan;
 import waves.lab.cluster.Layout;
 import waves.lab.qemu.Emulation;
@@ -29,6 +30,9 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
 
   /** To stop one more member of a group, copy the rest and resume it, with code that is cold. */
   private static final double MEMBER_CORE_S = 0.03;
+
+  /** The same in a large group, whose members share their hosts' messages and wake-ups. */
+  private static final double LARGE_MEMBER_CORE_S = 0.015;
 
   /** The share of a group's pause limit that this work may take. The commit needs the rest. */
   private static final double GROUP_PAUSE_SHARE = 0.5;
@@ -65,14 +69,14 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
     long schedulers = layout.schedulersHere().size();
     long standIns = (long) layout.hypervisorsHere().size() + layout.linksHere().size();
     double share = (double) agents / layout.agents().size();
-    return new Capacity(
-        share
-                * (realBytesPerS / REAL_BYTES_PER_CORE_S
-                    + framesPerS / FRAMES_PER_CORE_S
-                    + groupCores(plan.world().site()))
-            + agents * IDLE_AGENT_CORES
+    double streamCores =
+        share * (realBytesPerS / REAL_BYTES_PER_CORE_S + framesPerS / FRAMES_PER_CORE_S);
+    double otherCores =
+        agents * IDLE_AGENT_CORES
             + (plan.qemu() == null ? 0 : Emulation.cores(plan.world()))
-            + schedulers * SCHEDULER_CORES,
+            + schedulers * SCHEDULER_CORES;
+    return new Capacity(
+        peakCores(plan.world().site(), share, streamCores + otherCores),
         LAUNCHER_MIB
             + (plan.qemu() == null ? 0 : Emulation.memoryMib(plan.world()))
             + agents * AGENT_MIB
@@ -82,16 +86,28 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
         1000 + layout.agents().size() * (plan.relaysControl() ? 2 * schedulers + 1 : 3));
   }
 
-  /** What it takes to switch over the most demanding declared group within its pause limit. */
-  static double groupCores(Site site) {
-    double most = 0;
+  /**
+   * What it takes to switch over the most demanding declared group within its pause limit, beside
+   * the usual work. A large group's hosts put that work off meanwhile.
+   *
+   * @param share this machine's, of the hosts
+   */
+  static double peakCores(Site site, double share, double usualCores) {
+    double most = usualCores;
+    long sources = site.moving().stream().map(Vm::host).distinct().count();
     for (List<Vm> group :
         site.moving().stream()
             .filter(vm -> !vm.affinityGroup().isEmpty())
             .collect(groupingBy(Vm::affinityGroup))
             .values()) {
       double limitS = group.stream().mapToDouble(Vm::maxDowntimeS).min().orElseThrow();
-      most = Math.max(most, (group.size() - 1) * MEMBER_CORE_S / (GROUP_PAUSE_SHARE * limitS));
+      boolean large = group.size() >= Tuning.LARGE_GROUP;
+      double cleared = large ? (double) group.stream().map(Vm::host).distinct().count() : 0;
+      double coreS = (group.size() - 1) * (large ? LARGE_MEMBER_CORE_S : MEMBER_CORE_S);
+      most =
+          Math.max(
+              most,
+              share * coreS / (GROUP_PAUSE_SHARE * limitS) + usualCores * (1 - cleared / sources));
     }
     return most;
   }

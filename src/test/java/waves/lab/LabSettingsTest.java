@@ -52,7 +52,7 @@ class LabSettingsTest {
 
   @Test
   void aGroupNeedsCoresInStepWithItsSize() {
-    assertThat(Capacity.groupCores(site)).isLessThan(0.7);
+    assertThat(Capacity.peakCores(site, 1, 2)).isBetween(2.0, 2.7);
     List<Vm> forty =
         IntStream.range(0, 40)
             .mapToObj(i ->
@@ -60,7 +60,10 @@ class LabSettingsTest {
             .toList();
     var meshed =
         new Site(site.links(), site.limits(), site.evacuation(), site.hosts(), forty, List.of());
-    assertThat(Capacity.groupCores(meshed)).isBetween(7.0, 9.0);
+    assertThat(Capacity.peakCores(meshed, 1, 2))
+        .as("its hosts do no other work")
+        .isBetween(3.5, 4.0);
+    assertThat(Capacity.peakCores(meshed, 1, 6)).isEqualTo(6);
   }
 
   @Test

@@ -7,6 +7,9 @@ final class Cadence {
 
   private static final double PING_S = 0.05;
 
+  /** Frames on the stream's other lanes show that the destination answers, and put a ping off. */
+  private static final double MOST_PING_DELAY_S = 0.2;
+
   /**
    * How long the hypervisor gets to fill a frame before a short one goes. A held guest has only a
    * trickle to send, and each frame costs the same work. The final copy does not wait.
@@ -23,7 +26,9 @@ final class Cadence {
     int wantedBytes = lane.fullPayloadBytes();
     double notBeforeS = nowS;
     if (readyBytes == 0) {
-      notBeforeS = lastSentAtS + share * PING_S;
+      double quietSinceS =
+          Math.clamp(lane.stream.takenAtS(), lastSentAtS, lastSentAtS + MOST_PING_DELAY_S);
+      notBeforeS = quietSinceS + share * PING_S;
     } else if (lane.stream.ended()) {
       wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
     } else if (readyBytes < wantedBytes) {

@@ -48,7 +48,7 @@ public final class IncomingStream implements Closeable {
     this.onClose = onClose;
     this.settings = settings;
     reassembly = new Reassembly(settings.windowBytes(), settings.mostWindowBytes());
-    Thread.ofPlatform().daemon().name("stream-writer").start(() -> writeHypervisor(codecs));
+    StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
   }
 
   /** Tells the source, on every lane that it has or opens later, that the full state is here. */
@@ -69,9 +69,17 @@ public final class IncomingStream implements Closeable {
       closed = true;
     }
     onClose.run();
-    lanes.values().forEach(IncomingLane::close);
+    if (confirmed) {
+      Linger.DESTINATION.then(this::closeLanes);
+    } else {
+      closeLanes();
+    }
     reassembly.close();
     SecureSocket.closeQuietly(hypervisor);
+  }
+
+  private void closeLanes() {
+    lanes.values().forEach(IncomingLane::close);
   }
 
   /** Serves a connection from now on, in place of any earlier one that opened alike. */

@@ -214,6 +214,14 @@ final class Lane {
     wake();
   }
 
+  /** As {@link #close}, but a connection with nothing on its way is left open, and unused. */
+  void fallSilent() {
+    closed = true;
+    pacer.renew(Lease.NONE, stream.settings.nowS());
+    each(LaneConnection::closeUnlessAnswered);
+    changed.signalAll();
+  }
+
   /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */
   void awaitSilence() {
     each(LaneConnection::awaitSilence);

@@ -132,11 +132,19 @@ final class LaneConnection implements Pump.Client {
   }
 
   void close() {
-    closed = true;
-    channel.close();
-    unanswered.giveBack();
-    poke();
-    stream.wakeLanes();
+    if (!closed) {
+      closed = true;
+      channel.close();
+      unanswered.giveBack();
+      poke();
+      stream.wakeLanes();
+    }
+  }
+
+  void closeUnlessAnswered() {
+    if (!open || !unanswered.isEmpty()) {
+      close();
+    }
   }
 
   /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */
@@ -282,7 +290,7 @@ final class LaneConnection implements Pump.Client {
       int kind = ack.position() > 0 ? Frames.ACK : plain.get(plain.position());
       if (kind == Frames.CONFIRMED) {
         plain.get();
-        stream.listener.confirmed();
+        stream.confirmed();
       } else if (kind != Frames.ACK) {
         throw new ProtocolException("unknown reply " + kind);
       } else if (Frames.collect(plain, ack)) {

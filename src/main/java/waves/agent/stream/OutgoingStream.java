@@ -59,6 +59,7 @@ public final class OutgoingStream implements Closeable {
   private double takenAtS = Double.NEGATIVE_INFINITY;
   private volatile boolean hurried;
   private boolean ended;
+  private volatile boolean confirmed;
   private volatile boolean closed;
 
   /** Makes a stream with no lanes and no bytes yet. */
@@ -78,10 +79,7 @@ public final class OutgoingStream implements Closeable {
     if (closed) {
       SecureSocket.closeQuietly(channel);
     } else {
-      Thread.ofPlatform()
-          .daemon()
-          .name("stream-reader")
-          .start(() -> readHypervisor(channel, codecs));
+      StreamThreads.named("stream-reader").start(() -> readHypervisor(channel, codecs));
     }
   }
 
@@ -92,7 +90,7 @@ public final class OutgoingStream implements Closeable {
     try {
       lanes.forEach((route, lane) -> {
         if (!leases.containsKey(route)) {
-          lane.close();
+          close(lane);
           dropped.add(lane);
           owedUntilS = Math.max(owedUntilS, lane.pacer.owedUntilS());
           closedLanesGivenBytes += lane.pacer.givenBytes(settings.nowS());
@@ -110,6 +108,15 @@ public final class OutgoingStream implements Closeable {
       lock.unlock();
     }
     dropped.forEach(Lane::awaitSilence);
+  }
+
+  private void close(Lane lane) {
+    if (confirmed) {
+      lane.fallSilent();
+      Linger.SOURCE.then(() -> change(lane::close));
+    } else {
+      lane.close();
+    }
   }
 
   /** Until when the rates that its lanes have lost must not go to others. See {@link Pacer}. */
@@ -193,6 +200,11 @@ public final class OutgoingStream implements Closeable {
     if (channel != null) {
       SecureSocket.closeQuietly(channel);
     }
+  }
+
+  void confirmed() {
+    confirmed = true;
+    listener.confirmed();
   }
 
   int laneCount() {

@@ -55,7 +55,7 @@ final class Pump {
   private final TlsChannel.Scratch scratch = TlsChannel.Scratch.forFrames();
   private final List<Seat> seats = new CopyOnWriteArrayList<>();
   private final Consumer<SelectionKey> onReady = key -> ((Seat) key.attachment()).ready();
-  private final Thread thread = Thread.ofPlatform().daemon().name("pump").unstarted(this::run);
+  private final Thread thread = StreamThreads.named("pump").unstarted(this::run);
   private volatile boolean ticking;
   private boolean busy;
   private double tickedAtS = Double.NEGATIVE_INFINITY;

@@ -50,6 +50,9 @@ final class Strand {
 
   /** Its connection has ended, or could not be made. */
   void failed(IOException cause) {
+    if (lane.isClosed()) {
+      return;
+    }
     if (!cause.toString().equals(lastFailure)) {
       lastFailure = cause.toString();
       LOG.warn(
@@ -64,9 +67,7 @@ final class Strand {
 
   /** A handshake takes milliseconds of processor time, which a pump's other lanes cannot spare. */
   private void dialAt(double atS) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("lane-dialler")
+    StreamThreads.named("lane-dialler")
         .start(() -> {
           if (connection != null) {
             connection.awaitSilence();

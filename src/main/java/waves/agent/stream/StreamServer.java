@@ -97,7 +97,7 @@ public final class StreamServer implements Closeable {
         SocketChannel tcp = listener.accept();
         if (open.size() < MAX_CONNECTIONS) {
           open.add(tcp);
-          Thread.ofPlatform().daemon().name("lane-greeter").start(() -> greet(tcp));
+          StreamThreads.named("lane-greeter").start(() -> greet(tcp));
         } else {
           LOG.warn("refused a lane: {} are open", MAX_CONNECTIONS);
           tcp.close();

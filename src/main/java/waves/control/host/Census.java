@@ -10,6 +10,10 @@ import waves.control.proto.Listing;
 final class Census {
   private static final double LIST_EVERY_S = 20;
   private static final double SILENT_AFTER_S = 5;
+
+  /** By then the rest of a group runs too, and one listing does for all. */
+  private static final double AFTER_MOVE_S = 0.2;
+
   private static final double RESEND_S = 0.5;
 
   private final long incarnation;
@@ -43,7 +47,7 @@ final class Census {
   /** A listing that is being made will have the news anyway. */
   void listSoon(double nowS) {
     if (!asking) {
-      dueAtS = nowS;
+      dueAtS = Math.min(dueAtS, nowS + AFTER_MOVE_S);
     }
   }
 

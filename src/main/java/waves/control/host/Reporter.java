@@ -84,7 +84,7 @@ final class Reporter {
       mayPollAtS = nowS + Math.clamp(more * POLL_GAP_S_A_MOVE, 0, MOST_POLL_GAP_S);
       boolean awaited = false;
       for (Side side : sides.all()) {
-        awaited |= side instanceof Source source && source.poll(inForce);
+        awaited |= side instanceof Source source && source.poll(inForce, nowS);
       }
       reportAtS = Math.min(reportAtS, awaited ? nowS + POLL_WAIT_S : nowS);
     }

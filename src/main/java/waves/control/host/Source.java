@@ -125,12 +125,14 @@ final class Source extends Side {
   }
 
   /** Returns whether an answer is now awaited. */
-  boolean poll(Grant inForce) {
+  boolean poll(Grant inForce, double nowS) {
     boolean active = started || !lanes.isEmpty() || progress.getLanesCount() > 0;
     // A leader holds a lane's allowance until a poll that follows one of its own grants finds the
     // lane closed.
     boolean newLeader = progressGrant.getTerm() > 0 && progressGrant.getTerm() != inForce.getTerm();
-    if (streaming() && !polling && (active || newLeader || closedLanesUnasked)) {
+    // Nobody waits for figures of a final copy that is on time, and they would hold it up.
+    boolean justStopped = step == Step.STOPPED && nowS - stoppedAtS < Timing.REPORT_S;
+    if (streaming() && !polling && !justStopped && (active || newLeader || closedLanesUnasked)) {
       polling = true;
       polledGrant = inForce;
       effects.poll(attempt);

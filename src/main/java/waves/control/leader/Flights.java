@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.Notices;
 import waves.control.SchedulerEffects;
@@ -39,6 +40,7 @@ final class Flights {
   private final Roll roll;
   private final SchedulerEffects effects;
   private final StopGate gate;
+  private final RightOfWay rightOfWay;
   private final Map<Long, Flight> all = new LinkedHashMap<>();
   private final List<Flight> undecided = new ArrayList<>();
   private final Settle.Builder settling = Settle.newBuilder();
@@ -51,8 +53,10 @@ final class Flights {
       Leases leases,
       Roll roll,
       LogSpeed speed,
+      Set<Session> toGrant,
       SchedulerEffects effects) {
     gate = new StopGate(undecided, speed);
+    rightOfWay = new RightOfWay(undecided, toGrant);
     this.term = term;
     this.ledger = ledger;
     this.outbox = outbox;
@@ -63,6 +67,10 @@ final class Flights {
 
   StopGate gate() {
     return gate;
+  }
+
+  RightOfWay rightOfWay() {
+    return rightOfWay;
   }
 
   Collection<Flight> all() {
@@ -200,9 +208,10 @@ final class Flights {
               .setIncarnation(flight.receiver.incarnation);
       outbox.submit(Entry.newBuilder().setRevert(revert), (_, _) -> flight.switchover.applied());
     }
-    return flight.undecided() && (isNews(flight, before) || flight.reports.failed())
-        ? Urgency.STEER
-        : Urgency.NONE;
+    if (flight.undecided() && (isNews(flight, before) || flight.reports.failed())) {
+      return Urgency.STEER;
+    }
+    return rightOfWay.isHeldBy(flight) ? Urgency.FOLLOW_UP : Urgency.NONE;
   }
 
   /** The destination may have had the outcome from another replica, before this one applied it. */
@@ -215,11 +224,14 @@ final class Flights {
     if (flight.destinationSettling || (resumed && stopUnknown)) {
       return;
     }
-    flight.destinationSettling = true;
     double resumedAtS = nowS - part.getDoneForS();
     if (resumed && flight.switchover.committingSinceS() < Flight.NEVER) {
       gate.landed(flight, flight.switchover.committingSinceS(), resumedAtS, nowS);
     }
+    if (rightOfWay.isHeldBy(flight)) {
+      return; // A commit would hold up the other members' resumes. Its host will report again.
+    }
+    flight.destinationSettling = true;
     double pauseS = resumed ? flight.pause.lengthS(flight, part, nowS) : 0;
     settle.addAttempts(Cost.newBuilder().setAttempt(flight.attempt()).setPauseS(pauseS));
   }

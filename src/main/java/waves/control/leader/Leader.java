@@ -110,11 +110,11 @@ public final class Leader {
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     roll = new Roll(ledger, outbox, effects, toGrant);
     var speed = new LogSpeed();
-    flights = new Flights(term, ledger, outbox, leases, roll, speed, effects);
+    flights = new Flights(term, ledger, outbox, leases, roll, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
     gate = flights.gate();
-    rightOfWay = new RightOfWay(flights.undecided(), toGrant);
+    rightOfWay = flights.rightOfWay();
     switchovers =
         new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
     steering = new Steering(ledger, outbox, roll, flights, switchovers, toGrant, effects);

@@ -126,6 +126,11 @@ final class StopGate {
         limitS - LANDING_MARGIN * landingS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
   }
 
+  /** Whether commits are quick enough to take nothing off a switchover's time. */
+  boolean leavesAmpleTime(double limitS, double nowS) {
+    return LANDING_MARGIN * log.commitS(nowS) <= limitS - PauseBudget.giveUpS(limitS);
+  }
+
   /**
    * When to give up on a switchover that should be ready in this time. A host that is very late is
    * likely to resume its guest late too, so a share of the slack is kept for that and the commit.

@@ -220,12 +220,19 @@ final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
+    if (!gate.leavesAmpleTime(limitS, nowS) && rightOfWay.clearAhead(unit, nowS)) {
+      return nowS + TURN_POLL_S;
+    }
     double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();
     if (!gate.admit(unit, limitS, copyS + travelS, nowS)) {
       defer(unit, gate.isLogSlow(limitS, nowS), nowS);
       return nowS + TURN_POLL_S;
     }
-    double allowedS = Math.min(giveUpS, StopGate.withSlackS(limitS, copyS + travelS));
+    // Most of a large group is ready early, and an abort then takes as long as a commit.
+    double allowedS =
+        RightOfWay.isLarge(unit)
+            ? giveUpS
+            : Math.min(giveUpS, StopGate.withSlackS(limitS, copyS + travelS));
     for (Flight flight : unit) {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
       toGrant.add(flight.sender);

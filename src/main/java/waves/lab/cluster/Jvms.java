@@ -103,10 +103,13 @@ public final class Jvms {
 
   /**
    * For all but the schedulers, which would have machines of their own. A host that is late gives
-   * its switchover up in time, but nothing can cut a late commit short.
+   * its switchover up in time, but nothing can cut a late commit short. Streams come after a host's
+   * commands.
    */
   private static List<String> behindSchedulers() {
-    return fewCores() ? List.of("-XX:JavaPriority5_To_OSPriority=5") : List.of();
+    return fewCores()
+        ? List.of("-XX:JavaPriority5_To_OSPriority=1", "-XX:JavaPriority4_To_OSPriority=7")
+        : List.of();
   }
 
   /** For the launcher and the stand-ins. Their own options come last, and so prevail. */

@@ -3,11 +3,13 @@ package waves.lab.hypervisor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import waves.agent.stream.StreamThreads;
 
 /** Serves one migration stream, in or out, on the thread that calls it. */
 record Streams(Machine machine, Wire wire, Traps traps) {
   void serve(Request request) throws IOException, InterruptedException {
     Copy copy = start(request);
+    Thread.currentThread().setPriority(StreamThreads.PRIORITY);
     String why = "its stream was closed early";
     try {
       wire.send(Reply.done(request.id())::write);

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import waves.agent.stream.StreamThreads;
 import waves.lab.relay.Wiring.Route;
 
 /**
@@ -64,7 +65,7 @@ public final class Relay implements AutoCloseable {
       closeChannels();
       throw e;
     }
-    thread = Thread.ofPlatform().name(THREAD).daemon().start(this::run);
+    thread = StreamThreads.named(THREAD).start(this::run);
   }
 
   /** Replaces the cuts in force. */
