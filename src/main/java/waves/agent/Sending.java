@@ -146,6 +146,11 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   }
 
   @Override
+  public void sentAll() {
+    host.loop().post((core, nowS) -> core.sentAll(id.attempt(), stream::unansweredBytes, nowS));
+  }
+
+  @Override
   public void confirmed() {
     host.loop().post((core, nowS) -> core.confirmed(id.attempt(), nowS));
   }

@@ -131,6 +131,12 @@ final class SimulatedHost implements HostEffects, Node.Program {
     }
   }
 
+  void sentAll(Stream stream) {
+    if (agent != null && outgoing(stream.attempt) != null) {
+      agent.sentAll(stream.attempt.getId(), stream::unansweredBytes, node.nowS());
+    }
+  }
+
   void confirmed(Stream stream) {
     if (agent != null && outgoing(stream.attempt) != null) {
       agent.confirmed(stream.attempt.getId(), node.nowS());

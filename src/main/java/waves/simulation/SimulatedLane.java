@@ -210,6 +210,10 @@ final class SimulatedLane {
     return carriedBytes;
   }
 
+  double unansweredBytes(double nowS) {
+    return Math.max(stuck ? savedBytes : 0, trail.bytes(nowS));
+  }
+
   LaneUse use(double nowS) {
     long heldBytes = Math.max(allowanceBytes, (long) Math.max(savedBytes, trail.bytes(nowS)));
     double allBytes = earlierLanesBytes + carriedBytes;

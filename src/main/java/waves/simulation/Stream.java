@@ -247,6 +247,7 @@ final class Stream {
     compressor.follow(scene.nightS());
     if (copy != null && phase == Phase.COPYING && copy.stopped() && copy.remainingBytes() < 1) {
       phase = Phase.SENT;
+      source.node.after(Delays.COMMAND_S, () -> source.sentAll(this));
       destination.node.after(Delays.FULL_STATE_CHECK_S + roundTripS() / 2, this::check);
     }
     leased = source.node.nowS() < leasedUntilClockS;
@@ -294,6 +295,13 @@ final class Stream {
     pass();
     flow();
     alarm.set(nextChangeS());
+  }
+
+  double unansweredBytes(String link) {
+    return lanes.stream()
+        .filter(lane -> lane.link.equals(link))
+        .mapToDouble(lane -> lane.unansweredBytes(scene.nowS()))
+        .sum();
   }
 
   /** What is added between its hosts. */

@@ -94,6 +94,18 @@ class LongPathTest {
   }
 
   @Test
+  void aSourceGivesUpItsRateWhileItsLastBytesTravel() {
+    Drill drill = apart(Drill.hall(1), 50).untilSeen(Event.Stopped.class);
+    Stream stream = drill.simulation.halls.streams.iterator().next();
+    drill.until(() -> stream.offeredBytesPerS() == 0).pass(0.005);
+    double beforeBytes = stream.progress().getLeasedBytes();
+    drill.pass(0.02);
+    assertThat((stream.progress().getLeasedBytes() - beforeBytes) / 0.02 / Units.GBPS)
+        .isBetween(1.0, 1.5);
+    assertThat(drill.finish().aborts()).isZero();
+  }
+
+  @Test
   void aGuestWhosePauseLimitTheRoundTripAloneWouldPassIsBlockedAndNeverStopped() {
     Drill drill =
         apart(Drill.hall(3, vm -> vm.name().equals("vm2") ? vm.withLimits(0.06, 0.99) : vm), 50);

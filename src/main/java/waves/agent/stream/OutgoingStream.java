@@ -34,6 +34,9 @@ public final class OutgoingStream implements Closeable {
     /** The hypervisor has given the last byte. */
     void ended();
 
+    /** The lanes have taken the last byte. It may be said again, and must not block. */
+    default void sentAll() {}
+
     /** The destination holds the full state. It may be said more than once. */
     void confirmed();
 
@@ -128,6 +131,19 @@ public final class OutgoingStream implements Closeable {
         untilS = Math.max(untilS, lane.pacer.owedUntilS());
       }
       return untilS;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** What it has sent on a link that may not have arrived, in modelled wire bytes. */
+  public double unansweredBytes(String link) {
+    lock.lock();
+    try {
+      return lanes.values().stream()
+          .filter(lane -> lane.route.link().equals(link))
+          .mapToDouble(lane -> lane.pacer.unansweredBytes())
+          .sum();
     } finally {
       lock.unlock();
     }
@@ -231,7 +247,15 @@ public final class OutgoingStream implements Closeable {
 
   Outbox.Piece take(int bytes, List<ByteBuffer> views, double nowS) {
     takenAtS = nowS;
-    return outbox.take(bytes, views);
+    Outbox.Piece piece = outbox.take(bytes, views);
+    tellIfAllSent();
+    return piece;
+  }
+
+  private void tellIfAllSent() {
+    if (ended && outbox.unsentBytes() == 0) {
+      listener.sentAll();
+    }
   }
 
   /** Something has changed how far ahead it should read. */
@@ -295,6 +319,7 @@ public final class OutgoingStream implements Closeable {
       intake.readAll(channel, codec);
       change(() -> {
         ended = true;
+        tellIfAllSent();
         wakeLanes();
       });
       listener.ended();

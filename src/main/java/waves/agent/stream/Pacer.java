@@ -101,7 +101,7 @@ final class Pacer {
 
   /** What is unacknowledged only because the path is long. */
   double travellingBytes() {
-    return Math.min(spentBytes - settledBytes, lease.bytesPerS() * roundTrip.seconds());
+    return Math.min(unansweredBytes(), lease.bytesPerS() * roundTrip.seconds());
   }
 
   boolean live(double nowS) {
@@ -156,7 +156,11 @@ final class Pacer {
 
   /** The allowance, or what is unacknowledged where a lease has cut the allowance below that. */
   double heldBytes() {
-    return Math.max(lease.allowanceBytes(), spentBytes - settledBytes);
+    return Math.max(lease.allowanceBytes(), unansweredBytes());
+  }
+
+  double unansweredBytes() {
+    return spentBytes - settledBytes;
   }
 
   private double unspentBytes() {
@@ -165,7 +169,7 @@ final class Pacer {
 
   /** The most that can be spent until more is acknowledged. */
   private double headroom() {
-    return Math.max(0, lease.allowanceBytes() - (spentBytes - settledBytes));
+    return Math.max(0, lease.allowanceBytes() - unansweredBytes());
   }
 
   private void fill(double nowS) {
@@ -180,7 +184,7 @@ final class Pacer {
     }
     filledAtS = Math.max(filledAtS, nowS);
     double burstBytes = trusted && live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
-    double lateBytes = spentBytes - settledBytes - travellingBytes();
+    double lateBytes = unansweredBytes() - travellingBytes();
     double marginBytes = marginBytes();
     double keptBytes =
         Math.min(tokens, Math.max(Math.min(headroom(), marginBytes), burstBytes - lateBytes));

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
 import waves.control.proto.Assignments;
@@ -303,6 +304,20 @@ public final class HostAgent {
     if (member != null && sides.get(attempt) instanceof Source source) {
       source.progressed(progress, nowS);
       member.reporter().progressed(nowS);
+      advance(nowS);
+    }
+  }
+
+  /**
+   * A stopped guest's last byte has been sent.
+   *
+   * @param unansweredBytes by link, what its stream has on the way at the moment of asking
+   */
+  public void sentAll(long attempt, ToDoubleFunction<String> unansweredBytes, double nowS) {
+    if (member != null
+        && sides.get(attempt) instanceof Source source
+        && source.sentAll(unansweredBytes)) {
+      member.reporter().reportNow(nowS);
       advance(nowS);
     }
   }

@@ -3,6 +3,8 @@ package waves.control.host;
 import static waves.planner.PauseBudget.NEAR_AIM;
 
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -30,6 +32,9 @@ final class Source extends Side {
   private boolean streamClosed;
   private boolean closedLanesUnasked;
   private double owedUntilS = HostEffects.NOTHING_OWED;
+
+  private boolean handsOn;
+  private @Nullable Remainder remainder;
 
   private boolean started;
   private boolean released;
@@ -81,7 +86,7 @@ final class Source extends Side {
       }
     }
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
-    owedUntilS = effects.lease(attempt, lanes, leaseUntilS);
+    applyLeases();
     if (nowS >= leaseUntilS) {
       return changed;
     }
@@ -104,11 +109,29 @@ final class Source extends Side {
       step = Step.STOPPED;
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();
+      handsOn = order.getHandsOn();
       effects.stop(attempt);
     } else if (step == Step.COPYING) {
       setThrottle(order.getThrottle(), nowS);
     }
     return changed;
+  }
+
+  private void applyLeases() {
+    owedUntilS =
+        effects.lease(attempt, remainder == null ? lanes : remainder.limit(lanes), leaseUntilS);
+  }
+
+  /** Returns whether it has given up most of its leases, which the leader should hear at once. */
+  boolean sentAll(ToDoubleFunction<String> unansweredBytes) {
+    if (!streaming() || !handsOn || remainder != null) {
+      return false;
+    }
+    Remainder kept = Remainder.of(lanes, unansweredBytes);
+    remainder = kept;
+    applyLeases();
+    remainder = kept.covering(unansweredBytes);
+    return true;
   }
 
   private boolean mayStop(Order order, Grant grant, double nowS) {
@@ -170,7 +193,7 @@ final class Source extends Side {
     if (!stalled.isEmpty()) {
       closedLanesUnasked = true;
       lanes = lanes.stream().filter(lane -> !stalled.contains(lane.getLink())).toList();
-      owedUntilS = effects.lease(attempt, lanes, leaseUntilS);
+      applyLeases();
     }
   }
 
@@ -346,6 +369,9 @@ final class Source extends Side {
       report
           .setCompressibility(compression.figures())
           .setCompressorBytesPerS(compression.bytesPerS());
+    }
+    if (remainder != null && !streamClosed) {
+      report.addAllRemainder(remainder.lanes());
     }
     if (stoppedAtS < NEVER) {
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);

@@ -161,6 +161,7 @@ final class Flights {
       Flight flight, Report report, AttemptReport part, Settle.Builder settle, double nowS) {
     Stage before = flight.stage();
     boolean wasNear = flight.near();
+    boolean handsOn = part.getRemainderCount() > flight.reports.source().getRemainderCount();
     boolean followUp = part.getStep() != flight.reports.sourceStep();
     flight.hearSource(part, nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
@@ -180,7 +181,7 @@ final class Flights {
       double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
       settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? pauseS : 0));
     }
-    if (flight.undecided() && (isNews(flight, before) || (flight.near() && !wasNear))) {
+    if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;
     }
     return followUp || flight.near() ? Urgency.FOLLOW_UP : Urgency.NONE;

@@ -110,6 +110,7 @@ final class Granter {
               .setThrottle(throttle)
               .setExpectsThrottle(flight.pace.expectsThrottle())
               .setNearBytes(flight.markBytes())
+              .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setStopForS(stopForS);
       for (LaneLease lane : flight.lease.lanes) {
         if (lane.stated != null) {

@@ -351,8 +351,8 @@ final class Leases {
   }
 
   private boolean grantAllowance(LaneLease lane) {
-    long more = lane.wantedAllowanceBytes - lane.heldAllowanceBytes;
-    if (more > 0 && lane.account.reserve(more)) {
+    long more = lane.account.reserve(lane.wantedAllowanceBytes - lane.heldAllowanceBytes);
+    if (more > 0) {
       lane.heldAllowanceBytes += more;
       lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS;
     }

@@ -21,7 +21,7 @@ final class LinkAccount extends Gauge {
 
   private static final double RESERVE_STEP = 0.0001;
   private static final double MOST_DIALLING_SHARE = 0.002;
-  private static final int DIALLING_LANES = 2;
+  static final int DIALLING_LANES = 4;
 
   /** A lane opens on a trickle that pays for its handshake in this time. */
   static final double DIAL_S = 0.1;
@@ -117,16 +117,24 @@ final class LinkAccount extends Gauge {
         : (carriedBytes - first.carriedBytes()) / (nowS - first.atS());
   }
 
-  /** Takes more allowance, if the limit has made way for it and the rates have followed. */
-  boolean reserve(long bytes) {
-    long next = heldAllowanceBytes + bytes;
-    if (next + Math.max(heldBytesPerS, limitBytesPerS)
-        > Math.min(budgetBytesPerS, ceilingBytesPerS)) {
-      return false;
+  /**
+   * Takes more allowance, as far as the limit has made way for it and the rates have followed, and
+   * returns how much. Short of all, it takes only what keeps the sum within what is wanted: the sum
+   * would otherwise fill the reserve at each handover, and the reserve would never shrink.
+   */
+  long reserve(long bytes) {
+    long mostBytes =
+        Math.min(budgetBytesPerS, ceilingBytesPerS) - Math.max(heldBytesPerS, limitBytesPerS);
+    long taken =
+        heldAllowanceBytes + bytes <= mostBytes
+            ? bytes
+            : Math.min(mostBytes, wantedAllowanceBytes) - heldAllowanceBytes;
+    if (taken <= 0) {
+      return 0;
     }
-    heldAllowanceBytes = next;
-    peakBytes = Math.max(peakBytes, next);
-    return true;
+    heldAllowanceBytes += taken;
+    peakBytes = Math.max(peakBytes, heldAllowanceBytes);
+    return taken;
   }
 
   /** Whether lanes want more allowance than the limit has made way for. */

@@ -3,6 +3,7 @@ package waves.control.leader;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
 import waves.control.proto.Progress;
 import waves.planner.Move.Stage;
@@ -51,17 +52,37 @@ final class Receipts {
       if (obeyed && !report.getOwesRate()) {
         flight.lease.holdRate(lane, lane.grantedBytesPerS);
       }
+      if (report.getRemainderCount() > 0) {
+        keepRemainder(flight, lane, report);
+      }
       freed |= lane.heldBytesPerS + lane.heldAllowanceBytes < heldBefore;
     }
     if (flight.streaming()) {
       hearThroughput(flight, nowS);
     }
-    if (report.getStreamClosed() && freed) {
+    if (freed && (report.getStreamClosed() || report.getRemainderCount() > 0)) {
       reroute.run();
     }
     flight.lease.unfinished |= freed;
     flight.lease.unlogged |= freed;
     return freed;
+  }
+
+  /** Its source keeps to its remainder whatever it is granted, so no grant need be answered. */
+  private static void keepRemainder(Flight flight, LaneLease lane, AttemptReport report) {
+    Lane most =
+        report.getRemainderList().stream()
+            .filter(kept -> kept.getLink().equals(lane.account.name))
+            .findAny()
+            .orElse(Lane.getDefaultInstance());
+    long bytesPerS = (long) Math.ceil(most.getBytesPerS());
+    lane.targetBytesPerS = Math.min(lane.targetBytesPerS, bytesPerS);
+    lane.grantedBytesPerS = Math.min(lane.grantedBytesPerS, bytesPerS);
+    if (!report.getOwesRate()) {
+      flight.lease.holdRate(lane, Math.min(lane.heldBytesPerS, bytesPerS));
+    }
+    lane.grantedAllowanceBytes = Math.min(lane.grantedAllowanceBytes, most.getAllowanceBytes());
+    lane.holdAllowance(Math.min(lane.heldAllowanceBytes, most.getAllowanceBytes()));
   }
 
   private void hearThroughput(Flight flight, double nowS) {

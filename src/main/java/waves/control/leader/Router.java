@@ -1,6 +1,9 @@
 package waves.control.leader;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Move.Stage;
 
@@ -185,21 +188,31 @@ final class Router {
     }
   }
 
+  /** A handshake spends much of its time waiting for answers, so several share the trickle. */
   private void shareTrickles(List<Flight> flights) {
-    long trickle = (long) (leastAllowanceBytes / LinkAccount.DIAL_S);
+    Map<LinkAccount, List<LaneLease>> opening = new HashMap<>();
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
         lane.trickleBytesPerS = 0;
-        if (lane.wanted && !lane.dialled && lane.targetBytesPerS == 0 && flight.able()) {
-          LinkAccount link = lane.account;
-          long spare = Math.max(0, link.limitBytesPerS - link.routedBytesPerS);
-          long share = Math.min(trickle, link.diallingBytesPerS);
-          if (flight.lease.wantedBytesPerS == 0 && spare >= share) {
-            lane.trickleBytesPerS = share;
-            link.routedBytesPerS += share;
-          }
+        if (lane.wanted
+            && !lane.dialled
+            && lane.targetBytesPerS == 0
+            && flight.lease.wantedBytesPerS == 0
+            && flight.able()) {
+          opening.computeIfAbsent(lane.account, _ -> new ArrayList<>()).add(lane);
         }
       }
     }
+    long trickle = (long) (leastAllowanceBytes / LinkAccount.DIAL_S);
+    opening.forEach((link, lanes) -> {
+      int atOnce = Math.min(lanes.size(), LinkAccount.DIALLING_LANES);
+      long share = Math.min(trickle, link.diallingBytesPerS / atOnce);
+      for (LaneLease lane : lanes) {
+        if (link.limitBytesPerS - link.routedBytesPerS >= share) {
+          lane.trickleBytesPerS = share;
+          link.routedBytesPerS += share;
+        }
+      }
+    });
   }
 }

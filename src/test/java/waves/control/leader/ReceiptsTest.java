@@ -3,10 +3,12 @@ package waves.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.Tuning;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Lane;
 import waves.site.Link;
 
 class ReceiptsTest {
@@ -33,5 +35,23 @@ class ReceiptsTest {
     assertThat(receipts.hear(flight, report.setOwesRate(false).build(), LOWERED_SEQ, 0, 2))
         .isTrue();
     assertThat(link.heldBytesPerS).isZero();
+  }
+
+  @Test
+  void aRemainderFreesTheRestWithNoGrantAnswered() {
+    LaneLease lane = flight.lease.openLane(link);
+    lane.grantedBytesPerS = RATE;
+    flight.lease.holdRate(lane, RATE);
+    lane.holdAllowance(80);
+    lane.rateLoweredSeq = LOWERED_SEQ;
+    var kept = Lane.newBuilder().setLink("link").setBytesPerS(100).setAllowanceBytes(30);
+    var report = AttemptReport.newBuilder().addRemainder(kept);
+
+    receipts.hear(flight, report.setOwesRate(true).build(), 0, 0, 1);
+    assertThat(link.heldBytesPerS).isEqualTo(RATE);
+    assertThat(link.heldAllowanceBytes).isEqualTo(30);
+
+    receipts.hear(flight, report.setOwesRate(false).build(), 0, 0, 2);
+    assertThat(link.heldBytesPerS).isEqualTo(100);
   }
 }
