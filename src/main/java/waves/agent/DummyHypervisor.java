@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
@@ -67,6 +69,11 @@ final class DummyHypervisor implements Hypervisor {
 
   @Override
   public void resume(String vm) {}
+
+  @Override
+  public Optional<Instant> turnedAt(String vm) {
+    return Optional.of(Instant.now());
+  }
 
   @Override
   public void destroy(String vm) {}

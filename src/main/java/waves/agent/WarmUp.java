@@ -153,7 +153,12 @@ final class WarmUp {
     }
 
     private void grant(Report report, boolean stop) throws InvalidProtocolBufferException {
-      var order = Order.newBuilder().setAttempt(attempt.getId()).addLanes(lane).setCopy(true);
+      var order =
+          Order.newBuilder()
+              .setAttempt(attempt.getId())
+              .addLanes(lane)
+              .setCopy(true)
+              .setHandsOn(true);
       var grant =
           Grant.newBuilder()
               .setTerm(1)

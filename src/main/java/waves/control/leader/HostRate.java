@@ -21,6 +21,7 @@ final class HostRate {
 
   private static final double FIRST_STEP = 0.1;
   private static final double FIRST_STEP_AFTER_S = 2;
+  private static final double SLOW_STEP_AFTER_S = 6;
   private static final double NEXT_STEP_AFTER_S = 0.8;
 
   private static final double REACHED_SHARE = 0.7;
@@ -154,7 +155,7 @@ final class HostRate {
       limit(NONE);
     } else {
       step = FIRST_STEP;
-      raiseAtS = nowS + FIRST_STEP_AFTER_S;
+      raiseAtS = nowS + (isSlow() ? SLOW_STEP_AFTER_S : FIRST_STEP_AFTER_S);
       limit(Math.max(bytesPerS, LEAST_SHARE * streamBytesPerS));
     }
   }

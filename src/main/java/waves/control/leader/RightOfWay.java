@@ -16,11 +16,14 @@ final class RightOfWay {
   /** If the log is no quicker after this long, those hosts were not the cause. */
   private static final double MOST_AHEAD_S = 2;
 
+  private static final double AHEAD_AGAIN_S = 10;
+
   private final Set<Flight> members = new HashSet<>();
   private final Set<Session> hosts = new HashSet<>();
   private final Collection<Flight> undecided;
   private final Set<Session> toGrant;
   private double untilS;
+  private double aheadSinceS = Session.LONG_AGO;
   private boolean stopped;
 
   /** {@code undecided} is a live view. {@code toGrant} gains each host that is to be told. */
@@ -35,7 +38,11 @@ final class RightOfWay {
 
   /** For a unit that is fit to stop while commits are slow. Returns whether it should wait. */
   boolean clearAhead(List<Flight> unit, double nowS) {
-    boolean waits = isLarge(unit) && nowS < unit.getFirst().switchover.fit(nowS) + MOST_AHEAD_S;
+    if (!isLarge(unit)) {
+      return false;
+    }
+    aheadSinceS = nowS - aheadSinceS > AHEAD_AGAIN_S ? nowS : aheadSinceS;
+    boolean waits = nowS - aheadSinceS < MOST_AHEAD_S;
     if (waits) {
       take(unit, nowS);
     }

@@ -121,14 +121,17 @@ final class StopGate {
 
   /** As {@link PauseBudget#giveUpS}, or sooner while commits or resumes are slow. */
   double giveUpS(double limitS, double nowS) {
-    double landingS = Math.max(slowestLanding.at(nowS), log.commitS(nowS));
-    return Math.clamp(
-        limitS - LANDING_MARGIN * landingS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
+    return giveUpBeforeS(limitS, Math.max(slowestLanding.at(nowS), log.commitS(nowS)));
   }
 
-  /** Whether commits are quick enough to take nothing off a switchover's time. */
-  boolean leavesAmpleTime(double limitS, double nowS) {
-    return LANDING_MARGIN * log.commitS(nowS) <= limitS - PauseBudget.giveUpS(limitS);
+  /** The same by commits alone. */
+  double giveUpByLogS(double limitS, double nowS) {
+    return giveUpBeforeS(limitS, log.commitS(nowS));
+  }
+
+  private static double giveUpBeforeS(double limitS, double landingS) {
+    return Math.clamp(
+        limitS - LANDING_MARGIN * landingS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
   }
 
   /**

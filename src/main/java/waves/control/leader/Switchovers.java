@@ -174,25 +174,30 @@ final class Switchovers {
     for (Flight flight : unit) {
       landingS = Math.max(landingS, flight.distances().landingS(gate.commitS(nowS)));
     }
-    return Math.min(gate.giveUpS(limitS, nowS), PauseBudget.giveUpS(limitS) - landingS);
+    // Resumes that were slow among other streams say little of hosts that have been cleared.
+    double gateS =
+        RightOfWay.isLarge(unit) ? gate.giveUpByLogS(limitS, nowS) : gate.giveUpS(limitS, nowS);
+    return Math.min(gateS, PauseBudget.giveUpS(limitS) - landingS);
   }
 
   private double decideUnit(List<Flight> unit, boolean whole, double nowS) {
     double beganAtS = Flight.NEVER;
-    double allowedS = giveUpS(unit, nowS);
+    double orderedS = Flight.NEVER;
     boolean allHeard = true;
     boolean ready = true;
     for (Flight flight : unit) {
       beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
       ready &= flight.reports.sourceStep() == Step.READY && flight.receiver.connected;
-      allowedS = Math.min(allowedS, flight.switchover.giveUpS());
+      orderedS = Math.min(orderedS, flight.switchover.giveUpS());
       allHeard &= flight.reports.sourceHeard();
     }
     if (whole && ready) {
       commit(unit, nowS);
       return Flight.NEVER;
     }
-    double dueAtS = beganAtS + allowedS;
+    // An abort of a large group takes as long as its commit, so its order's time is never cut.
+    boolean asOrdered = RightOfWay.isLarge(unit) && orderedS < Flight.NEVER;
+    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(unit, nowS)));
     if (!allHeard) {
       dueAtS = Math.max(dueAtS, rollCallEndsAtS);
     }
@@ -220,7 +225,8 @@ final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
-    if (!gate.leavesAmpleTime(limitS, nowS) && rightOfWay.clearAhead(unit, nowS)) {
+    if (gate.giveUpByLogS(limitS, nowS) < PauseBudget.giveUpS(limitS)
+        && rightOfWay.clearAhead(unit, nowS)) {
       return nowS + TURN_POLL_S;
     }
     double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();
