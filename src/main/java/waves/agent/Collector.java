@@ -33,11 +33,22 @@ final class Collector {
     dueAtS = idle ? Double.POSITIVE_INFINITY : nowS + AFTER_S;
     if (idle) {
       buffers.dropSpares();
+      collect();
+    } else {
+      collectIfMuch(switching);
     }
-    if (idle || (!switching && usedBytes() > keptBytes + MUCH_BYTES)) {
-      System.gc();
-      keptBytes = usedBytes();
+  }
+
+  /** The young generation's garbage, which grows with the heap, is no reason. */
+  void collectIfMuch(boolean switching) {
+    if (!switching && usedBytes() > keptBytes + keptBytes / 2 + MUCH_BYTES) {
+      collect();
     }
+  }
+
+  private void collect() {
+    System.gc();
+    keptBytes = usedBytes();
   }
 
   private static long usedBytes() {

@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
-import waves.agent.compression.CompressionStage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Attempt;
 import waves.control.proto.CpuAnswer;
@@ -60,19 +59,6 @@ final class Guests {
           loop.post((core, nowS) -> core.sampled(vm, windowS, dirtyBytes, nowS));
         },
         failure -> LOG.debug("sample failed vm={}", vm, failure));
-  }
-
-  void sampleCompression(String vm, CompressionStage stage) {
-    commands.aside(
-        () -> {
-          byte[] pages = hypervisor.samplePages(vm, stage.sampleBytes()).orElse(new byte[0]);
-          if (pages.length > 0) {
-            CompressionStage.Sample sample = stage.sample(pages, hypervisor.codecs(vm));
-            loop.post(
-                (core, _) -> core.sampledCompression(vm, sample.packed(), sample.coreBytesPerS()));
-          }
-        },
-        failure -> LOG.debug("sample of pages failed vm={}", vm, failure));
   }
 
   void answer(CpuQuestion question, Consumer<CpuAnswer> reply) {

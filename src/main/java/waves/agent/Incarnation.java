@@ -54,6 +54,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final Map<Long, Transfer> transfers = new HashMap<>();
   private final Set<Long> neverResumed = new HashSet<>();
   private final Collector collector;
+  private final PageSampler pageSampler;
   private final HostAgent core;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
@@ -75,6 +76,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     this.loop = loop;
     machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers);
     collector = new Collector(settings.compression().buffers());
+    pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
     guests = new Guests(machinery);
     boolean real =
         addresses.values().stream()
@@ -99,10 +101,17 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   private void collectIfDue(double nowS) {
     if (nowS >= collector.dueAtS()) {
-      boolean switching =
-          core.holdsStoppedGuest() || transfers.values().stream().anyMatch(Transfer::isHurried);
-      collector.look(core.idle(), switching, nowS);
+      collector.look(core.idle(), isSwitching(), nowS);
     }
+  }
+
+  private void sampledPages() {
+    collector.littered(clock.nowS());
+    collector.collectIfMuch(isSwitching());
+  }
+
+  private boolean isSwitching() {
+    return core.holdsStoppedGuest() || transfers.values().stream().anyMatch(Transfer::isHurried);
   }
 
   void hypervisorLost() {
@@ -194,8 +203,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void sampleCompression(String vm) {
-    guests.sampleCompression(vm, settings.compression());
-    collector.littered(clock.nowS());
+    pageSampler.sample(vm);
   }
 
   @Override

@@ -1,0 +1,60 @@
+package waves.agent;
+
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
+import waves.agent.compression.CompressionStage;
+import waves.agent.hypervisor.Hypervisor;
+
+/** Finds how guests' pages compress. A sample takes megabytes, so the guests take turns. */
+final class PageSampler {
+  /** More than one, so that a guest that does not answer holds up no other. */
+  private static final int AT_ONCE = 2;
+
+  private final Machinery machinery;
+  private final CompressionStage stage;
+  private final Runnable afterEach;
+  private final Semaphore turns = new Semaphore(AT_ONCE, true);
+  private final Set<String> asked = ConcurrentHashMap.newKeySet();
+
+  /** {@code afterEach} runs on the loop. */
+  PageSampler(Machinery machinery, CompressionStage stage, Runnable afterEach) {
+    this.machinery = machinery;
+    this.stage = stage;
+    this.afterEach = afterEach;
+  }
+
+  /** A request for a guest that already waits is answered with the earlier one. */
+  void sample(String vm) {
+    if (asked.add(vm)) {
+      machinery
+          .commands()
+          .aside(
+              () -> inTurn(vm),
+              failure ->
+                  LoggerFactory.getLogger(PageSampler.class).debug("no sample vm={}", vm, failure));
+    }
+  }
+
+  private void inTurn(String vm) throws IOException {
+    turns.acquireUninterruptibly();
+    try {
+      Hypervisor hypervisor = machinery.hypervisor();
+      byte[] pages = hypervisor.samplePages(vm, stage.sampleBytes()).orElse(new byte[0]);
+      if (pages.length > 0) {
+        CompressionStage.Sample sample = stage.sample(pages, hypervisor.codecs(vm));
+        machinery
+            .loop()
+            .post((core, _) -> {
+              core.sampledCompression(vm, sample.packed(), sample.coreBytesPerS());
+              afterEach.run();
+            });
+      }
+    } finally {
+      asked.remove(vm);
+      turns.release();
+    }
+  }
+}
