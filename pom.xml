@@ -268,6 +268,8 @@
         <configuration>
           <systemPropertyVariables>
             <archive.skipped>${assembly.skipAssembly}</archive.skipped>
+            <!-- Only the tests that ask for it run side by side. -->
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -1,24 +1,18 @@
 package waves.agent.libvirt;
 
+import static waves.agent.libvirt.Xml.child;
+import static waves.agent.libvirt.Xml.children;
+import static waves.agent.libvirt.Xml.parse;
+
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.StringWriter;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import javax.xml.XMLConstants;
-import javax.xml.parsers.DocumentBuilderFactory;
-import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
-import org.w3c.dom.Node;
-import org.xml.sax.InputSource;
-import org.xml.sax.SAXException;
 
 /**
  * What a running guest needs of a destination's processor.
@@ -94,30 +88,5 @@ record Cpu(String type, String arch, String machine, String xml) {
       throw new IOException(e);
     }
     return text.toString();
-  }
-
-  private static Element parse(String xml) throws IOException {
-    try {
-      var factory = DocumentBuilderFactory.newDefaultInstance();
-      factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
-      return factory
-          .newDocumentBuilder()
-          .parse(new InputSource(new StringReader(xml)))
-          .getDocumentElement();
-    } catch (ParserConfigurationException | SAXException e) {
-      throw new IOException("libvirt's XML cannot be read: " + e.getMessage(), e);
-    }
-  }
-
-  private static @Nullable Element child(@Nullable Element parent, String name) {
-    return children(parent, name).stream().findFirst().orElse(null);
-  }
-
-  private static List<Element> children(@Nullable Element parent, String namePattern) {
-    return Stream.iterate(
-            parent == null ? null : parent.getFirstChild(), Objects::nonNull, Node::getNextSibling)
-        .filter(node -> node instanceof Element && node.getNodeName().matches(namePattern))
-        .map(Element.class::cast)
-        .toList();
   }
 }

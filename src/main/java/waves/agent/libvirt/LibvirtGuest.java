@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
 import waves.agent.hypervisor.Guest;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Pacing;
@@ -126,6 +128,18 @@ final class LibvirtGuest {
     } finally {
       jobs.unlock();
     }
+  }
+
+  List<String> addresses() throws IOException {
+    Domain domain = active();
+    if (domain == null) {
+      return List.of();
+    }
+    Element devices = Xml.child(Xml.parse(client().xml(domain, 0)), "devices");
+    return Xml.children(devices, "interface").stream()
+        .flatMap(card -> Xml.children(card, "mac").stream())
+        .map(mac -> mac.getAttribute("address"))
+        .toList();
   }
 
   long sample(double windowS) throws IOException {

@@ -68,6 +68,11 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
+  public List<String> addresses(String vm) throws IOException {
+    return of(vm).addresses();
+  }
+
+  @Override
   public long sampleDirtyBytes(String vm, double windowS) throws IOException {
     return of(vm).sample(windowS);
   }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 
@@ -54,8 +53,7 @@ public final class PageSample {
 
   /** Between them lie devices, which a read could disturb. */
   private static List<Range> ranges(QemuCommands qemu) throws IOException {
-    String views =
-        qemu.call("human-monitor-command", Map.of("command-line", "info mtree -f")).asText();
+    String views = qemu.human("info mtree -f");
     return Pattern.compile("FlatView")
         .splitAsStream(views)
         .filter(view -> view.contains("AS \"memory\""))

@@ -14,6 +14,11 @@ public interface QemuCommands extends Closeable {
     return call(command, Map.of());
   }
 
+  /** What a command of the monitor for people prints. */
+  default String human(String line) throws IOException {
+    return call("human-monitor-command", Map.of("command-line", line)).asText();
+  }
+
   /** The result in a reply. {@code who} names the QEMU in an error. */
   static JsonNode result(JsonNode reply, String who, String command) throws IOException {
     if (reply.has("error")) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Guest;
@@ -22,6 +23,7 @@ import waves.agent.hypervisor.Guest.State;
 /** One VM on this host, across the QEMU processes that hold it in turn. */
 final class QemuGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
+  private static final Pattern MAC = Pattern.compile("macaddr=([\\p{XDigit}:]{17})");
   private static final int MOST_REASONS = 3;
   private static final Set<String> NOT_MIGRATING = Set.of("", "completed", "failed", "cancelled");
 
@@ -113,6 +115,12 @@ final class QemuGuest {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
     }
     return reasons.stream().limit(MOST_REASONS).collect(Collectors.joining("; "));
+  }
+
+  /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */
+  List<String> addresses() throws IOException {
+    String cards = monitor.require().human("info network");
+    return MAC.matcher(cards).results().map(found -> found.group(1)).distinct().toList();
   }
 
   long sample(double windowS) throws IOException {

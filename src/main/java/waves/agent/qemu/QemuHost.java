@@ -82,6 +82,11 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
+  public List<String> addresses(String vm) throws IOException {
+    return of(vm).addresses();
+  }
+
+  @Override
   public long sampleDirtyBytes(String vm, double windowS) throws IOException {
     return of(vm).sample(windowS);
   }

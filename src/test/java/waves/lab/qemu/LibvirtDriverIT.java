@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.net.URI;
@@ -21,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
@@ -81,6 +83,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void theDefinitionMovesWithTheGuestAndNeverAutostartsInTwoPlaces() throws IOException {
     QemuDriverIT.assertSamplesPages(source);
     copyWhole(source, destination);
@@ -94,6 +97,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void anAbortedMoveLeavesTheGuestAsItWas() throws IOException {
     String before = migrationSettings();
     source.expectThrottle(VM);
@@ -110,6 +114,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aThrottledCopyThatStandsStillIsEndedBeforeItFreezesTheGuest() throws IOException {
     source.expectThrottle(VM);
     shakeHands(source, destination);
@@ -123,6 +128,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void nothingIsConfirmedWhileLibvirtCouldStillResumeTheSource() throws Exception {
     traps.arm(Traps.Step.RECEIVED);
     copyAndHold(source, destination);
@@ -136,6 +142,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aCopyThatItsDaemonDropsAfterTheCommitIsProvedNeverToHaveRun() throws Exception {
     traps.arm(Traps.Step.RESUME);
     copyWhole(source, destination);
@@ -155,6 +162,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aFinishedCopyOutlivesItsDaemonAndItsSourceIsDroppedWithNoJob() throws Exception {
     traps.arm(Traps.Step.RESUME);
     copyWhole(source, destination);
@@ -177,6 +185,24 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
+  void aGuestWhoseDaemonDiesInItsFinalCopyRunsOnAtItsSource() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      source.stopAndFinish(VM);
+      source = restartLibvirt(SOURCE);
+    }
+    source.cancel(VM);
+    source.resume(VM);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    destination.destroy(VM);
+    move(source, destination);
+    await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 3);
+    assertThat(of(Event.Running.class)).allMatch(run -> run.state() == 0);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void aStreamCanBeReadAFewBytesAtATime() throws IOException {
     var in = receive(source, destination);
     ReadableByteChannel out = source.startSending(VM, 1);
@@ -192,6 +218,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aDestinationThatCannotLoadTheStreamGivesQemusWords() throws IOException {
     receive(source, destination).write(ByteBuffer.wrap("M\0\0\0\bnonsense".getBytes(UTF_8)));
     assertThatIOException()
@@ -201,6 +228,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aGuestThatWasChangedSinceItsDescriptionIsNotSent() throws IOException {
     Handshake sender = source.handshake().orElseThrow();
     byte[] earlier = new String(sender.describe(VM), UTF_8).replace("<acpi/>", "").getBytes(UTF_8);
@@ -214,23 +242,30 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
-  void aListingDryRunsEachGuest() throws IOException {
+  @Execution(CONCURRENT)
+  void aListingDryRunsEachGuestAndGivesItsAddresses() throws IOException {
     Path disk = Files.write(root.resolveSibling(root.getFileName() + ".disk"), new byte[1 << 20]);
     try {
       String local =
-          "<disk type='file'><source file='%s'/><target dev='vda' bus='virtio'/></disk></devices>";
+          """
+          <disk type='file'><source file='%s'/><target dev='vda' bus='virtio'/></disk>
+          <interface type='user'><mac address='52:54:00:00:00:0A'/><model type='e1000'/></interface>
+          </devices>
+          """;
       bootAnother("with-local-disk", "</devices>", local.formatted(disk));
       assertThat(source.guests())
           .extracting(Guest::obstacle)
           .satisfiesExactly(
               none -> assertThat(none).isEmpty(),
               why -> assertThat(why).contains("without shared storage"));
+      assertThat(source.addresses("with-local-disk")).containsExactly("52:54:00:00:00:0a");
     } finally {
       Files.delete(disk);
     }
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aDestinationSaysWhatItLacksOfACpu() throws IOException {
     bootAnother("like-host", "<features>", "<cpu mode='maximum'/><features>");
     var byCpu = source.guestsByCpu();

@@ -170,6 +170,23 @@ final class OrdinaryQemuIT {
   }
 
   @Test
+  void givesTheAddressOfEachNetworkCard() throws IOException {
+    boot(
+        """
+        [machine]
+        type = "pc"
+        [device]
+        driver = "e1000"
+        mac = "52:54:00:00:00:0A"
+        [device]
+        driver = "virtio-net-pci"
+        mac = "52:54:00:00:00:0b"
+        """,
+        64 * MIB);
+    assertThat(source.addresses(VM)).containsExactly("52:54:00:00:00:0a", "52:54:00:00:00:0b");
+  }
+
+  @Test
   void aDestinationThatLacksADeviceSaysWhich() throws IOException {
     boot(PLAIN, 64 * MIB);
     Files.writeString(root.resolve("b.cfg"), PLAIN.replace("\"on\"", "\"off\""));

@@ -1,0 +1,45 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.xml.XMLConstants;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+import org.xml.sax.InputSource;
+import org.xml.sax.SAXException;
+
+/** Reads libvirt's documents. */
+final class Xml {
+  private Xml() {}
+
+  static Element parse(String xml) throws IOException {
+    try {
+      var factory = DocumentBuilderFactory.newDefaultInstance();
+      factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+      return factory
+          .newDocumentBuilder()
+          .parse(new InputSource(new StringReader(xml)))
+          .getDocumentElement();
+    } catch (ParserConfigurationException | SAXException e) {
+      throw new IOException("libvirt's XML cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  static @Nullable Element child(@Nullable Element parent, String name) {
+    return children(parent, name).stream().findFirst().orElse(null);
+  }
+
+  static List<Element> children(@Nullable Element parent, String namePattern) {
+    return Stream.iterate(
+            parent == null ? null : parent.getFirstChild(), Objects::nonNull, Node::getNextSibling)
+        .filter(node -> node instanceof Element && node.getNodeName().matches(namePattern))
+        .map(Element.class::cast)
+        .toList();
+  }
+}
