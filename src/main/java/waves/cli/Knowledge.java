@@ -26,6 +26,10 @@ record Knowledge(Status status, List<VmStatus> vms, Measurements measurements) {
   }
 
   Preview appliedTo(Site files) {
-    return new Preview(files, status, vms, measurements);
+    return appliedTo(files, 0);
+  }
+
+  Preview appliedTo(Site files, double leastRoundTripS) {
+    return new Preview(files, status, vms, measurements, leastRoundTripS);
   }
 }

@@ -37,6 +37,7 @@ final class PlanCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
   @Mixin Like like;
+  @Mixin RoundTrip roundTrip;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -75,13 +76,14 @@ final class PlanCommand implements Callable<Integer> {
         known == null
             ? Assessment.of(
                 Preview.like(
-                    Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs())),
+                    Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs()))
+                        .apart(roundTrip.seconds()),
                     request.build()),
                 Map.of(),
                 Map.of(),
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
-            : known.get().appliedTo(site).ofHall(request.build());
+            : known.get().appliedTo(site, roundTrip.seconds()).ofHall(request.build());
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.pretty(plan));

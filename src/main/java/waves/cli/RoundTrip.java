@@ -3,14 +3,14 @@ package waves.cli;
 import picocli.CommandLine.Option;
 import waves.site.BadInput;
 
-/** The option that sets the halls of a lab or a simulation apart. */
+/** The option that sets the halls of a plan, a lab or a simulation apart. */
 final class RoundTrip {
   private static final int MOST_MS = 200;
 
   @Option(
       names = "--round-trip-ms",
       paramLabel = "MS",
-      description = "Add this round trip between the halls, to streams and control paths alike.")
+      description = "The round trip between the halls, for streams and control paths alike.")
   double ms;
 
   double seconds() {

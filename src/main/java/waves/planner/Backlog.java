@@ -17,6 +17,7 @@ import waves.site.Vm;
  * @param goals by VM, for those that still have to move, in the inventory's order
  * @param inFlight by VM, the destination on which an undecided attempt holds room
  * @param compressions by VM, those that have been measured
+ * @param roundTripS between the halls
  */
 public record Backlog(
     Site site,
@@ -25,7 +26,8 @@ public record Backlog(
     Controls controls,
     long epochMs,
     Impediments impediments,
-    Map<String, Compression> compressions) {
+    Map<String, Compression> compressions,
+    double roundTripS) {
   /** With nothing known against any guest or host. */
   public Backlog(
       Site site,
@@ -33,15 +35,20 @@ public record Backlog(
       Map<String, String> inFlight,
       Controls controls,
       long epochMs) {
-    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of());
+    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of(), 0);
   }
 
   public Backlog with(Impediments known) {
-    return new Backlog(site, goals, inFlight, controls, epochMs, known, compressions);
+    return new Backlog(site, goals, inFlight, controls, epochMs, known, compressions, roundTripS);
   }
 
   public Backlog withCompressions(Map<String, Compression> measured) {
-    return new Backlog(site, goals, inFlight, controls, epochMs, impediments, measured);
+    return new Backlog(site, goals, inFlight, controls, epochMs, impediments, measured, roundTripS);
+  }
+
+  public Backlog apart(double otherRoundTripS) {
+    return new Backlog(
+        site, goals, inFlight, controls, epochMs, impediments, compressions, otherRoundTripS);
   }
 
   boolean knowsCompression(Vm vm) {
@@ -53,7 +60,8 @@ public record Backlog(
   }
 
   public Backlog withGoals(Map<String, Goal> others) {
-    return new Backlog(site, others, inFlight, controls, epochMs, impediments, compressions);
+    return new Backlog(
+        site, others, inFlight, controls, epochMs, impediments, compressions, roundTripS);
   }
 
   /** What a plan's times count from. */
@@ -68,7 +76,14 @@ public record Backlog(
     }
     List<Host> hosts = site.hosts().stream().map(host -> host.slowedTo(bytesPerSByHost)).toList();
     return new Backlog(
-        site.withHosts(hosts), goals, inFlight, controls, epochMs, impediments, compressions);
+        site.withHosts(hosts),
+        goals,
+        inFlight,
+        controls,
+        epochMs,
+        impediments,
+        compressions,
+        roundTripS);
   }
 
   boolean takesVms(String host) {
@@ -77,7 +92,14 @@ public record Backlog(
 
   public Backlog withTraffic(List<Flow> flows) {
     return new Backlog(
-        site.withTraffic(flows), goals, inFlight, controls, epochMs, impediments, compressions);
+        site.withTraffic(flows),
+        goals,
+        inFlight,
+        controls,
+        epochMs,
+        impediments,
+        compressions,
+        roundTripS);
   }
 
   /** The hosts that would take VMs but for their failures. */

@@ -247,7 +247,8 @@ public final class Planner {
   }
 
   private void predict(List<Job> some, double doubt, Site site) {
-    var costs = new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS());
+    var costs =
+        new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS(), backlog.roundTripS());
     var rates = new Rates(measured, doubt, pastMoves);
     var predictor = new Predictor(backlog, rates, costs, new WireRate(trunk.workingBytesPerS()));
     some.forEach(predictor::predict);

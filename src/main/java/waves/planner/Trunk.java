@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import waves.site.Link;
 import waves.site.Site;
+import waves.site.Vm;
 
 /**
  * The links between the halls, taken together. One that was not measured is up and has no tenants.
@@ -12,6 +13,9 @@ import waves.site.Site;
 final class Trunk {
   /** What is left of the room after streams' allowances and hand-overs. */
   private static final double USABLE_SHARE = 0.9945;
+
+  /** A hand-over idles a rate while an answer crosses, and a report and a grant may too. */
+  private static final double HAND_OVER_ROUND_TRIPS = 2;
 
   /** One link, with its budget as it is set. */
   record Member(Link link, LinkState state, double share, double setBudget) {
@@ -31,11 +35,17 @@ final class Trunk {
   }
 
   private final List<Member> members = new ArrayList<>();
+  private final double roundTripS;
+  private final double usableShare;
   private double capacity;
   private double ratedBytesPerS;
 
   Trunk(Backlog backlog, Map<String, LinkState> states) {
     Site site = backlog.site();
+    roundTripS = backlog.roundTripS();
+    double meanBytes = site.vms().stream().mapToDouble(Vm::memoryBytes).average().orElse(1);
+    double moveS = meanBytes / site.limits().streamBytesPerS();
+    usableShare = USABLE_SHARE * moveS / (moveS + HAND_OVER_ROUND_TRIPS * roundTripS);
 
     for (Link link : site.crossings()) {
       LinkState state = states.getOrDefault(link.name(), new LinkState(link.bytesPerS(), 0));
@@ -65,7 +75,13 @@ final class Trunk {
 
   /** What streams can be leased of the room. */
   double usableBytesPerS(double chatterBytesPerS) {
-    return USABLE_SHARE * roomBytesPerS(chatterBytesPerS);
+    double usable = 0;
+    for (Member member : members) {
+      // A second's budget must also hold the bytes that are on their way as it begins.
+      usable +=
+          Math.min(roomBytesPerS(member, chatterBytesPerS), member.budget() / (1 + roundTripS));
+    }
+    return usableShare * usable;
   }
 
   /** The rate to plan for. An outage leaves no room, but the order must be ready for its end. */

@@ -2,9 +2,11 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +16,9 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
 import waves.control.proto.ToAgent;
+import waves.planner.Backlog;
+import waves.planner.Forecast;
+import waves.planner.Planner;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.site.Link;
@@ -103,6 +108,25 @@ class LongPathTest {
     assertThat((stream.progress().getLeasedBytes() - beforeBytes) / 0.02 / Units.GBPS)
         .isBetween(1.0, 1.5);
     assertThat(drill.finish().aborts()).isZero();
+  }
+
+  @Test
+  void aPlanCountsTheRoundTrip() {
+    World world = Drill.hall(40);
+    double nearS = planned(world, 0).timeS();
+    double slowdown = apart(world, 50).finish().timeS() / apart(world, 0).finish().timeS();
+    assertThat(planned(world, 50).timeS() / nearS).isCloseTo(slowdown, within(0.02));
+
+    World strict = Drill.hall(1, vm -> vm.withLimits(0.06, 0.99));
+    assertThat(Planner.plan(Backlog.of(strict.site(), 0).apart(0.05), Map.of(), Map.of()).blocked())
+        .singleElement()
+        .asString()
+        .contains("a round trip of 50 ms");
+  }
+
+  private static Forecast planned(World world, double roundTripMs) {
+    Backlog backlog = Backlog.of(world.site(), 0).apart(roundTripMs / 1000);
+    return Planner.plan(backlog, Map.of(), Map.of()).forecast();
   }
 
   @Test

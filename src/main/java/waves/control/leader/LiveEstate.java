@@ -65,7 +65,8 @@ final class LiveEstate implements Estate {
     Supplier<Backlog> work = ledger.backlog(epochMs());
     Impediments known = roll.impediments.current();
     Map<String, Double> slow = slowHosts();
-    return () -> work.get().with(known).slowedTo(slow);
+    double roundTripS = leases.roundTripS();
+    return () -> work.get().with(known).slowedTo(slow).apart(roundTripS);
   }
 
   @Override

@@ -47,9 +47,24 @@ public final class Preview {
   private final Map<String, Compression> compressions = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
   private final PastMoves pastMoves;
+  private final double roundTripS;
 
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
+    this(files, status, vms, measurements, 0);
+  }
+
+  /** With the halls at least this far apart, whatever streams have measured. */
+  public Preview(
+      Site files,
+      Status status,
+      List<VmStatus> vms,
+      Measurements measurements,
+      double leastRoundTripS) {
     this.status = status;
+    roundTripS =
+        status.links().stream()
+            .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
+            .reduce(leastRoundTripS, Math::max);
     vms.forEach(vm -> known.put(vm.vm(), vm));
     pastMoves =
         PastMoves.of(
@@ -263,7 +278,9 @@ public final class Preview {
             request.getAllowStaging() || (status.stagingAll() && !isIdle()),
             clock.acknowledgedEpochMs());
     return like(
-        new Backlog(site, goals, Map.of(), controls, start, impediments(), compressions), request);
+        new Backlog(
+            site, goals, Map.of(), controls, start, impediments(), compressions, roundTripS),
+        request);
   }
 
   /** The same work, after the plan that the request names, if it names one. */
