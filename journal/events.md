@@ -46,5 +46,8 @@ until that report a commit can be reverted, and the guest counts as stopped. Kee
 a run when the agent dies. So the entry that records the resume also records that a run is owed. The listing reports the
 result, and a new incarnation is told what is still owed. A program thus runs at least once, and sometimes twice.
 
+The time limit was first a timer in the agent. On a lab that was taken down, a hung program then ran on. It now runs under
+`timeout`, which outlives the agent.
+
 It does not run at a source that resumes its guest after an abort or a revert, since the guest never ran elsewhere. Its
 start waits up to a second for other guests of the host that are stopped. That is a precaution, and its gain was not measured.

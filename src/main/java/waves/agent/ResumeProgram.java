@@ -40,10 +40,17 @@ public record ResumeProgram(Path program, Duration limit) {
   /** Waits for it, and returns why it failed, or an empty string. */
   String run(String vm, String host) {
     String failure;
+    // Unlike a timer here, this limit holds after the agent has died, and for the program's
+    // children too.
+    var command =
+        List.of(
+            "timeout", "--signal=KILL", Double.toString(limitS()), program.toString(), vm, host);
+    long beganNs = System.nanoTime();
     try {
       failure =
           await(
-              new ProcessBuilder(program.toString(), vm, host)
+              beganNs,
+              new ProcessBuilder(command)
                   .redirectInput(Redirect.DISCARD.file())
                   .redirectOutput(Redirect.DISCARD)
                   .start());
@@ -57,22 +64,20 @@ public record ResumeProgram(Path program, Duration limit) {
     return program + " " + failure;
   }
 
-  private String await(Process process) throws InterruptedException {
+  private double limitS() {
+    return limit.toMillis() / 1e3;
+  }
+
+  private String await(long beganNs, Process process) throws InterruptedException {
     Queue<Byte> tail = EvictingQueue.create(MOST_BYTES_KEPT);
     Thread reader = Thread.ofPlatform().daemon().start(() -> drain(process.getErrorStream(), tail));
-    boolean ended = process.waitFor(limit);
-    if (!ended) {
-      List<ProcessHandle> children = process.descendants().toList();
-      process.toHandle().destroyForcibly();
-      children.forEach(ProcessHandle::destroyForcibly);
-    } else if (process.exitValue() == 0) {
+    if (process.waitFor() == 0) {
       return "";
     }
+    boolean ended = System.nanoTime() - beganNs < limit.toNanos();
     reader.join(LAST_WORDS_WITHIN);
     String how =
-        ended
-            ? "ended with status " + process.exitValue()
-            : "was killed after " + limit.toMillis() / 1e3 + " s";
+        ended ? "ended with status " + process.exitValue() : "was killed after " + limitS() + " s";
     synchronized (tail) {
       String words =
           new String(Bytes.toArray(tail), UTF_8)

@@ -55,6 +55,6 @@ class ResumeProgramTest {
     assertThatIllegalArgumentException().isThrownBy(() -> new ResumeProgram(folder, AMPLE));
     ResumeProgram removed = program("true", AMPLE);
     Files.delete(removed.program());
-    assertThat(removed.run("vm", "h")).contains("could not be run");
+    assertThat(removed.run("vm", "h")).contains("ended with status 127");
   }
 }
