@@ -118,7 +118,7 @@ It was not taken.
   `stream_gbps`, which a raw stream reaches too.
 - The hashes take 3% of the guest's memory: 2 GiB for a guest of 64 GiB, in an agent that is meant to hold 150 MiB.
 - The untuned trial did 150 to 250 MB/s on a core, about what zstd does.
-- A night resends 2 to 10% of its memory, and this saves a third to three quarters of that.
+- `kestrel-real` resends about 2% of its memory, and this saves a third to three quarters of that.
 
 ## The stand-in
 
