@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.sflow.Collector;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
@@ -29,7 +28,6 @@ public final class Agent implements Closeable {
   private static final Duration LATE_WARM_UP = Duration.ofSeconds(2);
 
   private final AgentConfig config;
-  private final HypervisorDriver driver;
   private final StreamSettings settings;
   private final StreamServer streams;
   private @Nullable Collector collector;
@@ -38,7 +36,6 @@ public final class Agent implements Closeable {
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
   public Agent(AgentConfig config) throws IOException {
     this.config = config;
-    driver = HypervisorDriver.of(config.hypervisor());
     Credentials credentials =
         Credentials.load(config.cluster().credentials(), Identity.agent(config.host()));
     settings =
@@ -148,7 +145,9 @@ public final class Agent implements Closeable {
     String lastFailure = "";
     while (true) {
       try {
-        return driver.attach(config.hypervisor(), config.host(), () -> lost.complete(true));
+        return config
+            .driver()
+            .attach(config.hypervisor(), config.host(), () -> lost.complete(true));
       } catch (IOException e) {
         if (!e.toString().equals(lastFailure)) {
           lastFailure = e.toString();

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.HypervisorDriver;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
@@ -21,6 +22,7 @@ public record AgentConfig(
     String host,
     ClusterFile cluster,
     URI hypervisor,
+    HypervisorDriver driver,
     Address listen,
     Map<String, Address> advertised,
     @Nullable InetAddress localAddress,
@@ -31,9 +33,6 @@ public record AgentConfig(
 
   /** Refuses what no source could use. */
   public AgentConfig {
-    if (scale < 1) {
-      throw new IllegalArgumentException("the scale must be 1 or more, not " + scale);
-    }
     InetAddress listening = listen.resolve().getAddress();
     if (listening != null && listening.isAnyLocalAddress() && advertised.isEmpty()) {
       throw new IllegalArgumentException(

@@ -72,7 +72,7 @@ final class WarmUp {
   static void run(Credentials credentials) throws IOException, InterruptedException {
     String host = credentials.identity().name();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
-    var clock = new ProcessClock(null);
+    var clock = ProcessClock.machine();
     var settings = new StreamSettings(credentials, null, SCALE, clock::nowS);
     try (var streams = new StreamServer(settings, new Address(loopback, 0))) {
       var warmUp = new WarmUp(host, new Address(loopback, streams.port()), clock);

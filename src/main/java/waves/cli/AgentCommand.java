@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
 import waves.agent.ResumeProgram;
+import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.sflow.Collector;
 import waves.net.Address;
 import waves.net.ClusterFile;
@@ -26,7 +27,7 @@ import waves.site.Times;
     name = "agent",
     description = "Run one host's agent, which carries its migrations under the leader's leases.",
     sortOptions = false)
-final class AgentCommand implements Callable<Integer> {
+sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
   @Option(
       names = "--host",
       required = true,
@@ -93,18 +94,6 @@ final class AgentCommand implements Callable<Integer> {
   String onResumeTimeout;
 
   @Option(
-      names = "--scale",
-      paramLabel = "N",
-      description = "For the lab: one real byte stands for N. Default: 1.")
-  int scale = 1;
-
-  @Option(
-      names = "--clock",
-      paramLabel = "FILE",
-      description = "For the lab: a file whose rate and offset_s skew this agent's clock.")
-  @Nullable Path clock;
-
-  @Option(
       names = "--check",
       description =
           "Check the options, the certificate and the port, then exit. It touches no guest.")
@@ -121,6 +110,19 @@ final class AgentCommand implements Callable<Integer> {
       agent.run();
     }
     throw new IOException("another agent has taken over host " + host);
+  }
+
+  /** How many bytes one real byte stands for. */
+  int scale() {
+    return 1;
+  }
+
+  ProcessClock clock() {
+    return ProcessClock.machine();
+  }
+
+  HypervisorDriver driver() {
+    return HypervisorDriver.of(hypervisor);
   }
 
   /** Another collector may have the usual port, and moves need no samples. */
@@ -148,11 +150,12 @@ final class AgentCommand implements Callable<Integer> {
               host,
               ClusterFile.read(cluster),
               hypervisor,
+              driver(),
               Address.parse(listen),
               advertised,
               localAddress,
-              scale,
-              new ProcessClock(clock),
+              scale(),
+              clock(),
               onResume == null
                   ? null
                   : new ResumeProgram(

@@ -1,5 +1,6 @@
 package waves.cli;
 
+import com.google.common.base.CaseFormat;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -69,7 +70,9 @@ public final class Main {
           "revoke",
           "generate",
           "import",
-          "completion");
+          "completion",
+          "lab-scheduler",
+          "lab-agent");
 
   @Option(
       names = {"-h", "--help"},
@@ -110,7 +113,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     boolean named = args.length > 0 && COMMANDS.contains(args[0]);
     for (String name : named ? List.of(args[0]) : COMMANDS) {
-      String type = Character.toUpperCase(name.charAt(0)) + name.substring(1) + "Command";
+      String type = CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_CAMEL, name) + "Command";
       Class<?> command = Class.forName(Main.class.getModule(), "waves.cli." + type);
       root.addSubcommand(name, Objects.requireNonNull(command, type));
     }

@@ -27,7 +27,7 @@ import waves.scheduler.raft.ReplicaConfig;
 import waves.site.BadInput;
 
 @Command(name = "scheduler", description = "Run one scheduler.", sortOptions = false)
-final class SchedulerCommand implements Callable<Integer> {
+sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerCommand {
   @Option(
       names = "--id",
       required = true,
@@ -131,22 +131,9 @@ final class SchedulerCommand implements Callable<Integer> {
   double sparePct;
 
   @Option(
-      names = "--scale",
-      paramLabel = "N",
-      description = "For rehearsals: the modelled bytes in one real byte.")
-  double scale = 1;
-
-  @Option(
-      names = "--clock",
-      paramLabel = "FILE",
-      description = "For rehearsals: a file that skews this process's clocks.")
-  @Nullable Path clockFile;
-
-  @Option(
       names = "--snapshot-entries",
       paramLabel = "N",
-      description =
-          "For rehearsals: the fewest log entries between snapshots. Default: ${DEFAULT-VALUE}.")
+      description = "The fewest log entries between snapshots. Default: ${DEFAULT-VALUE}.")
   int snapshotEntries = ReplicaConfig.SNAPSHOT_EVERY_ENTRIES;
 
   @Override
@@ -162,15 +149,21 @@ final class SchedulerCommand implements Callable<Integer> {
     return Exit.FAILED;
   }
 
+  /** How many bytes one real byte stands for. */
+  int scale() {
+    return 1;
+  }
+
+  ProcessClock clock() {
+    return ProcessClock.machine();
+  }
+
   private Scheduler.Config config() {
-    if (!(scale >= 1 && Double.isFinite(scale))) {
-      throw new BadInput("--scale must be 1 or more.");
-    }
     if (!(sparePct >= 0 && sparePct <= 50)) {
       throw new BadInput("--spare-pct must be from 0 to 50.");
     }
     ClusterFile cluster = ClusterOptions.read(clusterFile);
-    var clock = new ProcessClock(clockFile);
+    ProcessClock clock = clock();
     try {
       ClusterFile.Scheduler own = cluster.scheduler(id);
       Credentials credentials = Credentials.load(cluster.credentials(), Identity.scheduler(id));
@@ -179,7 +172,7 @@ final class SchedulerCommand implements Callable<Integer> {
               .snapshottingEvery(snapshotEntries),
           address(listenAgents, own.agent()),
           address(listenApi, own.api()),
-          Tuning.forScale(scale).sparing(sparePct / 100),
+          Tuning.forScale(scale()).sparing(sparePct / 100),
           WaveDispatcher::new,
           clock,
           sources(clock));

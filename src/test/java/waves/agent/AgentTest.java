@@ -153,11 +153,12 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
         "b",
         new ClusterFile(List.of(only), folder),
         URI.create("mortal:b"),
+        new MortalDriver(),
         listen,
         advertised,
         null,
         1,
-        new ProcessClock(null),
+        ProcessClock.machine(),
         null);
   }
 

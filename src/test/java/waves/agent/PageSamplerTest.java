@@ -31,7 +31,7 @@ class PageSamplerTest {
         new Machinery(
             hypervisor,
             new CommandQueues(),
-            new Loop(new ProcessClock(null)),
+            new Loop(ProcessClock.machine()),
             Reflection.newProxy(Uplink.class, (_, _, _) -> null));
     var sampler = new PageSampler(machinery, new CompressionStage(1), () -> {});
     for (int i = 0; i < 300; i++) {

@@ -60,6 +60,8 @@ class MainTest {
         .containsExactlyInAnyOrder(
             "waves scheduler",
             "waves agent",
+            "waves lab-scheduler",
+            "waves lab-agent",
             "waves completion",
             "waves lab note",
             "waves lab keep");

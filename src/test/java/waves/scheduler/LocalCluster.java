@@ -109,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
                 own.api(),
                 tuning,
                 dispatchers,
-                new ProcessClock(null),
+                ProcessClock.machine(),
                 List.of())));
   }
 

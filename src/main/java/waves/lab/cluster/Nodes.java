@@ -85,7 +85,7 @@ public final class Nodes {
     options.add("-Xmx" + plan.schedulerHeapMib() + "m");
     List<String> command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.addAll(java(folder.tag(), options, serverClasses, MAIN));
-    command.add("scheduler");
+    command.add("lab-scheduler");
     option(command, "--id", id);
     option(command, "--cluster", insideClusterFile);
     option(command, "--data", folder.data(id));
@@ -146,7 +146,7 @@ public final class Nodes {
 
   private List<String> agentArguments(Layout.Agent agent) {
     List<String> command = new ArrayList<>(agentClasses);
-    command.addAll(List.of(MAIN, "agent"));
+    command.addAll(List.of(MAIN, "lab-agent"));
     option(command, "--host", agent.host().name());
     option(command, "--cluster", insideClusterFile);
     Path hypervisor = sockets.resolve(agent.hypervisor());

@@ -59,7 +59,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   @BeforeEach
   void open() throws IOException {
     CertificateAuthority.open(folder).issue(List.of(HOST));
-    var clock = new ProcessClock(null);
+    var clock = ProcessClock.machine();
     settings = new StreamSettings(Credentials.load(folder, HOST), null, SCALE, clock::nowS);
     server =
         new StreamServer(

@@ -27,7 +27,7 @@ public final class CompressionBench {
   private static final int PIECE_BYTES = 4 << 20;
   private static final long FINAL_BYTES = 20_000_000;
 
-  private final ProcessClock clock = new ProcessClock(null);
+  private final ProcessClock clock = ProcessClock.machine();
   private final Credentials credentials;
   private final ByteBuffer pages;
   private final int cores;

@@ -25,7 +25,7 @@ public final class DataPathBench {
   private static final int MEASURE_MS = 3_000;
   private static final double GBPS = 1e9 / 8;
 
-  private final ProcessClock clock = new ProcessClock(null);
+  private final ProcessClock clock = ProcessClock.machine();
   private final Credentials credentials;
 
   /** Bytes a second, as the destination took them and as the leases were charged. */

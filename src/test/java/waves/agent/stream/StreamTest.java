@@ -40,7 +40,7 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @TempDir Path folder;
-  private final ProcessClock clock = new ProcessClock(null);
+  private final ProcessClock clock = ProcessClock.machine();
   private final List<String> events = new CopyOnWriteArrayList<>();
   private final MemoryChannel source = new MemoryChannel(MEMORY);
   private final MemoryChannel destination = new MemoryChannel(new byte[0]);

@@ -1,4 +1,4 @@
-package waves.net;
+package waves.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -10,13 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ProcessClockTest {
+class SkewedClockTest {
   private final AtomicLong seconds = new AtomicLong();
 
   @Test
   void driftsAndJumpsAsItsFileSaysButNeverGoesBack(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("clock");
-    ProcessClock clock = new ProcessClock(file, () -> seconds.get() * 1_000_000_000);
+    SkewedClock clock = new SkewedClock(file, () -> seconds.get() * 1_000_000_000);
     assertThat(at(10, clock)).isEqualTo(10);
 
     Files.writeString(file, "rate=0.5");
@@ -35,7 +35,7 @@ class ProcessClockTest {
     assertThat(at(35, clock)).isEqualTo(129);
   }
 
-  private double at(long trueS, ProcessClock clock) {
+  private double at(long trueS, SkewedClock clock) {
     seconds.set(trueS);
     return clock.nowS();
   }
