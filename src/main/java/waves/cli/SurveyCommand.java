@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +32,6 @@ import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
 import waves.site.Times;
-import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.LinkLoad;
@@ -111,7 +108,7 @@ final class SurveyCommand extends SteeringCommand {
     double leftS = longestS - (System.nanoTime() - began) / 1e9;
     SampledFlows sampled =
         trafficFile == null ? client.traffic() : TrafficSurvey.precise(client, leftS);
-    Site site = withSampled(files, sampled);
+    Site site = sampled.appliedTo(files);
     if (writeLab) {
       WorldWriter.writeLab(world(site, measured).withSite(files), lab);
     }
@@ -155,15 +152,6 @@ final class SurveyCommand extends SteeringCommand {
     } else if (!Files.isDirectory(path.toAbsolutePath().resolveSibling("."))) {
       throw new BadInput(path + " is in no folder that exists.");
     }
-  }
-
-  /** The cluster may know VMs that the files lack. */
-  private static Site withSampled(Site files, SampledFlows sampled) {
-    Set<String> vms = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
-    return files.withTraffic(
-        sampled.flows().stream()
-            .filter(flow -> vms.contains(flow.from()) && vms.contains(flow.to()))
-            .toList());
   }
 
   @Override

@@ -1,8 +1,12 @@
 package waves.scheduler.api;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import waves.control.flows.SampleQuality;
 import waves.site.Flow;
+import waves.site.Site;
+import waves.site.Vm;
 
 /**
  * What flow samples have shown the present leader.
@@ -10,6 +14,18 @@ import waves.site.Flow;
  * @param flows the likeliest traffic: the samples, weighed against the inventory's traffic data
  */
 public record SampledFlows(Coverage coverage, List<Flow> flows) {
+  /** The files, with these flows between their VMs, unless no flow has been sampled. */
+  public Site appliedTo(Site files) {
+    if (coverage.seenShare() == 0) {
+      return files;
+    }
+    Set<String> vms = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
+    return files.withTraffic(
+        flows.stream()
+            .filter(flow -> vms.contains(flow.from()) && vms.contains(flow.to()))
+            .toList());
+  }
+
   /**
    * How much the samples show.
    *
