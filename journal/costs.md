@@ -67,5 +67,5 @@ Over 10,000 seeds, 30 of 80,213 pauses were still off at 28cf139. Tracing one of
 | an agent froze between a command and its answer, and the freeze was taken for part of the pause | 26 | The agent already used QEMU's own time for a stop, and for a resume at the destination. The simulated hypervisor gave none, so most of these could not have happened under QEMU. It now does. A resume at the source was not dated under any driver, and now is. |
 | a source's clock leapt, the leader changed, and the destination's clock was not to be had: its agent had restarted, or was frozen | 4 | The two leaders' time of day bridges the failover in that case alone. Its skew, the reason for rejecting it above, can shorten only a span in which the source was frozen or leapt. |
 
-At c7a7e65, one of 80,808 is off: seed 3989, which has 0 for 57 ms. That guest died after its move, and was booted again after the files had changed several
-times. Its figures had probably been dropped with it; this was not traced.
+At c7a7e65, one of 80,808 is off. That one, and three in later runs, are all of guests that died and were booted again. In two the pause had been logged rightly, and was
+lost later, probably when files left the dead VM out. In one the source was cut off from its pause until it lost power, so no scheduler ever knew the figure. None was overstated.

@@ -73,8 +73,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   /**
    * Drops what the kernel held for a dead agent. A real one does so at the death, since lanes are
-   * set to reset. Here that takes until the leases count on it: the next agent's start, or loss of
-   * power.
+   * set to reset. Here that takes until the leases count on it: the next agent's start, a new
+   * budget, or loss of power.
    */
   void dropSockets() {
     for (Stream stream : List.copyOf(halls.streams)) {
