@@ -14,6 +14,13 @@ public final class Load {
     }
   }
 
+  /** Adds the amount as it is to each of a move's resources. */
+  public void addEach(Needs needs, double amount) {
+    for (int i = 0; i < needs.size() && amount != 0; i++) {
+      sums.addTo(needs.resource(i).index(), amount);
+    }
+  }
+
   public double of(Resource resource) {
     return sums.get(resource.index());
   }

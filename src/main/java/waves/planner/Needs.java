@@ -13,15 +13,18 @@ public final class Needs {
   private final double streamPerS;
   private final double topPerS;
 
-  /** The share of the guest's memory that it sends. */
-  private final double packed;
+  private final Compression compression;
 
   /** The same move without compression, if this one has any. */
   private final @Nullable Needs raw;
 
   private Needs(
-      Resource[] resources, double[] costs, double streamPerS, double packed, @Nullable Needs raw) {
-    this.packed = packed;
+      Resource[] resources,
+      double[] costs,
+      double streamPerS,
+      Compression compression,
+      @Nullable Needs raw) {
+    this.compression = compression;
     this.raw = raw;
     this.resources = resources;
     this.costs = costs;
@@ -35,7 +38,7 @@ public final class Needs {
 
   /** A move that needs nothing but its own stream. */
   public static Needs stream(double perS) {
-    return new Needs(new Resource[0], new double[0], perS, 1, null);
+    return new Needs(new Resource[0], new double[0], perS, Compression.RAW, null);
   }
 
   /** This raw move, compressed. Its stream's limit counts memory, so it fills less of a link. */
@@ -44,7 +47,7 @@ public final class Needs {
     double nanos = Resources.NANOS_A_SECOND / (share * compression.coreBytesPerS());
     Needs all = and(sourceCores, nanos);
     all = otherCores == null ? all : all.and(otherCores, nanos / Compression.UNPACK_SPEEDUP);
-    return new Needs(all.resources, all.costs, share * streamPerS, share, this);
+    return new Needs(all.resources, all.costs, share * streamPerS, compression, this);
   }
 
   public Needs raw() {
@@ -55,8 +58,14 @@ public final class Needs {
     return raw != null;
   }
 
+  /** The share of the guest's memory that it sends. */
   public double packed() {
-    return packed;
+    return compression.packed();
+  }
+
+  /** What one core of its destination takes off the wire in a second. */
+  double unpackedPerCore() {
+    return Compression.UNPACK_SPEEDUP * compression.packed() * compression.coreBytesPerS();
   }
 
   /** These needs and one more. A resource that is needed twice is charged twice. */
@@ -71,7 +80,7 @@ public final class Needs {
     more[at] = resource;
     moreCosts[at] += cost;
     return new Needs(
-        more, moreCosts, streamPerS, packed, raw == null ? null : raw.and(resource, cost));
+        more, moreCosts, streamPerS, compression, raw == null ? null : raw.and(resource, cost));
   }
 
   public int size() {

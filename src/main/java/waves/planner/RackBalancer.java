@@ -173,7 +173,7 @@ final class RackBalancer {
       double writes = moves.stream().mapToDouble(move -> move.leastBytesPerS).sum();
       double uplinkBytesPerS = Math.max(rackBytesPerS, writes / busyRacks);
       for (PlannedMove move : moves) {
-        double heat = move.bytes / move.packedBytes();
+        double heat = move.bytes / (double) move.vm.memoryBytes();
         double load = move.leastBytesPerS / uplinkBytesPerS;
         claims.add(new Claim(move, heat, stretches, load, load * bytes / move.bytes, mates));
       }

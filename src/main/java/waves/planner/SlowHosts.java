@@ -43,8 +43,24 @@ final class SlowHosts {
    * @param waitingBytesPerS the writes of the mates that would wait for it
    */
   private record Guest(PlannedMove move, double waitingBytesPerS) {
-    double timeS(double portBytesPerS) {
-      double rate = Math.min(move.topBytesPerS, portBytesPerS);
+    /** What it takes on the wire to a host with so many cores, for each byte of its plan. */
+    private double swell(double cores) {
+      return cores > 0 ? 1 : 1 / move.ports.packed();
+    }
+
+    /** The most that such a host takes of it, in the bytes of its plan. */
+    private double intake(double portBytesPerS, double cores) {
+      return cores > 0
+          ? Math.min(portBytesPerS, cores * move.ports.unpackedPerCore())
+          : portBytesPerS / swell(cores);
+    }
+
+    private double top(double cores) {
+      return cores > 0 ? move.topBytesPerS : move.ports.raw().topPerS() / swell(cores);
+    }
+
+    private double timeS(double portBytesPerS, double cores) {
+      double rate = Math.min(top(cores), intake(portBytesPerS, cores));
       double load = Math.min(MOST_LOAD, move.writesBytesPerS / rate);
       return move.packedBytes() / rate / (1 - load);
     }
@@ -52,17 +68,19 @@ final class SlowHosts {
     /** How much of the host's time it takes. */
     double portS(HostCapacity capacity) {
       double port = capacity.host.migrationBytesPerS();
+      double cores = capacity.host.migrationCores();
       double slip = waitingBytesPerS > 0 ? GROUP_SLIP : 1;
-      return slip * timeS(port) * Math.min(1, move.topBytesPerS / port);
+      return slip * timeS(port, cores) * Math.min(1, top(cores) / intake(port, cores));
     }
 
-    /** What it and its mates write during its move. */
-    double writtenBytes(double portBytesPerS) {
-      return timeS(portBytesPerS) * (move.writesBytesPerS + waitingBytesPerS);
+    /** What it and its mates write during its move, and what goes uncompressed. */
+    double writtenBytes(double portBytesPerS, double cores) {
+      return timeS(portBytesPerS, cores) * (swell(cores) * move.writesBytesPerS + waitingBytesPerS)
+          + (swell(cores) - 1) * move.packedBytes();
     }
 
     double writtenBytes(HostCapacity capacity) {
-      return writtenBytes(capacity.host.migrationBytesPerS());
+      return writtenBytes(capacity.host.migrationBytesPerS(), capacity.host.migrationCores());
     }
 
     double leastSavingBytes() {
@@ -94,8 +112,16 @@ final class SlowHosts {
   void relieve(List<Job> jobs, double fullBytesPerS) {
     double fastest = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).max().orElse(0);
     List<HostCapacity> slow = new ArrayList<>(hall);
-    slow.removeIf(
-        capacity -> capacity.host.migrationBytesPerS() >= Math.min(fastest, fullBytesPerS));
+    double mostCores = hall.stream().mapToDouble(b -> b.host.migrationCores()).max().orElse(0);
+    double fullCores =
+        jobs.stream()
+            .flatMap(job -> job.moves.stream())
+            .mapToDouble(move -> move.topBytesPerS / move.ports.unpackedPerCore())
+            .max()
+            .orElse(0);
+    slow.removeIf(capacity ->
+        capacity.host.migrationBytesPerS() >= Math.min(fastest, fullBytesPerS)
+            && capacity.host.migrationCores() >= Math.min(mostCores, fullCores));
     if (slow.isEmpty()) {
       return;
     }
@@ -169,7 +195,9 @@ final class SlowHosts {
 
   /** What the guest costs on that host rather than on a fast one, for each byte of its memory. */
   private double dearness(Guest guest, HostCapacity slow) {
-    double bytes = guest.writtenBytes(slow) - guest.writtenBytes(Double.POSITIVE_INFINITY);
+    double bytes =
+        guest.writtenBytes(slow)
+            - guest.writtenBytes(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
     return (bytes + guest.portS(slow) * priceBytes(slow, 1)) / (double) guest.move.vm.memoryBytes();
   }
 

@@ -5,15 +5,31 @@ import static waves.site.Units.GBPS;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.site.CompressionPolicy;
 import waves.site.Host;
 
 /** Destinations that need a host with a quarter of a stream. */
 class SlowHostsTest {
+  @Test
+  void aHostWithNoCoresGetsTheGuestsThatDoNotCompress() {
+    Hall hall = Hall.of(8, 0);
+    hall.host("b0", 64, 64, 25);
+    hall.host("b1", 64, 64, 25);
+    hall.hosts.add(hall.hosts.removeLast().withMigrationCores(0));
+    for (int i = 0; i < 8; i++) {
+      var policy = new CompressionPolicy(true, i < 4 ? 0.3 : 1);
+      hall.vms.add(Hall.vm("vm" + i, "a" + i, 16, 2, "", "").withCompression(policy));
+    }
+    assertThat(Maps.filterValues(hall.plan().destinations(), "b1"::equals))
+        .containsOnlyKeys("vm4", "vm5", "vm6", "vm7");
+  }
+
   /** The fast hosts hold 1,024 GiB, and the slow one as much again. */
   private static Hall hall(boolean oneThinRack) {
     Hall hall = Hall.of(20, 0);

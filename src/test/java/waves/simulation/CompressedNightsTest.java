@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static waves.site.Units.GBPS;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
+import waves.scheduler.api.Status;
 import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
 import waves.site.Site;
@@ -102,6 +104,14 @@ class CompressedNightsTest {
     Tap deaf = (method, _, passOn) -> method.equals("sampledCompression") ? null : passOn.get();
     var drill = new Drill(hall(48, 6, vm -> vm), Spoilt.dispatchers(() -> deaf));
     assertThat(drill.evacuate().finish().ratio()).isLessThan(0.46);
+  }
+
+  @Test
+  void statusCountsOnRawForWhatAHostsCoresCannotCompressInTime() {
+    var drill = new Drill(hall(12, 1, vm -> vm.withMemory(4L << 30).on("a0"))).evacuate().pass(3);
+    Status status = drill.look(reader -> reader.snapshot().status());
+    double leftS = (double) (requireNonNull(status.finishEpochMs()) - status.epochMs()) / 1e3;
+    assertThat(leftS).isCloseTo(drill.finish().timeS() - 3, withinPercentage(25));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import java.util.Comparator;
+import java.util.List;
 import waves.planner.Load;
 import waves.planner.Needs;
 import waves.planner.Resource;
@@ -81,6 +83,28 @@ final class Backlogs {
   /** How long a move's busier rack needs. */
   double rackS(Needs ports) {
     return left.longestS(ports, Kind.RACK);
+  }
+
+  /**
+   * What goes on top of these bytes, since cores that need longer than the links leave the rest of
+   * their work raw.
+   */
+  double rawBytes(Load count, Load saved, double bytes, double roomBytesPerS) {
+    List<Resource> behind =
+        resources.all().stream()
+            .filter(
+                each -> each.kind() == Kind.CORES && count.seconds(each) > bytes / roomBytesPerS)
+            .sorted(Comparator.comparingDouble(each -> -count.seconds(each)))
+            .toList();
+    double all = bytes;
+    double bytesPerS = roomBytesPerS;
+    for (Resource cores : behind) {
+      if (count.seconds(cores) > all / bytesPerS) {
+        all += saved.of(cores);
+        bytesPerS += saved.of(cores) / count.seconds(cores);
+      }
+    }
+    return roomBytesPerS * (all / bytesPerS) - bytes;
   }
 
   double busiestRackS() {

@@ -61,9 +61,14 @@ final class CriticalPath {
   private static final class Count {
     final List<QueueEntry> lengthy = new ArrayList<>();
     final Load load = new Load();
+
+    /** For each resource, the bytes that its moves would add by going raw. */
+    final Load saved = new Load();
+
     @Nullable QueueEntry last;
     double bytes;
     double portS;
+    double rawPortS;
     double hostS;
   }
 
@@ -78,6 +83,8 @@ final class CriticalPath {
   private List<QueueEntry> lengthy = List.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
   private double countedPortS;
+  private double countedRawPortS;
+  private double rawBytes;
   private double countedHostS;
   private double countedRackS;
   private double countedLeftS = Double.POSITIVE_INFINITY;
@@ -110,6 +117,13 @@ final class CriticalPath {
     return leftS;
   }
 
+  /** The same for the operator: what cores cannot compress in time will cross raw. */
+  double forecastS() {
+    double linksS = (bytes + rawBytes) / bandwidth.usableBytesPerS();
+    double portS = countedRawPortS - (atS - countedAtS);
+    return Double.isInfinite(leftS) ? leftS : Math.max(uncountedS, Math.max(portS, linksS));
+  }
+
   /** A new plan may hold far more work than was last counted, and none of it is near the end. */
   void recountSoon(double plannedS) {
     countedLeftS = Math.max(countedLeftS, Double.isFinite(plannedS) ? plannedS / 2 : 0);
@@ -137,6 +151,8 @@ final class CriticalPath {
         count.lengthy.sort(Comparator.comparingDouble(entry -> -entry.longestS));
         lengthy = count.lengthy;
         bytes = count.bytes;
+        rawBytes = backlogs.rawBytes(count.load, count.saved, bytes, usableBytesPerS);
+        countedRawPortS = count.rawPortS;
         countedPortS = count.portS;
         countedHostS = count.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
@@ -250,6 +266,10 @@ final class CriticalPath {
   private static void add(Count count, Needs path, double more) {
     count.bytes += more;
     count.load.add(path, more);
+
+    count.saved.addEach(path, more / path.packed() - more);
+    double ownS = Math.min(more / path.topPerS(), more / path.packed() / path.raw().topPerS());
+    count.rawPortS = Math.max(count.rawPortS, Math.max(ownS, count.load.longestS(path.raw())));
     count.portS = Math.max(count.portS, Math.max(more / path.topPerS(), count.load.longestS(path)));
     count.hostS = Math.max(count.hostS, Backlogs.hostS(count.load, path));
   }

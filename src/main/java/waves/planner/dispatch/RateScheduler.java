@@ -48,7 +48,7 @@ final class RateScheduler {
   /** Moves go raw once this share of the links has had no other use for this long. */
   private static final double SPARE_SHARE = 0.01;
 
-  private static final double SPARE_S = 1;
+  private static final double SPARE_S = 0.2;
 
   /** The kinds of group, in the order in which they are served. */
   private enum Priority {
@@ -291,11 +291,8 @@ final class RateScheduler {
       Needs packed = member.needs();
       double rate = member.bytesPerS();
       boolean hurried = member.schedule().wantedBytesPerS() >= member.topBytesPerS();
-      if (packed.isCompressed()
-          && hurried
-          && member.isAble()
-          && (group.isLone() || !member.isPastRoundOne())
-          && (!starved || rate == 0)) {
+      if (packed.isCompressed() && hurried && member.isAble() && (!starved || rate == 0)) {
+
         double raw = allocator.rawInstead(packed, rate);
         if (raw > 0) {
           member.sendRaw();

@@ -150,6 +150,7 @@ final class Replanner {
   }
 
   private void start(double nowS) {
+    boolean learned = measured || hasLearned(nowS);
     changed = revision != estate.revision();
     revision = estate.revision();
     workRevision = estate.workRevision();
@@ -162,7 +163,7 @@ final class Replanner {
       sampler.watch();
       sorting = true;
     }
-    measured = true;
+    measured = changed || learned;
     Supplier<Map<String, Writes>> writes = sampler.measured();
     Supplier<Map<String, Compression>> compressions = sampler.compressions();
     Map<String, LinkState> links = rooms.states(chatter.bytesPerS());

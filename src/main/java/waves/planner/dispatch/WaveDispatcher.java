@@ -311,7 +311,7 @@ public final class WaveDispatcher implements Dispatcher {
   @Override
   public Outlook outlook(double nowS) {
     return explainer.outlook(
-        bandwidth, launcher.wave(), Math.max(criticalPath.leftS(), windows.leftS()), nowS);
+        bandwidth, launcher.wave(), Math.max(criticalPath.forecastS(), windows.leftS()), nowS);
   }
 
   @Override
