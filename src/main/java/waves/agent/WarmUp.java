@@ -140,7 +140,8 @@ final class WarmUp {
       for (AttemptReport side : message.getReport().getAttemptsList()) {
         if (end.equals(destination)) {
           if (side.getStep() == Step.DONE) {
-            decide(source, Outcome.LANDED);
+            // Resuming at the source falls in a pause, and dropping a copy does not.
+            decide(source, Outcome.REVERTED);
           }
         } else if (side.getStep() == Step.READY) {
           decide(destination, Outcome.COMMITTED);

@@ -34,7 +34,7 @@ final class Leases {
   private static final double DRAINING_S = 0.3;
 
   /** Rounds come every tick. A leap that passes for less than this fits in a lease's margin. */
-  private static final double LONGEST_TRUSTED_GAP_S = 1.5 * Timing.TICK_S;
+  static final double LONGEST_TRUSTED_GAP_S = 1.5 * Timing.TICK_S;
 
   private final Tuning tuning;
   private final Set<Session> toGrant;

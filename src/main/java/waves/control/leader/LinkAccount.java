@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import waves.control.RoundTrip;
 import waves.control.Tuning;
@@ -13,8 +14,11 @@ import waves.site.Link;
  * highest sum of allowances of the last second.
  */
 final class LinkAccount extends Gauge {
-  /** Longer than the second that safety needs, so that rates do not follow every handover. */
-  private static final double PEAK_HOLD_S = 3;
+  /** The second that safety needs, on a clock that may run fast or take one small leap. */
+  private static final double HELD_PEAK_S = 1.15 + Leases.LONGEST_TRUSTED_GAP_S;
+
+  /** What lanes have wanted is kept free for longer, so that rates do not follow every handover. */
+  private static final double WANTED_PEAK_S = 4;
 
   /** What a burst has beyond the usual must fit in the room within this time, beside the rates. */
   private static final double BURST_SPAN_S = 0.25;
@@ -58,9 +62,12 @@ final class LinkAccount extends Gauge {
   private long ceilingBytesPerS;
 
   private final ArrayDeque<Count> counts = new ArrayDeque<>();
-  private long peakBytes;
-  private long earlierPeakBytes;
-  private double peakSinceS = Session.LONG_AGO;
+  private final RecentMaximum heldPeak = new RecentMaximum(HELD_PEAK_S);
+  private final RecentMaximum wantedPeak = new RecentMaximum(WANTED_PEAK_S);
+  private double reviewedAtS = Session.LONG_AGO;
+
+  /** Since the last review. */
+  private long mostHeldBytes;
 
   LinkAccount(Link link) {
     this.link = link;
@@ -70,14 +77,16 @@ final class LinkAccount extends Gauge {
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
   boolean review(double roomBytesPerS, double marginS, Tuning tuning, double nowS) {
     count(nowS);
-    if (nowS - peakSinceS >= PEAK_HOLD_S) {
-      earlierPeakBytes = peakBytes;
-      peakBytes = 0;
-      peakSinceS = nowS;
-    }
-    peakBytes = Math.max(peakBytes, Math.max(heldAllowanceBytes, wantedAllowanceBytes));
+    double passedS = Math.min(nowS - reviewedAtS, Leases.LONGEST_TRUSTED_GAP_S);
+    reviewedAtS = nowS;
+    heldPeak.pass(passedS);
+    heldPeak.note(Math.max(heldAllowanceBytes, mostHeldBytes));
+    mostHeldBytes = heldAllowanceBytes;
+    wantedPeak.pass(passedS);
+    wantedPeak.note(wantedAllowanceBytes - strandedBytes);
+    long peakBytes = Longs.max(heldPeak.value(), wantedPeak.value(), wantedAllowanceBytes);
     long step = Math.max(1, (long) (RESERVE_STEP * link.bytesPerS()));
-    long reserve = Math.ceilDiv(Math.max(peakBytes, earlierPeakBytes), step) * step;
+    long reserve = Math.ceilDiv(peakBytes, step) * step;
     ceilingBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
     double strandedS = strandedBytes / Math.max(1.0, (double) budgetBytesPerS);
     long room =
@@ -133,7 +142,7 @@ final class LinkAccount extends Gauge {
       return 0;
     }
     heldAllowanceBytes += taken;
-    peakBytes = Math.max(peakBytes, heldAllowanceBytes);
+    mostHeldBytes = Math.max(mostHeldBytes, heldAllowanceBytes);
     return taken;
   }
 

@@ -121,17 +121,21 @@ final class StopGate {
 
   /** As {@link PauseBudget#giveUpS}, or sooner while commits or resumes are slow. */
   double giveUpS(double limitS, double nowS) {
-    return giveUpBeforeS(limitS, Math.max(slowestLanding.at(nowS), log.commitS(nowS)));
+    double landingS = Math.max(slowestLanding.at(nowS), log.commitS(nowS));
+    return giveUpLeavingS(limitS, LANDING_MARGIN * landingS);
   }
 
-  /** The same by commits alone. */
-  double giveUpByLogS(double limitS, double nowS) {
-    return giveUpBeforeS(limitS, log.commitS(nowS));
+  /**
+   * The same for a large group, whose abort takes as long as its commit. Resumes that were slow
+   * among other streams say little of hosts that have been cleared.
+   */
+  double giveUpLargeS(double limitS, double nowS) {
+    return giveUpLeavingS(limitS, log.commitS(nowS));
   }
 
-  private static double giveUpBeforeS(double limitS, double landingS) {
+  private static double giveUpLeavingS(double limitS, double keptS) {
     return Math.clamp(
-        limitS - LANDING_MARGIN * landingS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
+        limitS - keptS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
   }
 
   /**

@@ -174,9 +174,8 @@ final class Switchovers {
     for (Flight flight : unit) {
       landingS = Math.max(landingS, flight.distances().landingS(gate.commitS(nowS)));
     }
-    // Resumes that were slow among other streams say little of hosts that have been cleared.
     double gateS =
-        RightOfWay.isLarge(unit) ? gate.giveUpByLogS(limitS, nowS) : gate.giveUpS(limitS, nowS);
+        RightOfWay.isLarge(unit) ? gate.giveUpLargeS(limitS, nowS) : gate.giveUpS(limitS, nowS);
     return Math.min(gateS, PauseBudget.giveUpS(limitS) - landingS);
   }
 
@@ -225,7 +224,7 @@ final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
-    if (gate.giveUpByLogS(limitS, nowS) < PauseBudget.giveUpS(limitS)
+    if (gate.giveUpLargeS(limitS, nowS) < PauseBudget.giveUpS(limitS)
         && rightOfWay.clearAhead(unit, nowS)) {
       return nowS + TURN_POLL_S;
     }
