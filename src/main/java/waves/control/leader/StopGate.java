@@ -134,8 +134,7 @@ final class StopGate {
   }
 
   private static double giveUpLeavingS(double limitS, double keptS) {
-    return Math.clamp(
-        limitS - keptS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
+    return Math.clamp(limitS - keptS, LEAST_COPY_SHARE * limitS, PauseBudget.giveUpS(limitS));
   }
 
   /**
