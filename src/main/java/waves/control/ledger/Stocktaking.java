@@ -186,7 +186,7 @@ final class Stocktaking {
   }
 
   private boolean isKeptThoughLeftOut(Tracked known) {
-    return matters(known)
+    return (matters(known) || runsUnderRules(known))
         && next.find(known.name()) == null
         && (next.findHost(known.host().name()) != null || outlastsItsHost(known));
   }
@@ -206,6 +206,16 @@ final class Stocktaking {
             || vm.maxThrottle() != usual.maxThrottle()
             || !vm.compression().allowed()
             || !vm.rules().equals(VmRules.NONE));
+  }
+
+  /** Its agent would find it again at once, and it would then be moved with no rules. */
+  private boolean runsUnderRules(Tracked known) {
+    Vm vm = known.listed();
+    return ledger.format().atLeast(Format.V2)
+        && known.present()
+        && known.seen()
+        && next.findHost(known.host().name()) != null
+        && !(vm.rules().equals(VmRules.NONE) && vm.spreadGroup().isEmpty());
   }
 
   private void keepIfLeftOut(Tracked known) {

@@ -11,6 +11,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.PublishedMove;
+import waves.control.proto.Reconcile;
 import waves.planner.Goal;
 import waves.site.Moment;
 import waves.site.Site;
@@ -71,6 +72,15 @@ class RulesTest {
     assertThat(goal("lone")).isEqualTo(new Goal("new", "b2", 0, 60.0));
     like("spare");
     assertThat(goal("lone").publishedS()).isNull();
+  }
+
+  @Test
+  void aRunningVmKeepsItsRulesThoughLaterFilesLeaveItOut() {
+    LedgerFixture idle = LedgerFixture.surveyed(with("lone", GPU));
+    idle.apply(
+        Entry.newBuilder().setReconcile(Reconcile.newBuilder().setHost("a1").addSeen("lone")));
+    idle.evacuate(SITE.withVms(SITE.vms().subList(1, 4)));
+    assertThat(idle.ledger.fleet().get("lone").vm().rules()).isEqualTo(GPU);
   }
 
   private void like(String vm) {
