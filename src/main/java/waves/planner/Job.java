@@ -146,10 +146,19 @@ final class Job {
           SwitchWindow.of(
               job.declared ? timed.get(job.name) : job.vms(),
               backlog.controls().acknowledgedEpochMs());
-      job.opensS = job.window.opensInS(backlog.beginsEpochMs());
-      job.closesS = job.window.closesInS(backlog.beginsEpochMs());
     }
     return jobs;
+  }
+
+  /** Puts its window on the plan's clock, once it is known whether it will be staged. */
+  void fitWindow(Backlog backlog) {
+    SwitchWindow usable = usableWindow(backlog);
+    opensS = usable.opensInS(backlog.beginsEpochMs());
+    closesS = usable.closesInS(backlog.beginsEpochMs());
+  }
+
+  SwitchWindow usableWindow(Backlog backlog) {
+    return staged && !split ? window.forSplitting(backlog.site().limits()) : window;
   }
 
   /** Lists what its moves need of the resources, on the hosts that they have now. */
@@ -198,11 +207,6 @@ final class Job {
   double releaseS() {
     double spareS = Math.max(0, COPY_DOUBT * timeS - Math.max(0, closesS - opensS) / 2);
     return Double.isInfinite(opensS) || staged ? opensS : opensS - timeS - spareS;
-  }
-
-  /** How long its window must stay open, as it has been rehearsed. */
-  double latestS() {
-    return staged && !split ? Math.max(endS, startS + WindowMisses.STAGED_TIMES * timeS) : endS;
   }
 
   /** What its {@link #obstacle} is, if it has one. */

@@ -90,7 +90,8 @@ public final class Planner {
     for (Job job : byEnd) {
       block(
           job,
-          WindowMisses.hopeless(job.window, backlog.beginsEpochMs(), job.inFlight ? 0 : job.timeS));
+          WindowMisses.hopeless(
+              job.usableWindow(backlog), backlog.beginsEpochMs(), job.inFlight ? 0 : job.timeS));
     }
     Rehearsal.playBackwards(byEnd, traffic, trunk, resources);
     List<Job> order = Ordering.sortedByStart(byEnd);
@@ -114,9 +115,7 @@ public final class Planner {
         || Double.isInfinite(rehearse(order).timeS())) {
       return List.of();
     }
-    return order.stream()
-        .filter(job -> job.obstacle == null && job.latestS() > job.closesS)
-        .toList();
+    return order.stream().filter(job -> job.obstacle == null && job.endS > job.closesS).toList();
   }
 
   private static void block(Job job, @Nullable Obstacle miss) {
@@ -244,6 +243,7 @@ public final class Planner {
   private void route(List<Job> some) {
     some.forEach(job -> job.route(resources, backlog));
     predict(some, 1, backlog.site());
+    some.forEach(job -> job.fitWindow(backlog));
   }
 
   private void predict(List<Job> some, double doubt, Site site) {

@@ -6,9 +6,6 @@ import waves.site.Times;
 
 /** Says why a window cannot be kept, for the plan and for the night. */
 public final class WindowMisses {
-  /** A staged group keeps as much of its window in hand for turning back as it needs to cross. */
-  public static final double STAGED_TIMES = 2;
-
   private WindowMisses() {}
 
   /**
@@ -34,14 +31,15 @@ public final class WindowMisses {
         window,
         window.closesEpochMs() <= (double) epochMs
             ? "has passed"
-            : "leaves too little time for its copy");
+            : "leaves too little time for its copy"
+                + (window.splitMs() > 0 ? " and max_split_s, as it must be staged" : ""));
   }
 
   static Obstacle forecast(Job job) {
     return missed(
         job.window,
         "needs "
-            + Times.words(Math.ceil(job.latestS() - job.closesS))
+            + Times.words(Math.ceil(job.endS - job.closesS))
             + " more, behind the moves that come first");
   }
 

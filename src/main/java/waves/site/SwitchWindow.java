@@ -8,8 +8,10 @@ import java.time.temporal.ChronoUnit;
  *
  * @param marginMs how long before it closes guests are no longer stopped, so that a commit which
  *     meets a failover still lands in time
+ * @param splitMs how much sooner still, for a commit that splits a group
  */
-public record SwitchWindow(double opensEpochMs, double closesEpochMs, double marginMs) {
+public record SwitchWindow(
+    double opensEpochMs, double closesEpochMs, double marginMs, double splitMs) {
   private static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double MOST_MARGIN_MS = 15_000;
 
@@ -22,7 +24,7 @@ public record SwitchWindow(double opensEpochMs, double closesEpochMs, double mar
   /** The share of it that is kept after the opening, since clocks differ. */
   private static final double OPENING_SHARE = 0.1;
 
-  public static final SwitchWindow ALWAYS = new SwitchWindow(-NEVER, NEVER, MOST_MARGIN_MS);
+  public static final SwitchWindow ALWAYS = new SwitchWindow(-NEVER, NEVER, MOST_MARGIN_MS, 0);
 
   /**
    * The tightest of these VMs' windows.
@@ -41,13 +43,22 @@ public record SwitchWindow(double opensEpochMs, double closesEpochMs, double mar
       }
     }
     double lengthMs = closes == NEVER ? NEVER : closes - Math.max(opens, acknowledgedEpochMs);
-    return new SwitchWindow(opens, closes, Math.clamp(MARGIN_SHARE * lengthMs, 0, MOST_MARGIN_MS));
+    return new SwitchWindow(
+        opens, closes, Math.clamp(MARGIN_SHARE * lengthMs, 0, MOST_MARGIN_MS), 0);
   }
 
   private static double epochMs(Moment moment, long acknowledgedEpochMs) {
     return moment.afterS() != null && acknowledgedEpochMs == 0
         ? NEVER
         : (double) moment.epochMs(acknowledgedEpochMs);
+  }
+
+  /**
+   * The part of it in which a declared group may be split, since it must stay open for as long as
+   * the split may last.
+   */
+  public SwitchWindow forSplitting(Limits limits) {
+    return new SwitchWindow(opensEpochMs, closesEpochMs, marginMs, 1e3 * limits.maxSplitS());
   }
 
   /** From that time until the first moment at which a guest may be stopped. */
@@ -57,7 +68,7 @@ public record SwitchWindow(double opensEpochMs, double closesEpochMs, double mar
 
   /** From that time until the last. */
   public double closesInS(long epochMs) {
-    return (closesEpochMs - marginMs - (double) epochMs) / 1e3;
+    return (closesEpochMs - marginMs - splitMs - (double) epochMs) / 1e3;
   }
 
   public boolean allowsStop(long epochMs) {

@@ -101,20 +101,28 @@ class WindowsTest {
   }
 
   @Test
-  void aStagedGroupTurnsBackBeforeItsWindowCloses() {
-    World staged = Drill.groupToStage();
-    Site site = staged.site();
-    World world =
-        staged.withSite(
-            site.withVms(site.vms().stream().map(vm -> timed(vm, 30.0, 230.0)).toList()));
-    var drill = new Drill(world).evacuate();
-    drill.until(() -> drill.ledger().fleet().isSplit("group"));
-    Summary summary =
-        drill
-            .fault(Fault.Action.KILL, drill.events(Event.Sending.class).getLast().host(), 400)
-            .finish();
-    assertThat(summary.moved()).isZero();
-    assertThat(summary.longestSplitS()).isLessThan(200);
+  void aStagedGroupIsSplitOnlyWhileItsWindowOutlastsTheSplitLimit() {
+    assertThat(plan(staged(500)).blocked())
+        .hasSize(5)
+        .allMatch(vm -> vm.reason().contains("max_split_s"));
+    assertThat(new Drill(staged(500)).evacuate().finish().longestSplitS()).isZero();
+    assertThat(plan(staged(720)).fits()).isTrue();
+    assertThat(new Drill(staged(720)).evacuate().finish().stagedGroups()).isEqualTo(1);
+
+    Drill late = new Drill(staged(720)).evacuate().untilSeen(Event.Sending.class);
+    late.ask(Command.newBuilder().setSetPaused(true));
+    late.pass(100).ask(Command.newBuilder().setSetPaused(false));
+    assertThat(late.finish().longestSplitS()).isZero();
+  }
+
+  private static World staged(double closesS) {
+    World world = Drill.groupToStage();
+    Site site = world.site();
+    return world.withSite(
+        site.withVms(
+            site.vms().stream()
+                .map(vm -> timed(vm.withGuesses(8e8, vm.memoryBytes()), 30.0, closesS))
+                .toList()));
   }
 
   @Test

@@ -220,7 +220,8 @@ final class Switchovers {
     if (nowS < stopAtS) {
       return stopAtS;
     }
-    if (!Admissions.window(ledger, unit.getFirst().vm).allowsStop(epochMs.getAsLong())) {
+    if (!Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
+        .allowsStop(epochMs.getAsLong())) {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }

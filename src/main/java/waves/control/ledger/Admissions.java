@@ -95,13 +95,17 @@ public final class Admissions {
   }
 
   /** When the VM may switch over, which is only when every member of its group may. */
-  public static SwitchWindow window(Ledger ledger, Vm vm) {
+  public static SwitchWindow window(Ledger ledger, Vm vm, boolean staged) {
     Fleet fleet = ledger.fleet();
     List<String> unit =
         vm.affinityGroup().isEmpty() ? List.of(vm.name()) : fleet.members(vm.affinityGroup());
-    return SwitchWindow.of(
-        unit.stream().map(fleet::get).filter(Tracked::present).map(Tracked::vm).toList(),
-        ledger.settings().getAcknowledgedEpochMs());
+    SwitchWindow window =
+        SwitchWindow.of(
+            unit.stream().map(fleet::get).filter(Tracked::present).map(Tracked::vm).toList(),
+            ledger.settings().getAcknowledgedEpochMs());
+    return staged && !fleet.isSplit(vm.affinityGroup())
+        ? window.forSplitting(fleet.site().limits())
+        : window;
   }
 
   private static boolean isClear(Ledger ledger, Tracked tracked, String host) {

@@ -100,7 +100,8 @@ final class MoveRecords {
     if (named.isEmpty() || !keepsGroupsWhole(named)) {
       return;
     }
-    if (!Admissions.window(ledger, fleet.get(named.getFirst().getVm()).vm())
+    if (!Admissions.window(
+            ledger, fleet.get(named.getFirst().getVm()).vm(), named.getFirst().getStaged())
         .allowsCommit(epochMs)) {
       abort(
           Abort.newBuilder()

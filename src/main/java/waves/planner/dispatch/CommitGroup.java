@@ -96,6 +96,10 @@ final class CommitGroup {
     return split || staged;
   }
 
+  boolean isSplit() {
+    return split;
+  }
+
   boolean isPaused() {
     return paused;
   }

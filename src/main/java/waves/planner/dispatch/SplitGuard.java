@@ -43,13 +43,11 @@ final class SplitGuard {
   private final Estate estate;
   private final CommitGroups groups;
   private final Sampler sampler;
-  private final Windows windows;
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
-  SplitGuard(Estate estate, CommitGroups groups, Sampler sampler, Windows windows) {
-    this.windows = windows;
+  SplitGuard(Estate estate, CommitGroups groups, Sampler sampler) {
     this.sampler = sampler;
     this.estate = estate;
     this.groups = groups;
@@ -81,9 +79,7 @@ final class SplitGuard {
 
   private double leftS(Split each) {
     double limitS = estate.inventory().limits().maxSplitS();
-    return estate.members(each.group()).stream()
-        .mapToDouble(windows::closesInS)
-        .reduce(limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3, Math::min);
+    return limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
   }
 
   /** When a group that has turned back may be staged again. */
@@ -135,8 +131,8 @@ final class SplitGuard {
         back.add(member(vm, listed ? home : ""), (double) vm.memoryBytes());
       }
     }
+    double limitS = estate.inventory().limits().maxSplitS();
     double leftS = leftS(each);
-    double limitS = leftS + (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
     double backS = back.timeS();
     double onS = on.timeS();
     if (!stalled) {

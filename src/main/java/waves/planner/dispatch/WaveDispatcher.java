@@ -87,7 +87,7 @@ public final class WaveDispatcher implements Dispatcher {
             () ->
                 groups.all().stream().flatMap(g -> g.members().stream()).map(m -> m.vm()).toList());
     windows = new Windows(estate, queue);
-    splits = new SplitGuard(estate, groups, sampler, windows);
+    splits = new SplitGuard(estate, groups, sampler);
     criticalPath = new CriticalPath(estate, bandwidth, queue, sampler);
     rates = new RateScheduler(bandwidth, criticalPath);
     var quietSpells = new QuietSpells(estate, sampler, queue, criticalPath, rooms);
@@ -203,9 +203,7 @@ public final class WaveDispatcher implements Dispatcher {
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
-      } else if (group.abandoned() == null
-          && !group.isStopping()
-          && windows.closesInS(group.first().vm().name()) < 0) {
+      } else if (group.abandoned() == null && !group.isStopping() && windows.hasClosed(group)) {
         abandon(group, "its window closed", false, nowS);
       }
       abortIfAbandoned(group, directives);

@@ -61,7 +61,7 @@ final class Windows {
 
   /** On the plan's clock, when the unit can wait no longer for its turn. */
   private double pressingS(Unit unit) {
-    double closesS = unit.window().closesInS(zeroEpochMs);
+    double closesS = usable(unit, unit.staged() && !unit.split()).closesInS(zeroEpochMs);
     return Math.min(
         unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
   }
@@ -101,14 +101,18 @@ final class Windows {
   }
 
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
-    double times = splitting ? WindowMisses.STAGED_TIMES : unit.staged() ? 0 : LEAST_TIME_SHARE;
-    return WindowMisses.hopeless(unit.window(), estate.epochMs(), times * unit.timeS());
+    double neededS = unit.staged() && !splitting ? 0 : LEAST_TIME_SHARE * unit.timeS();
+    return WindowMisses.hopeless(usable(unit, splitting), estate.epochMs(), neededS);
   }
 
-  /** How long the VM's guest may still be stopped, by the present plan. */
-  double closesInS(String vm) {
-    QueueEntry entry = queue.of(vm);
-    return (entry == null ? SwitchWindow.ALWAYS : entry.unit.window()).closesInS(estate.epochMs());
+  private SwitchWindow usable(Unit unit, boolean splitting) {
+    return splitting ? unit.window().forSplitting(estate.inventory().limits()) : unit.window();
+  }
+
+  /** Whether it is too late for a group under way to be stopped, by the present plan. */
+  boolean hasClosed(CommitGroup group) {
+    return queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        && usable(entry.unit, group.isStaged() && !group.isSplit()).closesInS(estate.epochMs()) < 0;
   }
 
   /** Until the last unit that waits for its window is to have moved. */
