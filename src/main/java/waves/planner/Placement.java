@@ -41,9 +41,6 @@ final class Placement {
   /** A busy writer wants a host with this much more than the rate at which it just converges. */
   private static final double RATE_MARGIN = 2;
 
-  /** A job wants hosts that could each take all of it this many times before its window closes. */
-  private static final double WINDOW_MARGIN = 4;
-
   private static final long LEAST_TRIALS = 20_000_000;
   private static final long TRIALS_PER_VM = 4_000;
 
@@ -224,19 +221,12 @@ final class Placement {
     Map<List<String>, Long> suitable = new HashMap<>();
     List<Item> items = new ArrayList<>();
     for (Job job : jobs) {
-      double inWindow =
-          WINDOW_MARGIN
-              * job.bytes
-              / (Double.isInfinite(job.closesS)
-                  ? job.closesS
-                  : Math.max(1, job.closesS - Math.max(0, job.releaseS())));
       for (PlannedMove move : unbooked(job)) {
         long options =
             suitable.computeIfAbsent(
                 move.vm.rules().needs(),
                 _ -> hall.stream().filter(capacity -> capacity.suits(move.vm)).count());
-        double wanted =
-            Math.min(Math.max(RATE_MARGIN * move.leastBytesPerS, inWindow), move.topBytesPerS);
+        double wanted = Math.min(RATE_MARGIN * move.leastBytesPerS, move.topBytesPerS);
         boolean needsSpeed = wanted > rates.getMin();
         if (needsSpeed) {
           wantedBytesPerS.put(move.vm.name(), Math.min(wanted, rates.getMax()));
