@@ -67,5 +67,10 @@ Over 10,000 seeds, 30 of 80,213 pauses were still off at 28cf139. Tracing one of
 | an agent froze between a command and its answer, and the freeze was taken for part of the pause | 26 | The agent already used QEMU's own time for a stop, and for a resume at the destination. The simulated hypervisor gave none, so most of these could not have happened under QEMU. It now does. A resume at the source was not dated under any driver, and now is. |
 | a source's clock leapt, the leader changed, and the destination's clock was not to be had: its agent had restarted, or was frozen | 4 | The two leaders' time of day bridges the failover in that case alone. Its skew, the reason for rejecting it above, can shorten only a span in which the source was frozen or leapt. |
 
-At c7a7e65, one of 80,808 is off. That one, and three in later runs, are all of guests that died and were booted again. In two the pause had been logged rightly, and was
-lost later, probably when files left the dead VM out. In one the source was cut off from its pause until it lost power, so no scheduler ever knew the figure. None was overstated.
+At c7a7e65, one of 80,808 is off. With compression on, at 0488e72, three of 81,469 are. Six were traced in all:
+
+| how many | cause | left because |
+| ---: | --- | --- |
+| 4 | The guest died later and was booted again. Its pause had been logged rightly, and was lost, probably when files left the dead VM out. | a VM that leaves the inventory keeps no figures |
+| 1 | The source was cut off from its pause until it lost power. | no scheduler ever knew the figure |
+| 1 | Seed 8909, 458 ms for 236. One cut held up the confirmation, which lengthens the hosts' reading. A second held up the report of the resume, which lengthens the leader's. | it needs a third reading, from an estimate of the destination's clock; not built |
