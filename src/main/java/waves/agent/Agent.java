@@ -19,7 +19,7 @@ import waves.net.Credentials;
 import waves.net.Identity;
 
 /**
- * One host's agent. It keeps nothing on disk. Each attachment to the hypervisor is a new
+ * One host's agent. The log tells it what it owns. Each attachment to the hypervisor is a new
  * incarnation, so a hypervisor that comes back is treated as a restart of the agent would be.
  */
 public final class Agent implements Closeable {
