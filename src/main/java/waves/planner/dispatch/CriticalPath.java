@@ -34,6 +34,9 @@ final class CriticalPath {
   /** The same for a host or a rack, which loses time between its moves. */
   private static final double CRITICAL_PORT_SHARE = 0.85;
 
+  /** Links that carry this share of their room lose less than parking a move is likely to cost. */
+  private static final double FULL_SHARE = 0.7;
+
   /** A unit is launched out of turn once it would take this share of the rest of the night. */
   private static final double PRESSING_SHARE = 0.85;
 
@@ -295,11 +298,23 @@ final class CriticalPath {
    * every move, those that are also long or on a slow host so still come first.
    */
   int criticality(CommitGroup group) {
+    if (fillsLinks(group)) {
+      return 0;
+    }
     int ports = 0;
     for (Migration migration : group.members()) {
       ports = Math.max(ports, busyFor(migration.ports(), CRITICAL_PORT_SHARE * usualLeftS));
     }
     return ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
+  }
+
+  /**
+   * Whether it would keep the links busy even as the last move. It then gains the night nothing by
+   * going first, and the move that it parked would have its guest's writes to send again.
+   */
+  private boolean fillsLinks(CommitGroup group) {
+    double fullBytesPerS = FULL_SHARE * bandwidth.usual().bytesPerS();
+    return group.members().stream().allMatch(each -> each.ports().topPerS() >= fullBytesPerS);
   }
 
   /** When its window closes, if that leaves it no time to lose; else infinite. */

@@ -45,6 +45,9 @@ final class RateScheduler {
   /** A group whose hot sets are full loses nothing by a delay, but must not wait all night. */
   private static final double LEAST_BILLED_SHARE = 0.1;
 
+  /** A move whose guest writes this share of all the links is finished once it is catching up. */
+  private static final double DEAR_SHARE = 0.1;
+
   /** Moves go raw once this share of the links has had no other use for this long. */
   private static final double SPARE_SHARE = 0.01;
 
@@ -207,7 +210,7 @@ final class RateScheduler {
       return new Place(group, Priority.PARKED, 1, 0);
     }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
-    if (converging || group.convergence().strikes() > 0) {
+    if (converging || group.convergence().strikes() > 0 || isDearToPark(group)) {
       return new Place(group, Priority.FINISHING, 0, finishingSinceS.getOrDefault(group, nowS));
     }
     double dueEpochMs = criticalPath.dueEpochMs(group);
@@ -224,6 +227,14 @@ final class RateScheduler {
     double rank = -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2));
     return new Place(
         group, criticality > 0 ? Priority.CRITICAL : Priority.UNDER_WAY, criticality, rank);
+  }
+
+  /** A second's break costs such a move many seconds, as it gains only slowly on its writes. */
+  private boolean isDearToPark(CommitGroup group) {
+    Migration member = group.first();
+    return group.isLone()
+        && member.isPastRoundOne()
+        && member.writesBytesPerS() > DEAR_SHARE * bandwidth.usual().bytesPerS();
   }
 
   /**
