@@ -100,6 +100,25 @@ class CompressedNightsTest {
   }
 
   @Test
+  void aStretchThatDoesNotCompressIsFollowedByCompressionAgain() {
+    var changes =
+        List.of(new Steps.Change<>(4, GuestMemory.INCOMPRESSIBLE), new Steps.Change<>(10, USUAL));
+    // Raw from the fourth second on, it would take 78 s.
+    World world = packing(writing(hall(1, 4, vm -> vm), 1, 200), new Steps<>(USUAL, changes));
+    assertThat(night(world).timeS()).isLessThan(42);
+  }
+
+  @Test
+  void movesThatEachFillTheLinkDoNotTakeItFromEachOther() {
+    World world = writing(hall(3, 4, vm -> vm.withMemory(1L << 30).withLimits(0.3, 0)), 22, 50);
+    var drill = new Drill(packing(world, Steps.constant(new GuestMemory(0.9, 500 * MB))));
+    assertThat(drill.evacuate().finish().aborts()).isZero();
+    assertThat(
+            drill.schedule.toString().lines().filter(line -> line.matches(".*,rate,.*,0(\\.0*)?,")))
+        .hasSizeLessThan(10);
+  }
+
+  @Test
   void aDriverThatTakesNoSampleIsCompressedFromWhatItsStreamShows() {
     Tap deaf = (method, _, passOn) -> method.equals("sampledCompression") ? null : passOn.get();
     var drill = new Drill(hall(48, 6, vm -> vm), Spoilt.dispatchers(() -> deaf));

@@ -67,6 +67,9 @@ final class Migration {
   private boolean due;
   private double admitAtS = Double.NEGATIVE_INFINITY;
 
+  /** Some of its memory has been seen to compress. */
+  private boolean hasShrunk;
+
   private boolean begun;
   private double bytesPerS;
   private double throttle;
@@ -148,6 +151,7 @@ final class Migration {
     if (move != null && stage() != Stage.PREPARING && !move.mayCompress()) {
       return Compression.RAW;
     } else if (move != null && move.compression() != null) {
+      hasShrunk |= !Compression.of(vm, estimator.compression).equals(Compression.RAW);
       estimator.compression = move.compression();
     }
     return Compression.of(vm, estimator.compression);
@@ -185,7 +189,17 @@ final class Migration {
 
   /** Whether its source is to compress. Where nothing is known of its memory, that finds out. */
   boolean compresses() {
-    return ports().isCompressed() || (estimator.compression == null && !ports.isCompressed());
+    return ports().isCompressed()
+        || (!ports.isCompressed() && (estimator.compression == null || mayShrinkAgain()));
+  }
+
+  /**
+   * Memory comes in stretches, and only a stream that goes on trying finds the end of one that does
+   * not compress. That is worth a core.
+   */
+  private boolean mayShrinkAgain() {
+    Compression lately = estimator.compression;
+    return hasShrunk && lately != null && bytesPerS <= lately.coreBytesPerS();
   }
 
   /** Says whether it should be admitted, so that its lanes are open when its rate comes. */
