@@ -63,6 +63,10 @@ final class Census {
     return finished == finishedWhenAsked && relist == relistWhenAsked;
   }
 
+  private boolean hasProgramNews() {
+    return !latest.getProgramsList().equals(programs.results());
+  }
+
   void listed(@Nullable List<Guest> guests, double nowS) {
     asking = false;
     double againS = guests == null ? SILENT_AFTER_S : LIST_EVERY_S;
@@ -77,7 +81,7 @@ final class Census {
         || latest.getFinished() != finishedWhenAsked
         || latest.getRelist() != relistWhenAsked
         || !latest.getGuestsList().equals(known)
-        || !latest.getProgramsList().equals(programs.results())) {
+        || hasProgramNews()) {
       latest =
           Listing.newBuilder()
               .setIncarnation(incarnation)
@@ -113,7 +117,11 @@ final class Census {
 
   /** Whether the leader holds the last listing, and the next is only a matter of routine. */
   boolean settled() {
-    return !asking && latest.getAnswered() && acknowledged >= latest.getSeq() && isUpToDate();
+    return !asking
+        && latest.getAnswered()
+        && acknowledged >= latest.getSeq()
+        && isUpToDate()
+        && !hasProgramNews();
   }
 
   double wakeAtS() {
