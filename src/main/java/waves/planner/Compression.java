@@ -35,7 +35,7 @@ public record Compression(double packed, double coreBytesPerS) {
         measured != null
             ? measured
             : stated == null ? RAW : new Compression(stated, USUAL_CORE_BYTES_PER_S);
-    return vm.compression().allowed() && known.packed <= MOST_PACKED ? known : RAW;
+    return vm.compression().allowed() && known.pays() ? known : RAW;
   }
 
   /** Whether a lease that was sized for the other would do. */
@@ -43,6 +43,10 @@ public record Compression(double packed, double coreBytesPerS) {
     return equals(other)
         || (Math.abs(packed / other.packed - 1) < ALIKE
             && Math.abs(coreBytesPerS / other.coreBytesPerS - 1) < ALIKE);
+  }
+
+  public boolean pays() {
+    return packed <= MOST_PACKED;
   }
 
   boolean isRaw() {

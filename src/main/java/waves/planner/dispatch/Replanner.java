@@ -61,6 +61,7 @@ final class Replanner {
   private boolean sorting;
   private boolean asked;
   private double startedS;
+  private int plannedCompressible;
 
   Replanner(
       Estate estate,
@@ -111,7 +112,12 @@ final class Replanner {
       sorting = false;
       measured = sampler.knownShare() >= MEASURED_SHARE;
     }
-    if (!running && (asked || hasLearned(nowS) || isOutdated(nowS) || isOutOfOrder())) {
+    if (!running
+        && (asked
+            || hasLearned(nowS)
+            || knowsMoreCompression(nowS)
+            || isOutdated(nowS)
+            || isOutOfOrder())) {
       start(nowS);
     }
     return fresh;
@@ -149,7 +155,13 @@ final class Replanner {
     return !measured && (sampler.knownShare() >= MEASURED_SHARE || ageS(nowS) > MEASURING_S);
   }
 
+  /** Compression is sampled far sooner than writes are, and decides who gets a narrow rack. */
+  private boolean knowsMoreCompression(double nowS) {
+    return sampler.compressible(nowS) > 2 * plannedCompressible;
+  }
+
   private void start(double nowS) {
+    plannedCompressible = Math.max(plannedCompressible, sampler.compressible(nowS));
     boolean learned = measured || hasLearned(nowS);
     changed = revision != estate.revision();
     revision = estate.revision();

@@ -59,6 +59,8 @@ final class Sampler {
   private final Deque<DirtyRateEstimator> round = new ArrayDeque<>();
   private final List<Sampling> orders = new ArrayList<>();
   private final List<String> compressionOrders = new ArrayList<>();
+  private int compressible;
+  private double compressibleAtS;
   private double credit;
   private boolean outdated;
 
@@ -121,6 +123,11 @@ final class Sampler {
     return strangers.isEmpty() ? 1 : (double) round.size() / (round.size() + strangers.size());
   }
 
+  /** How many guests have been found to compress, or 0 while more are being found. */
+  int compressible(double nowS) {
+    return nowS - compressibleAtS > DirtyRateEstimator.SHORT_S ? compressible : 0;
+  }
+
   /** Samples the guest unless that was done within the given time, and returns whether it does. */
   boolean refresh(DirtyRateEstimator estimator, double withinS, double nowS) {
     boolean stale = nowS - estimator.sampledAtS > withinS;
@@ -150,8 +157,12 @@ final class Sampler {
     }
   }
 
-  void sampledCompression(String vm, Compression compression) {
+  void sampledCompression(String vm, Compression compression, double nowS) {
     if (estimators.get(vm) instanceof DirtyRateEstimator estimator) {
+      if (estimator.compression == null && compression.pays()) {
+        compressible++;
+        compressibleAtS = nowS;
+      }
       estimator.compression = compression;
     }
   }

@@ -119,7 +119,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public void sampledCompression(String vm, Compression compression, double nowS) {
-    sampler.sampledCompression(vm, compression);
+    sampler.sampledCompression(vm, compression, nowS);
   }
 
   @Override
