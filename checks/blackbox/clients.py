@@ -17,6 +17,7 @@ def when(at):
 def inventory(believed):
     """As much of an inventory as the checker's model needs. The command line sends it whole."""
     return {"limits": {"migration_share": believed.share}, "halls": believed.halls,
+            "windows": believed.windows(), "compression": believed.compression,
             "vms": sorted(set(believed.vms) - set(believed.unborn))}
 
 
@@ -36,6 +37,15 @@ def evacuate(site, believed, rack=None, start=None):
 def evacuate_if_it_fits(site, believed):
     body, words = evacuate(site, believed)
     return body, [word for word in words if word != "--anyway"]
+
+
+def evacuate_like(site, believed, plan):
+    body, words = evacuate(site, believed)
+    return body, words + ["--like", plan]
+
+
+def go_back():
+    return {"evacuate": {"back": True}}, ["return"]
 
 
 def move(vms, back=False, first=False):

@@ -40,30 +40,46 @@ class Cluster:
         self.waves, self.out, self.recorder, self.hall = waves, out, recorder, hall
         self.lab, self.site = out / "lab", out / "site"
         self.file = self.lab / "cluster.json"
-        self.children = {}
+        self.children, self.environment = {}, dict(os.environ)
 
     def run(self, *words, limit_s=300):
-        return subprocess.run([self.waves, *map(str, words)], capture_output=True, text=True, timeout=limit_s)
+        return subprocess.run([self.waves, *map(str, words)], capture_output=True, text=True, timeout=limit_s,
+                              env=self.environment)
 
     def must(self, *words):
         done = self.run(*words)
         if done.returncode:
             raise RuntimeError(f"waves {' '.join(map(str, words))}: {done.stderr}")
 
+    def run_on_resume(self, script):
+        """Gives every agent this shell script as its resume program."""
+        program = self.out / "on-resume"
+        program.write_text(script)
+        program.chmod(0o755)
+        self.environment["WAVES_ON_RESUME"] = str(program)
+
     def up(self, replicas, round_trip_ms):
         self.must("lab", "up", self.site, "--out", self.lab, "--faults", "--schedulers", replicas,
                   "--round-trip-ms", round_trip_ms)
+        self.attach()
+        self.make_strangers()
+
+    def attach(self):
         listed = json.loads(self.file.read_text())
         self.apis = {each["id"]: each["api"] for each in listed["schedulers"]}
         self.members = list(self.apis)
         self.processes = {each["name"]: each for each in listed["processes"]}
         self.must("certs", "--cluster", self.file, "operator:ana", "viewer:eve", "viewer:ida")
-        stranger = self.out / "stranger.json"
-        stranger.write_text(json.dumps({"credentials": "stranger", "schedulers": listed["schedulers"]}))
-        self.must("certs", "--cluster", stranger, "operator:ana")
         self.credentials = Path(listed["credentials"])
         self.contexts = {who: self.context(self.credentials / f"{who.replace(':', '/')}.pem")
-                         for who in ("operator:lab", "operator:ana", "viewer:eve", "viewer:ida", "agent:a-1")}
+                         for who in ("operator:lab", "operator:ana", "viewer:eve", "viewer:ida")}
+
+    def make_strangers(self):
+        """The callers that the API must turn away."""
+        stranger, schedulers = self.out / "stranger.json", json.loads(self.file.read_text())["schedulers"]
+        stranger.write_text(json.dumps({"credentials": "stranger", "schedulers": schedulers}))
+        self.must("certs", "--cluster", stranger, "operator:ana")
+        self.contexts["agent:a-1"] = self.context(self.credentials / "agent/a-1.pem")
         self.contexts["nobody"] = self.context(None)
         self.contexts["stranger"] = self.context(self.out / "stranger/operator/ana.pem")
         self.contexts["tls-1.2"] = self.context(self.credentials / "operator/ana.pem")
@@ -118,15 +134,25 @@ class Cluster:
         return self.recorder.add("cli", sent=sent, done=time.time(), words=list(map(str, words)), request=request,
                                  who=who, status=done.returncode, body=parsed(done.stdout), error=done.stderr, **notes)
 
+    def events_command(self, *options):
+        return ["events", "--cluster", str(self.file), "--as", "viewer:eve", *options]
+
+    def read_events(self, *options):
+        return [json.loads(line) for line in self.run(*self.events_command(*options)).stdout.splitlines()]
+
+    def record_events(self):
+        """Reads them all, and then again from the middle."""
+        whole = self.read_events()
+        self.recorder.add("event-log", lines=whole, rest=self.read_events("--after", len(whole) // 2))
+
     @contextmanager
     def following_events(self):
         """Runs `waves events --follow` beside the block, and records what it printed beside a later reading."""
-        words = ["events", "--cluster", str(self.file), "--as", "viewer:eve"]
-        path = self.out / "events.jsonl"
-        with path.open("w") as out, subprocess.Popen([self.waves, *words, "--follow"], stdout=out) as reader:
+        path, command = self.out / "events.jsonl", [self.waves, *self.events_command("--follow")]
+        with path.open("w") as out, subprocess.Popen(command, stdout=out) as reader:
             try:
                 yield
-                again = [json.loads(line) for line in self.run(*words).stdout.splitlines()]
+                again = self.read_events()
                 deadline = time.time() + FOLLOWS_WITHIN_S
                 while len(lines(path)) < len(again) and time.time() < deadline:
                     time.sleep(0.2)
@@ -197,7 +223,7 @@ class Cluster:
         with open(process["log"], "a") as log:
             # In a session of its own, as the lab's processes are, and not sharing the clients' turns on the CPU.
             self.children[name] = subprocess.Popen(process["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                   start_new_session=True)
+                                                   start_new_session=True, env=self.environment)
         process["pid"] = self.children[name].pid
         threading.Timer(START_S, self.record_start, (name, process["pid"], time.time())).start()
 

@@ -114,7 +114,7 @@ class Faults:
             if event["event"] == "Receiving":
                 receiver[event["vm"]] = event["host"]
             if event["event"] == "Stopped" and new:
-                return event["host"], receiver[event["vm"]]
+                return event["host"], receiver.get(event["vm"])
         return None
 
     def on_schedulers(self, random):
@@ -137,9 +137,10 @@ class Faults:
                 self.kill(names if action == "kill-all" else names[:1], for_s, action)
 
     def on_agents(self, random):
+        here = [host for host in hall.HALL_OF if host in self.cluster.processes]
         while not self.over.wait(random.uniform(2, 6)):
-            host, side = random.choice(list(hall.HALL_OF)), random.randrange(2)
+            host, side = random.choice(here), random.randrange(2)
             hit, for_s = random.choice([self.kill, self.freeze]), random.uniform(0.2, 3)
             hosts = self.await_switchover(5)
             time.sleep(random.uniform(0, 0.02))
-            hit([hosts[side] if hosts else host], for_s)
+            hit([hosts[side] if hosts and hosts[side] in here else host], for_s)

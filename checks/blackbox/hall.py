@@ -15,6 +15,13 @@ RACK_OF = {host: f"rack-{host[0]}{(int(host[2]) + 1) // 2}" for host in HALL_OF}
 # A VM that some files list, and that runs nowhere.
 GHOST, GHOST_HOST = "ghost", "a-3"
 
+# The share of its bytes that a guest's memory compresses to. A fickle one's is 1 in every other spell.
+PACKED, CORE_MB_S = 0.35, 400
+INCOMPRESSIBLE = "search-1", "plain-6"
+FICKLE, SPELL_S, SPELLS = ("shop-2", "billing-1", "plain-2", "plain-5", "writer"), 1.5, 400
+# It would compress, and its row forbids that.
+SECRETIVE = "plain-8"
+
 
 class Vm(NamedTuple):
     host: str
@@ -25,6 +32,10 @@ class Vm(NamedTuple):
     dirty_mb_s: float = 20
     hot_gib: float = 0.25
     cold_move_reason: str = ""
+    needs: str = ""
+    spread_by: str = ""
+    not_before: int | str = ""
+    not_after: int | str = ""
 
 
 class LabFault(NamedTuple):
@@ -48,8 +59,18 @@ VMS = {
 }
 
 
+def spells(vm):
+    """(seconds since the evacuation was acknowledged, the share of bytes left from then on)."""
+    if vm in FICKLE:
+        return [(spell * SPELL_S, 1 if spell % 2 else PACKED) for spell in range(SPELLS)]
+    return [(0, 1 if vm in INCOMPRESSIBLE else PACKED)]
+
+
 class Hall(NamedTuple):
-    """What differs between scenarios, or between the world and what an operator believes of it."""
+    """What differs between scenarios, or between the world and what an operator believes of it.
+
+    `flows` are rows of lab/traffic.csv, of which the operator's files say nothing.
+    """
     vms: dict = VMS
     hosts: tuple = tuple(HALL_OF)
     share: float = SHARE
@@ -57,6 +78,9 @@ class Hall(NamedTuple):
     unborn: tuple = ()
     halls: tuple = SOURCE, TARGET
     defects: tuple = ()
+    labels: dict = {}
+    flows: tuple = ()
+    compression: bool = True
 
     def unit(self, vm):
         """The VMs that a command on this one acts on."""
@@ -66,6 +90,17 @@ class Hall(NamedTuple):
     def without(self, *names):
         return self._replace(vms={name: vm for name, vm in self.vms.items() if name not in names},
                              hosts=tuple(host for host in self.hosts if host not in names))
+
+    def changing(self, changes):
+        """With other fields for some VMs."""
+        return self._replace(vms={name: vm._replace(**changes.get(name, {})) for name, vm in self.vms.items()})
+
+    def windows(self):
+        """For each VM that has one, when its group's tightest window opens and closes."""
+        return {name: (max(self.vms[mate].not_before or 0 for mate in self.unit(name)),
+                       min(self.vms[mate].not_after or WITHIN_S for mate in self.unit(name)))
+                for name in self.vms
+                if any(self.vms[mate].not_before or self.vms[mate].not_after for mate in self.unit(name))}
 
     def write(self, folder, faults=()):
         """Writes the site, with these rows in lab/faults.csv."""
@@ -78,13 +113,18 @@ class Hall(NamedTuple):
         (folder / "site.yaml").write_text(
             f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: {STREAM_GBPS}\n"
             f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
-            f"vcpus_per_core: 4\n"
+            "vcpus_per_core: 4\n" + "compression: false\n" * (not self.compression) +
             f"evacuate: {{from: {self.halls[0]}, to: {self.halls[1]}, within: {WITHIN_S}s}}\n")
-        table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps",
-              [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25) for host in self.hosts])
+        table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps,labels",
+              [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25, self.labels.get(host, ""))
+               for host in self.hosts])
+        born = {name: vm for name, vm in self.vms.items() if name not in self.unborn}
         table("vms.csv", "vm,vcpus,host,memory_gib,affinity_group,spread_group,max_throttle_pct,dirty_mb_s,hot_gib,"
-              "cold_move_reason",
-              [(name, 1, *vm) for name, vm in self.vms.items() if name not in self.unborn])
+              "cold_move_reason,needs,spread_by,not_before,not_after,compress",
+              [(name, 1, *vm, "no" if name == SECRETIVE else "") for name, vm in born.items()])
+        table("lab/memory.csv", "vm,core_mb_s,at_s,packed",
+              [(name, CORE_MB_S, *spell) for name in born for spell in spells(name)])
+        table("lab/traffic.csv", "from,to,mbps", self.flows)
         table("lab/links.csv", "link,at_s,gbps,tenant_gbps",
               [("north", 0, 10, 2), ("north", 15, 10, 7), ("north", 40, 10, 2), ("south", 0, 5, 2)])
         table("lab/faults.csv", "at_s,action,target,for_s,step,amount", faults)

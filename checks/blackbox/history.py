@@ -63,11 +63,13 @@ def spare(lab):
 def load(out):
     """The raw record, as a dictionary of lists."""
     lab = json.loads((out / "lab/cluster.json").read_text())
-    raw = {"record": lines(out / "record.jsonl"), "hypervisor": [], "link": [], "launcher": [],
+    others = [line for path in sorted(out.glob("record-*.jsonl")) for line in lines(path)]
+    raw = {"record": lines(out / "record.jsonl") + others, "hypervisor": [], "link": [], "launcher": [],
            "scale": lab["scale"], "spare": spare(lab)}
     for witness in ("hypervisor", "link", "launcher"):
         for path in sorted((out / "lab/evidence").glob(f"{witness}-*")):
             raw[witness] += lines(path)
+    raw["program"] = [run for path in out.glob("on-resume.jsonl") for run in lines(path)]
     raw["logs"] = {path.name: path.read_text().splitlines() for kind in ("scheduler", "agent")
                    for path in sorted((out / "lab/logs").glob(f"{kind}-*"))}
     return raw

@@ -13,7 +13,7 @@ def parts(request):
 def replay(h):
     now = {"paused": False, "cordoned": set(), "excluded": set(), "staging": set(), "share": hall.SHARE, "budgets": {},
            "due": {vm: {None} for vm in h.vms}, "halls": (hall.SOURCE, hall.TARGET), "evacuation": 1,
-           "acknowledged": None, "start": None, "deadline": None,
+           "acknowledged": None, "start": None, "deadline": None, "windows": {}, "compression": True,
            "limits": {name: (hall.PAUSE_LIMIT_S, vm.throttle_pct / 100) for name, vm in h.vms.items()}}
     found = [now]
     for action in h.log:
@@ -53,6 +53,8 @@ def apply(h, now, command, at_ms):
         now.update(start=body["start_epoch_ms"], deadline=body["deadline_epoch_ms"])
     elif kind == "survey":
         take_files(h, now, body)
+    elif kind == "evacuate" and body.get("back"):
+        go_back(h, now, span, at_ms)
     elif kind == "evacuate":
         evacuate(h, now, body, span, at_ms)
     elif kind in ("move", "exclude", "cancel"):
@@ -71,10 +73,25 @@ def apply(h, now, command, at_ms):
 
 
 def take_files(h, now, inventory):
-    now["share"] = inventory["limits"]["migration_share"]
+    now.update(share=inventory["limits"]["migration_share"], windows=inventory["windows"],
+               compression=inventory["compression"])
     if tuple(inventory["halls"]) != now["halls"]:
-        now.update(halls=tuple(inventory["halls"]), evacuation=now["evacuation"] + 1, due={vm: {None} for vm in h.vms},
-                   acknowledged=None, start=None, deadline=None)
+        turn(h, now)
+
+
+def turn(h, now):
+    now.update(halls=now["halls"][::-1], evacuation=now["evacuation"] + 1, due={vm: {None} for vm in h.vms},
+               acknowledged=None, start=None, deadline=None)
+
+
+def go_back(h, now, span, at_ms):
+    """Only a first evacuation is returned from here, so a VM left the hall if the site has it there."""
+    if now["halls"][0] == hall.SOURCE:
+        turn(h, now)
+        now.update(acknowledged=at_ms, deadline=at_ms + hall.WITHIN_S * 1000)
+        for name, vm in h.vms.items():
+            if hall.HALL_OF[vm.host] == hall.SOURCE and hall.TARGET in h.halls(name, *span):
+                now["due"][name] = {hall.SOURCE}
 
 
 def evacuate(h, now, body, span, at_ms):

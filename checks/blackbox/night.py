@@ -19,13 +19,18 @@ TICK_S = 0.02
 
 
 class Scenario(NamedTuple):
-    """`lab_faults` draws the rows of lab/faults.csv from the seed, in the order of their times."""
+    """`lab_faults` draws the rows of lab/faults.csv from the seed, in the order of their times.
+
+    `on_resume` is the shell script that agents run when a guest has resumed.
+    """
     name: str
     play: Callable
     lab_faults: Callable = lambda seed: []
     hall: Hall = Hall()
     replicas: int = 3
     round_trip_ms: int = 0
+    on_resume: str = ""
+    spans_machines: bool = False
 
 
 def watch_machine(recorder, over):
@@ -86,6 +91,11 @@ class Night:
         believed.write(self.cluster.out / name)
         return self.cluster.out / name, believed
 
+    def adopt(self, name, believed):
+        """Writes files that every later `evacuate` will give."""
+        self.cluster.site, self.cluster.hall = self.files(name, believed)
+        return self.cluster.site, believed
+
     def change_hall(self, *words):
         self.cluster.must("lab", "hall", words[0], self.cluster.lab, *words[1:])
 
@@ -129,7 +139,8 @@ class Night:
         wait_until(lambda: self.idle() and self.cluster.ready(), SETTLE_LIMIT_S)
         self.look("settled")
 
-    def end(self):
+    def end(self, restart=None):
+        """`restart` returns once every scheduler has died. By default it kills and starts them here."""
         cluster, caller = self.cluster, self.caller
         request = caller.command(clients.pause(False))["request"]
         caller.send({"id": request["id"], "cordon": {"host": "a-1", "cordoned": True}}, [], reused=True)
@@ -139,22 +150,29 @@ class Night:
         if self.idle():
             cluster.cli(["status", "--watch"], expect=0)
         self.report("emptied")
-        self.damage.kill(cluster.members, 0, "kill-all")
+        (restart or (lambda: self.damage.kill(cluster.members, 0, "kill-all")))()
         wait_until(cluster.ready, SETTLE_LIMIT_S)
         caller.send(request, [])
         self.look("restarted")
         self.report("restarted")
+        cluster.record_events()
 
 
 def run(waves, out, scenario, seed):
     """Leaves the site, the lab's folder and record.jsonl in `out`."""
-    scenario.hall.write(out / "site", scenario.lab_faults(seed))
+    if not scenario.spans_machines:
+        scenario.hall.write(out / "site", scenario.lab_faults(seed))
     recorder = Recorder(out / "record.jsonl")
     recorder.add("scenario", name=scenario.name, seed=seed)
     cluster, over = Cluster(waves, out, recorder, scenario.hall), threading.Event()
     threading.Thread(target=watch_machine, args=(recorder, over), daemon=True).start()
+    if scenario.on_resume:
+        cluster.run_on_resume(scenario.on_resume)
     try:
-        cluster.up(scenario.replicas, scenario.round_trip_ms)
+        if scenario.spans_machines:
+            cluster.attach()
+        else:
+            cluster.up(scenario.replicas, scenario.round_trip_ms)
         scenario.play(Night(cluster, seed))
     except (TimeoutError, ProcessLookupError) as error:
         recorder.add("gave-up", why=repr(error))

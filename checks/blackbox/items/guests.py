@@ -175,7 +175,8 @@ def placement(h):
         if event["event"] == "Running" and h.vms[vm].spread:
             running = {each: where for each, where in running.items() if not h.ended_by(each, event["atS"])}
             running[vm] = host
-            yield unless(list(running.values()).count(host) == 1,
+            yield unless([where for each, where in running.items()
+                          if h.vms[each].spread == h.vms[vm].spread].count(host) == 1,
                          lambda: f"{vm} shared {host} with its spread group {h.when(event['atS'])}")
 
 

@@ -89,7 +89,7 @@ def ignore_lowering(h):
 
 
 @item("lowered-budget", ignore_lowering,
-      only=["storm", "five", "snapshots", "crashes", "steering", "churn", "distant", "return"])
+      only=["storm", "five", "snapshots", "crashes", "steering", "churn", "distant", "return", "ruled", "machines"])
 def lowered_budget(h):
     return windows(h, lambda link, began: lowered(h, link, began))
 
@@ -194,7 +194,7 @@ def reply_too_much(h):
 
 
 @item("leases-lapse", leak(False), leak(True), reply_too_much,
-      only=["storm", "five", "snapshots", "crashes", "staged", "distant"])
+      only=["storm", "five", "snapshots", "crashes", "staged", "distant", "ruled"])
 def leases_lapse(h):
     """Not one byte, but for the replies that a destination owes as it wakes from a freeze: they need no lease."""
     doubt = None

@@ -102,12 +102,13 @@ def source_died(h, host, began, ended):
                for fault in h.faults_between(began, ended, [host]))
 
 
-def unreported(h, arrivals, host, at):
-    """The most that a source can have sent since its last report: no more than a stream, or than all links carried."""
+def unreported(h, arrivals, vm, host, at):
+    """The most memory that can have left since its last report: no more than a stream, or than all links carried."""
+    packed = 1 if vm == hall.SECRETIVE else min(share for _, share in hall.spells(vm))
     faults = h.faults_between(at - LEASE_S, at, [host])
     since = min([at] + [fault["began"] for fault in faults]) - REPORTED_S
     return min((LEASE_S if faults else REPORTED_S) * STREAM_BYTES_PER_S,
-               sum(each.possibly(since, at) for each in arrivals))
+               sum(each.possibly(since, at) for each in arrivals) / packed)
 
 
 def bytes_sent(h, arrivals, night, vm):
@@ -120,7 +121,7 @@ def bytes_sent(h, arrivals, night, vm):
         elif source_died(h, host, began["atS"], pause.ended if pause else at):
             yield 0, size
         else:
-            yield max(size - unreported(h, arrivals, host, at), 0), size
+            yield max(size - unreported(h, arrivals, vm, host, at), 0), size
 
 
 def running_s(h, vm, began, ended):

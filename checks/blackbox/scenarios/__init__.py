@@ -1,6 +1,7 @@
 """The nights that can be played. Each is judged by the common items and by its own."""
-from . import churn, crashes, defects, five, racks, staged, steering, storm, way_back
+from . import churn, crashes, defects, five, machines, published, racks, ruled, staged, steering, storm, way_back
 
 SCENARIOS = {each.name: each for each in (storm.SCENARIO, five.SCENARIO, five.SNAPSHOTS, crashes.SCENARIO,
                                           steering.SCENARIO, staged.SCENARIO, churn.SCENARIO, racks.SCENARIO,
-                                          way_back.SCENARIO, defects.SCENARIO, storm.DISTANT)}
+                                          way_back.SCENARIO, defects.SCENARIO, storm.DISTANT, ruled.SCENARIO,
+                                          published.SCENARIO, machines.SCENARIO)}

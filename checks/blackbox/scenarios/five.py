@@ -146,7 +146,8 @@ def with_frequent_snapshots(night):
     for name in night.cluster.members:
         night.cluster.processes[name]["command"].append(f"--snapshot-entries={SNAPSHOT_ENTRIES}")
     night.operator.command(clients.revoke("viewer:ida"))
-    play(night)
+    with night.cluster.following_events():
+        play(night)
     wait_until(night.cluster.ready, SETTLE_LIMIT_S)
     for name in night.cluster.members:
         night.cluster.http(name, "/v1/replica", who="viewer:ida", door="revoked")
