@@ -106,7 +106,7 @@ final class ExactBench {
    * A generated hall in which nothing changes after time 0, and whose traffic and writes the files
    * give.
    */
-  private static World hall(long seed) {
+  static World hall(long seed) {
     int size = SIZES[(int) (seed % SIZES.length)];
     Set<Trait> traits = EnumSet.noneOf(Trait.class);
     traits.addAll(Recipe.drawn(size, seed).traits());

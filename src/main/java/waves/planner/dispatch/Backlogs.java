@@ -64,6 +64,10 @@ final class Backlogs {
     return portsBusyFor(ports, criticalS) > 0;
   }
 
+  boolean hasCriticalHost(Needs ports) {
+    return hostsBusyFor(ports, criticalS) > 0;
+  }
+
   /**
    * How many of a move's ports need at least this long. Its racks count as one, or it would park
    * the moves that feed the same rack from elsewhere.

@@ -153,6 +153,20 @@ final class Bandwidth {
     return allocator.free(Resource.LINKS);
   }
 
+  /**
+   * Whether a host with no time to lose stands idle, and only racks keep the move from it. Others
+   * make way for such a move once it is admitted.
+   */
+  boolean feedsIdleHost(Needs ports) {
+    for (int i = 0; i < ports.size(); i++) {
+      Resource port = ports.resource(i);
+      if (port.isOfHost() && allocator.free(port) <= PORT_SHARE * ports.topPerS() * ports.cost(i)) {
+        return false;
+      }
+    }
+    return backlogs.hasCriticalHost(ports);
+  }
+
   boolean mayBegin(Needs ports) {
     return linksBytesPerS() > SLIVER_SHARE * Math.min(ports.topPerS(), usableBytesPerS())
         && hasPorts(ports);

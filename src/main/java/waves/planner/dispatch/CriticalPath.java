@@ -297,13 +297,16 @@ final class CriticalPath {
    * In how many ways a delay to it would delay the end of the night. Where one rack holds up nearly
    * every move, those that are also long or on a slow host so still come first.
    */
-  int criticality(CommitGroup group) {
+  double criticality(CommitGroup group) {
     if (fillsLinks(group)) {
       return 0;
     }
-    int ports = 0;
+    double ports = 0;
     for (Migration migration : group.members()) {
-      ports = Math.max(ports, busyFor(migration.ports(), CRITICAL_PORT_SHARE * usualLeftS));
+      int busy = busyFor(migration.ports(), CRITICAL_PORT_SHARE * usualLeftS);
+      // While this member rests, moves that can feed its ports go before its group.
+      boolean rests = migration.schedule().wantedBytesPerS() == 0;
+      ports = Math.max(ports, rests ? busy - 0.5 : busy);
     }
     return ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
   }

@@ -203,7 +203,8 @@ final class Launcher {
 
   private boolean hasPorts(QueueEntry entry, boolean onlyCritical) {
     for (Needs path : entry.ports) {
-      if ((!onlyCritical || bandwidth.backlogs().isCritical(path)) && bandwidth.hasPorts(path)) {
+      if (((!onlyCritical || bandwidth.backlogs().isCritical(path)) && bandwidth.hasPorts(path))
+          || bandwidth.feedsIdleHost(path)) {
         return true;
       }
     }
@@ -226,6 +227,10 @@ final class Launcher {
         Host to = migration.to();
         if (to != null) {
           plan.book().pin(migration.vm().name(), to.name());
+        }
+        Needs own = migration.ports();
+        if (!bandwidth.hasPorts(own) && bandwidth.feedsIdleHost(own)) {
+          bandwidth.allocator().charge(own, own.topPerS()); // One such move is enough for a host.
         }
       }
       Needs ports = group.first().ports();

@@ -68,7 +68,7 @@ final class RateScheduler {
   }
 
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
-  private record Place(CommitGroup group, Priority priority, int criticality, double rank)
+  private record Place(CommitGroup group, Priority priority, double criticality, double rank)
       implements Comparable<Place> {
     private boolean isUrgent() {
       return group.isUrgent() && priority != Priority.PARKED;
@@ -218,7 +218,7 @@ final class RateScheduler {
       return new Place(group, Priority.DUE, 0, dueEpochMs);
     }
     boolean begun = group.isBegun();
-    int criticality = criticalPath.criticality(group);
+    double criticality = criticalPath.criticality(group);
     double price = criticalPath.rackPrice(group);
     if (!begun && !((criticality > 0 || price > 0) && mayPark-- > 0)) {
       return new Place(group, Priority.NEW, criticality, 0);
