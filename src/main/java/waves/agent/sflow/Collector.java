@@ -2,10 +2,14 @@ package waves.agent.sflow;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.ProtocolException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -13,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.flows.FlowSamples;
 import waves.net.Address;
+import waves.net.SecureSocket;
 
 /**
  * Listens for sFlow on a thread of its own. What comes waits here to be taken, up to a bound, so no
@@ -27,8 +32,14 @@ public final class Collector implements Closeable {
   private static final int MOST_WAITING = 4096;
   private static final int SOCKET_BYTES = 1 << 20;
 
+  /** Waking costs far more than reading, so datagrams are left to gather in the socket. */
+  private static final double LONGEST_NAP_S = 0.25;
+
+  /** A nap lasts for about so many datagrams, a quarter of what Linux lets a socket hold. */
+  private static final int A_NAPS_WORTH = 40;
+
   /** Samples gather for this long, so that they seldom wake the agent's decisions. */
-  private static final double BATCH_S = 0.5;
+  private static final double BATCH_S = 0.9;
 
   /** A switch that is silent for longer was not sampling. One that is sends counters, at least. */
   private static final double SILENT_S = 65;
@@ -36,7 +47,8 @@ public final class Collector implements Closeable {
   /** All that the switch sampled in a span of time, and the datagrams that were dropped as bad. */
   public record Batch(List<FlowSamples> samples, double spanS, long badDatagrams) {}
 
-  private final DatagramSocket socket;
+  private final DatagramChannel channel = DatagramChannel.open();
+  private final Selector selector = Selector.open();
   private final DoubleSupplier clockS;
   private List<FlowSamples> waiting = new ArrayList<>();
   private double spanS;
@@ -49,13 +61,18 @@ public final class Collector implements Closeable {
 
   public Collector(Address address, DoubleSupplier clockS) throws IOException {
     this.clockS = clockS;
-    socket = new DatagramSocket(address.resolve());
-    socket.setReceiveBufferSize(SOCKET_BYTES);
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES).bind(address.resolve());
+      channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
     Thread.ofPlatform().daemon().name("sflow").start(this::listen);
   }
 
   public int port() {
-    return socket.getLocalPort();
+    return channel.socket().getLocalPort();
   }
 
   /** The listener is told when there is something to {@link #take}, once until that is done. */
@@ -74,17 +91,27 @@ public final class Collector implements Closeable {
   }
 
   private void listen() {
-    byte[] bytes = new byte[MOST_DATAGRAM_BYTES];
-    while (!socket.isClosed()) {
-      var packet = new DatagramPacket(bytes, bytes.length);
-      try {
-        socket.receive(packet);
-        keep(Datagram.read(ByteBuffer.wrap(bytes, 0, packet.getLength())));
-      } catch (ProtocolException e) {
-        drop(e);
-      } catch (IOException e) {
-        LOG.debug("no datagram", e);
+    ByteBuffer buffer = ByteBuffer.allocate(MOST_DATAGRAM_BYTES);
+    long sinceNanos = System.nanoTime();
+    try {
+      while (true) {
+        selector.select(_ -> {});
+        int lately = 0;
+        for (; channel.receive(buffer.clear()) != null; lately++) {
+          try {
+            keep(Datagram.read(buffer.flip()));
+          } catch (ProtocolException e) {
+            drop(e);
+          }
+        }
+        double sinceS = (System.nanoTime() - sinceNanos) / 1e9;
+        sinceNanos = System.nanoTime();
+        Thread.sleep((long) (1000 * Math.min(LONGEST_NAP_S, sinceS * A_NAPS_WORTH / (lately + 1))));
       }
+    } catch (ClosedChannelException | ClosedSelectorException e) {
+      LOG.debug("no longer listening", e);
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("takes no more flow samples cause=\"{}\"", e.toString());
     }
   }
 
@@ -122,6 +149,7 @@ public final class Collector implements Closeable {
 
   @Override
   public void close() {
-    socket.close();
+    SecureSocket.closeQuietly(selector);
+    SecureSocket.closeQuietly(channel);
   }
 }

@@ -17,7 +17,7 @@ public final class FlowSummaries {
   private static final double GATHERING_S = 0.3;
 
   private static final double LEAST_GAP_S = 1;
-  private static final double LONGEST_GAP_S = 900;
+  private static final double LONGEST_GAP_S = 1500;
 
   /** Estimates are spaced in step with their cost. */
   private static final double LEAST_GAP_S_PER_VM = 0.000_1;

@@ -16,7 +16,7 @@ import waves.control.proto.GuestState;
  */
 final class FlowReporter {
   private static final double LEAST_GAP_S = 1;
-  private static final double LONGEST_GAP_S = 600;
+  private static final double LONGEST_GAP_S = 900;
 
   private final FlowTable table = new FlowTable();
   private double sinceS = Side.NEVER;

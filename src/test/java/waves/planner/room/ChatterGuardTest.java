@@ -1,0 +1,42 @@
+package waves.planner.room;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.planner.dispatch.StillEstate.LINK;
+import static waves.site.Units.MB;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.planner.Cut;
+import waves.planner.LinkReading;
+import waves.planner.SampledTraffic;
+import waves.planner.Unit;
+import waves.planner.dispatch.StillEstate;
+import waves.site.Flow;
+import waves.site.SwitchWindow;
+import waves.site.Vm;
+
+class ChatterGuardTest {
+  private record Sparse(List<Flow> measured, List<Flow> likely, double unseenBytesPerSAVm)
+      implements SampledTraffic {}
+
+  @ParameterizedTest
+  @CsvSource({"20, 40, true", "20, 60, false", "0, 600, true"})
+  void movesStartOnlyWhileWhatTheSamplesMayHaveMissedWouldFit(
+      double unseenMb, int underWay, boolean admitted) {
+    var estate = new StillEstate();
+    var rooms = new Rooms(estate);
+    rooms.counted(new LinkReading(LINK, 5000 * MB, 4000 * MB, 0.0, 0.4, 0), 0);
+    List<Vm> vms = estate.inventory().vms();
+    var guard =
+        new ChatterGuard(estate, rooms, () -> Collections.nCopies(underWay, vms.getFirst()));
+    guard.adopt(List.of(), Cut.of(estate.inventory()));
+    guard.follow(new Sparse(List.of(), List.of(), unseenMb * MB));
+    guard.review(underWay, 0);
+
+    var unit =
+        new Unit("vm", false, vms, false, false, false, 0, 1, 0, 1, SwitchWindow.ALWAYS, 0, 1);
+    assertThat(guard.admits(unit, 0)).isEqualTo(admitted);
+  }
+}
