@@ -202,8 +202,19 @@ final class Source extends Side {
     if (step == Step.STOPPED && outcome == Outcome.UNDECIDED) {
       step = Step.READY;
       readyAtS = nowS;
+      countFinalCopy();
       closeStream();
     }
+  }
+
+  /** The stream closes without another poll, and has carried what the last one found left. */
+  private void countFinalCopy() {
+    double carriedBytes = progress.getCarriedBytes() + packed() * progress.getRemainingBytes();
+    progress = progress.toBuilder().setCarriedBytes(carriedBytes).build();
+  }
+
+  private double packed() {
+    return compressing ? compression.packed() : 1;
   }
 
   @Override
@@ -345,7 +356,7 @@ final class Source extends Side {
     if (left <= nearBytes) {
       return URGENT_REPORT_S;
     }
-    double memoryBytesPerS = compressing ? bytesPerS / compression.packed() : bytesPerS;
+    double memoryBytesPerS = bytesPerS / packed();
     return Math.clamp((left - NEAR_AIM * nearBytes) / memoryBytesPerS, leastPollS, Timing.REPORT_S);
   }
 
