@@ -1,35 +1,48 @@
 package waves.agent.compression;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Buffers for batches, passed from stream to stream. They lie outside the heap, since the library
  * would hold up the collector, and so the whole agent, for as long as it worked on an array.
  */
 public final class Buffers {
-  private final int capacity;
-  private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
+  /** Each size is this many times the last, so a host of many slow streams holds small buffers. */
+  private static final int STEP = 4;
 
-  Buffers(int capacity) {
-    this.capacity = capacity;
+  private final int leastBytes;
+  private final ListMultimap<Integer, ByteBuffer> spareByCapacity = ArrayListMultimap.create();
+
+  Buffers(int leastBytes) {
+    this.leastBytes = leastBytes;
   }
 
-  public ByteBuffer take() {
-    ByteBuffer buffer;
-    synchronized (this) {
-      buffer = spare.poll();
+  /** Its capacity also holds what zstd may make of so many bytes at worst, and a header. */
+  public ByteBuffer take(int bytes) {
+    int size = leastBytes;
+    while (size < bytes) {
+      size *= STEP;
     }
-    return buffer == null ? ByteBuffer.allocateDirect(capacity) : buffer.clear();
+    int capacity = size + size / 128 + 512;
+    synchronized (this) {
+      List<ByteBuffer> spare = spareByCapacity.get(capacity);
+      if (!spare.isEmpty()) {
+        return spare.removeLast().clear().limit(bytes);
+      }
+    }
+    return ByteBuffer.allocateDirect(capacity).limit(bytes);
   }
 
   /** Only the one thread that uses a buffer may give it back. */
   public synchronized void giveBack(ByteBuffer buffer) {
-    spare.push(buffer);
+    spareByCapacity.put(buffer.capacity(), buffer);
   }
 
   /** Leaves the spare ones to the collector. */
   public synchronized void dropSpares() {
-    spare.clear();
+    spareByCapacity.clear();
   }
 }

@@ -41,8 +41,7 @@ public final class CompressionStage {
   public CompressionStage(int scale) {
     this.scale = scale;
     divisor = Math.clamp(scale / MOST_COARSENESS, 1, MOST_DIVISOR);
-    // Enough for a batch that zstd makes larger, and its header.
-    buffers = new Buffers(mostBatchBytes() + mostBatchBytes() / 128 + 512);
+    buffers = new Buffers(leastBatchBytes());
   }
 
   public Cores cores() {
@@ -78,8 +77,8 @@ public final class CompressionStage {
   }
 
   private Sample measure(byte[] pages, Supplier<Codec> codecs) throws IOException {
-    ByteBuffer from = buffers.take();
-    ByteBuffer to = buffers.take();
+    ByteBuffer from = buffers.take(mostBatchBytes());
+    ByteBuffer to = buffers.take(mostBatchBytes());
     try (Codec codec = codecs.get()) {
       long leftBytes = 0;
       long nanos = 0;

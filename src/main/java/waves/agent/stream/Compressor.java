@@ -137,13 +137,14 @@ final class Compressor {
 
   /** If it fails, the batch is left as it was. */
   private void compress(Batch batch, Codec codec, Effort effort) throws IOException {
-    ByteBuffer spare = buffers.take().position(Frames.BATCH_HEADER_BYTES);
+    ByteBuffer spare = buffers.take(batch.memoryBytes).clear().position(Frames.BATCH_HEADER_BYTES);
     try {
       codec.compress(batch.bytes.duplicate(), spare, effort);
       if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
         int length = spare.position() - Frames.BATCH_HEADER_BYTES;
         ByteBuffer memory = batch.bytes;
-        batch.bytes = spare.putInt(0, Frames.batchHeader(length, stream.isHurried())).flip();
+        var header = new Frames.BatchHeader(length, batch.memoryBytes, stream.isHurried());
+        batch.bytes = spare.putLong(0, header.toLong()).flip();
         batch.compressed = true;
         spare = memory;
       }

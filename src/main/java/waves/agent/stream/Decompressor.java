@@ -49,22 +49,20 @@ final class Decompressor implements AutoCloseable {
         return;
       }
       reassembly.copy(start, header.clear());
-      int length = Frames.batchLength(header.getInt(0));
-      if (length == 0 || length > stage.mostBatchBytes()) {
-        throw new ProtocolException(
-            "a compressed batch has %d bytes, and must have 1 to %d"
-                .formatted(length, stage.mostBatchBytes()));
-      }
-      if (Frames.isUrgent(header.getInt(0))) {
+      var fields = Frames.BatchHeader.of(header.getLong(0), stage.mostBatchBytes());
+      int length = fields.length();
+      if (fields.urgent()) {
         urgent = true;
       }
       if (!arrived(start + header.capacity() + length)) {
         return;
       }
-      ByteBuffer bytes = buffers.take().limit(length);
+      ByteBuffer bytes = buffers.take(length);
       reassembly.copy(start + header.capacity(), bytes);
       begun.add(
-          new Batch(header.capacity() + length, Job.start(() -> decompress(bytes.flip()), queue)));
+          new Batch(
+              header.capacity() + length,
+              Job.start(() -> decompress(bytes.flip(), fields.memoryBytes()), queue)));
       begunUpTo = neededUpTo;
     }
   }
@@ -102,8 +100,8 @@ final class Decompressor implements AutoCloseable {
     return reassembly.isWholeUpTo(upTo);
   }
 
-  private ByteBuffer decompress(ByteBuffer bytes) throws IOException {
-    ByteBuffer memory = buffers.take().limit(stage.mostBatchBytes());
+  private ByteBuffer decompress(ByteBuffer bytes, int memoryBytes) throws IOException {
+    ByteBuffer memory = buffers.take(memoryBytes);
     try {
       codec.decompress(bytes, memory);
       return memory.flip();

@@ -15,8 +15,7 @@ import waves.site.Framing;
  * is a ping. The destination sends replies, each a kind byte and its fields.
  *
  * <p>The stream is the hypervisor's own bytes, but for its compressed spans, whose frames say so.
- * Those hold whole batches: each a four-byte header with an urgent flag and a length, and a zstd
- * frame.
+ * Those hold whole batches: each a {@link BatchHeader} and a zstd frame.
  */
 final class Frames {
   static final int HEADER_BYTES = Framing.FRAME_HEADER_BYTES;
@@ -34,7 +33,7 @@ final class Frames {
   /** The destination holds the full state. Each connection repeats it. */
   static final int CONFIRMED = 2;
 
-  static final int BATCH_HEADER_BYTES = Integer.BYTES;
+  static final int BATCH_HEADER_BYTES = Long.BYTES;
 
   private static final int VERSION = 2;
   private static final int LENGTH_BITS = 16;
@@ -74,20 +73,25 @@ final class Frames {
   }
 
   /**
-   * A batch's header.
+   * What comes before a batch's zstd frame.
    *
    * @param urgent the guest is stopped
    */
-  static int batchHeader(int length, boolean urgent) {
-    return (urgent ? Integer.MIN_VALUE : 0) | length;
-  }
+  record BatchHeader(int length, int memoryBytes, boolean urgent) {
+    long toLong() {
+      return (urgent ? Long.MIN_VALUE : 0) | (long) length << Integer.SIZE | memoryBytes;
+    }
 
-  static boolean isUrgent(int batchHeader) {
-    return batchHeader < 0;
-  }
-
-  static int batchLength(int batchHeader) {
-    return batchHeader & Integer.MAX_VALUE;
+    static BatchHeader of(long fields, int mostBytes) throws ProtocolException {
+      int length = (int) (fields >> Integer.SIZE) & Integer.MAX_VALUE;
+      int memoryBytes = (int) fields;
+      if (Math.min(length, memoryBytes) < 1 || Math.max(length, memoryBytes) > mostBytes) {
+        throw new ProtocolException(
+            "a compressed batch has %d bytes for %d of memory, and each must be 1 to %d"
+                .formatted(length, memoryBytes, mostBytes));
+      }
+      return new BatchHeader(length, memoryBytes, fields < 0);
+    }
   }
 
   /** Adds to a field that may span TLS records, and returns whether it is now whole. */

@@ -190,7 +190,7 @@ final class Intake {
     if (way == Way.BYPASS) {
       shortOfCoresAtS = stream.settings.nowS();
     }
-    ByteBuffer batch = stage.buffers().take().limit(batchBytes());
+    ByteBuffer batch = stage.buffers().take(batchBytes());
     int length;
     try {
       do {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.compression.Codec;
 import waves.agent.compression.Effort;
@@ -164,11 +165,13 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1 << 20, Integer.MAX_VALUE})
-  void aBatchOfAnImpossibleLengthIsRefusedBeforeItArrives(int length) throws IOException {
+  @CsvSource({"0, 9", "1048576, 9", "2147483647, 9", "9, 0", "9, 1048576", "9, 2147483647"})
+  void aBatchOfAnImpossibleSizeIsRefusedBeforeItArrives(int length, int memoryBytes)
+      throws IOException {
     var reassembly = new Reassembly(1 << 20, 8 << 20);
     reassembly.markCompressed(0, Frames.BATCH_HEADER_BYTES);
-    reassembly.accept(0, ByteBuffer.allocate(Frames.BATCH_HEADER_BYTES).putInt(0, length));
+    long header = new Frames.BatchHeader(length, memoryBytes, false).toLong();
+    reassembly.accept(0, ByteBuffer.allocate(Frames.BATCH_HEADER_BYTES).putLong(0, header));
     try (var batches = new Decompressor(reassembly, settings.compression(), new ZstdCodec())) {
       assertThatIOException()
           .isThrownBy(batches::beginArrived)

@@ -178,7 +178,7 @@ public final class CompressionBench {
     double startS = clock.nowS();
     Runnable work =
         () -> {
-          ByteBuffer to = stage.buffers().take();
+          ByteBuffer to = stage.buffers().take(stage.mostBatchBytes());
           try (var codec = new ZstdCodec()) {
             while (clock.nowS() < startS + MEASURE_MS / 2e3) {
               int bytes = stage.mostBatchBytes();
