@@ -7,7 +7,7 @@ import java.util.function.DoubleSupplier;
  * short twice in a row, and the limit is raised again, in growing steps, while it keeps up.
  *
  * <p>A limit is quickly set and cheap to get wrong. Calling the host slow is neither, so that takes
- * further steps up that fail at the same rate.
+ * further steps up that fail at the same rate, from a limit that it does carry.
  */
 final class HostRate {
   /** Whatever uses less of its leases than this falls short. */
@@ -38,6 +38,9 @@ final class HostRate {
   /** So many steps up must fail before it is called slow. */
   private static final int FAILED_STEPS = 2;
 
+  /** A slow host carries this share of its limit. One behind a lossy path falls short of any. */
+  private static final double CARRIED_SHARE = 0.96;
+
   /** Two rates within this factor are taken for the same. */
   private static final double SAME_RATE = 1.2;
 
@@ -59,6 +62,11 @@ final class HostRate {
   private double cutToBytesPerS;
 
   private double failedLeaseBytesPerS;
+
+  /** What it was leased and forwent between the last cut and the next step up. */
+  private double leasedAtCutBytes;
+
+  private double forgoneAtCutBytes;
 
   private double gatheringSinceS = Flight.NEVER;
   private double leasedBytes;
@@ -114,6 +122,10 @@ final class HostRate {
       return false;
     }
     double share = 1 - forgoneBytes / leasedBytes;
+    if (cuts > 0) {
+      leasedAtCutBytes += leasedBytes;
+      forgoneAtCutBytes += forgoneBytes;
+    }
     gatheringSinceS = Flight.NEVER;
     leasedBytes = 0;
     forgoneBytes = 0;
@@ -127,15 +139,19 @@ final class HostRate {
       keptUp(share * leased, nowS);
     } else if (fallsShort() && mayCut && nowS >= unlimitedUntilS) {
       double carried = Math.max(shortBytesPerS, share * leased);
-      boolean same =
-          Math.max(carried, cutToBytesPerS) <= SAME_RATE * Math.min(carried, cutToBytesPerS);
-      failedSteps += probing && same && standsOut ? 1 : 0;
+      failedSteps += probing && standsOut && bearsOutCut(carried) ? 1 : 0;
       failedLeaseBytesPerS = limitBytesPerS == NONE ? leased : failedLeaseBytesPerS;
       cut(carried, nowS);
     } else {
       shortBytesPerS = share * leased;
     }
     return limitBytesPerS != before || isSlow() != wasSlow;
+  }
+
+  private boolean bearsOutCut(double carriedBytesPerS) {
+    return forgoneAtCutBytes <= (1 - CARRIED_SHARE) * leasedAtCutBytes
+        && Math.max(carriedBytesPerS, cutToBytesPerS)
+            <= SAME_RATE * Math.min(carriedBytesPerS, cutToBytesPerS);
   }
 
   private void keptUp(double carriedBytesPerS, double nowS) {
@@ -150,6 +166,8 @@ final class HostRate {
   private void cut(double bytesPerS, double nowS) {
     shortBytesPerS = Double.NaN;
     cutToBytesPerS = bytesPerS;
+    leasedAtCutBytes = 0;
+    forgoneAtCutBytes = 0;
     if (++cuts > MOST_CUTS) {
       unlimitedUntilS = nowS + UNLIMITED_FOR_S;
       limit(NONE);

@@ -47,6 +47,7 @@ class HostRateTest {
     double sum = 0;
     for (int second = 0; second < 300; second++) {
       sum += run(1, offered -> offered * (share + random.nextDouble(-0.07, 0.07)));
+      assertThat(host.isSlow()).isFalse();
     }
     assertThat(sum / 300).isGreaterThan(7 * STREAM);
   }
