@@ -141,6 +141,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public long epochMs() {
+    return clock.epochMs();
+  }
+
+  @Override
   public void broadcast(ToScheduler message) {
     schedulers.broadcast(message);
   }

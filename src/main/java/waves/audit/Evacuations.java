@@ -85,8 +85,14 @@ final class Evacuations {
     double cutS = cutS(change, run);
     List<Vm> vms = new ArrayList<>();
     List<Event> events = new ArrayList<>();
+    boolean back =
+        run.requests.stream()
+            .anyMatch(asked -> asked.sentS() == change.sentS() && asked.action() == Action.RETURN);
     for (GuestHistory guest : before.guests()) {
-      vms.add(guest.vm().on(guest.host()));
+      Vm vm = guest.vm().on(guest.host());
+      // A way back drops the windows that have closed.
+      boolean closedWindow = back && vm.rules().closedBefore((long) (1000 * change.atS()));
+      vms.add(closedWindow ? vm.withRules(vm.rules().withWindow(null, null)) : vm);
       events.addAll(guest.state());
     }
     Evacuation own = run.site.evacuation();

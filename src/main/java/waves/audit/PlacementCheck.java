@@ -2,14 +2,17 @@ package waves.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import waves.audit.GuestHistory.Pause;
 import waves.site.Host;
 import waves.site.Vm;
 
 /**
- * A VM moves only to a host that has the labels which it needs, and never next to another of its
- * spread group. To turn back while its declared group is split only undoes a move.
+ * A VM moves only to a host that has the labels which it needs or that it has run on, and never
+ * next to another of its spread group. To turn back while its declared group is split only undoes a
+ * move.
  */
 final class PlacementCheck {
   private PlacementCheck() {}
@@ -22,10 +25,12 @@ final class PlacementCheck {
     for (GuestHistory guest : night.guests()) {
       Vm vm = guest.vm();
       String left = "";
+      Set<String> ranOn = new HashSet<>();
       for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
         Host to = night.host(move.to());
+        ranOn.add(move.from());
         String wrong =
-            to.labels().containsAll(vm.rules().needs())
+            to.labels().containsAll(vm.rules().needs()) || ranOn.contains(to.name())
                 ? neighbour(night, guest, to, move.resumeS(), spread.get(vm.spreadGroup()))
                 : "lacks some of " + vm.rules().needs();
         if (!wrong.isEmpty() && !(move.to().equals(left) && isSplit(night, guest, move))) {

@@ -64,6 +64,24 @@ public record Backlog(
         site, others, inFlight, controls, epochMs, impediments, compressions, roundTripS);
   }
 
+  /** The same work, where the host that each VM prefers is the one that it began on. */
+  public Backlog goingHome() {
+    List<Vm> vms =
+        site.vms().stream()
+            .map(
+                vm -> goals.get(vm.name()) instanceof Goal goal ? vm.withOwnHosts(goal.home()) : vm)
+            .toList();
+    return new Backlog(
+        site.withVms(vms),
+        goals,
+        inFlight,
+        controls,
+        epochMs,
+        impediments,
+        compressions,
+        roundTripS);
+  }
+
   /** What a plan's times count from. */
   public long beginsEpochMs() {
     return Math.max(epochMs, controls.startEpochMs());

@@ -4,8 +4,10 @@ import java.util.List;
 import waves.site.Vm;
 
 /** All that decides whether a VM fits a host. */
-record Shape(long memoryBytes, double vcpus, String spreadGroup, List<String> needs) {
+record Shape(
+    long memoryBytes, double vcpus, String spreadGroup, List<String> needs, List<String> ownHosts) {
   static Shape of(Vm vm) {
-    return new Shape(vm.memoryBytes(), vm.vcpus(), vm.spreadGroup(), vm.rules().needs());
+    return new Shape(
+        vm.memoryBytes(), vm.vcpus(), vm.spreadGroup(), vm.rules().needs(), vm.rules().ownHosts());
   }
 }

@@ -170,6 +170,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
+  public long epochMs() {
+    return node.epochMs();
+  }
+
+  @Override
   public void broadcast(ToScheduler message) {
     lines.forEach(line -> line.toScheduler(message));
   }

@@ -56,11 +56,12 @@ public interface Constraint {
         : one.name().equals(other.name());
   }
 
-  /** A host's {@code labels} hold all that its VMs' {@code needs} do. */
+  /** A host's {@code labels} hold all that its VMs' {@code needs} do, unless they began on it. */
   record Labels() implements Constraint {
     @Override
     public boolean bars(Vm vm, Host host) {
-      return !host.labels().containsAll(vm.rules().needs());
+      return !host.labels().containsAll(vm.rules().needs())
+          && !vm.rules().ownHosts().contains(host.name());
     }
 
     @Override

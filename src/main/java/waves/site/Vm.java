@@ -2,6 +2,7 @@ package waves.site;
 
 import com.google.common.base.Strings;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,16 @@ public record Vm(
 
   public Vm withCompression(CompressionPolicy stated) {
     return with(ips, coldMoveReason, stated, rules);
+  }
+
+  /** The same VM, whose needs do not keep it off these hosts. */
+  public Vm withOwnHosts(String... hosts) {
+    if (rules.needs().isEmpty()) {
+      return this;
+    }
+    List<String> others =
+        Stream.of(hosts).filter(own -> !own.isEmpty() && !own.equals(host)).toList();
+    return withRules(rules.withOwnHosts(others));
   }
 
   /** The same VM, which any host with room may take. */

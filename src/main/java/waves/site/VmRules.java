@@ -11,25 +11,47 @@ import org.jspecify.annotations.Nullable;
  * @param softSpreadGroup the VMs that it keeps apart from as far as there is room, or empty
  * @param notBefore the earliest time for its switchover
  * @param notAfter the latest time for its switchover
+ * @param ownHosts those that it began an evacuation on, and has left. It ran there, whatever their
+ *     labels say
  */
 public record VmRules(
     List<String> needs,
     boolean spreadByRack,
     String softSpreadGroup,
     @Nullable Moment notBefore,
-    @Nullable Moment notAfter) {
+    @Nullable Moment notAfter,
+    List<String> ownHosts) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
+
+  /** As the operator's files give them. */
+  public VmRules(
+      List<String> needs,
+      boolean spreadByRack,
+      String softSpreadGroup,
+      @Nullable Moment notBefore,
+      @Nullable Moment notAfter) {
+    this(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, List.of());
+  }
 
   public boolean hasWindow() {
     return notBefore != null || notAfter != null;
   }
 
   public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
-    return new VmRules(labels, byRack, softGroup, notBefore, notAfter);
+    return new VmRules(labels, byRack, softGroup, notBefore, notAfter, ownHosts);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
-    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes);
+    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts);
+  }
+
+  VmRules withOwnHosts(List<String> hosts) {
+    return new VmRules(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts);
+  }
+
+  /** Whether its window ends at a date and time that has passed. */
+  public boolean closedBefore(long epochMs) {
+    return notAfter != null && notAfter.atEpochMs() instanceof Long closes && closes < epochMs;
   }
 
   /** The same for a rehearsal: its window in seconds from that time, on a night so much shorter. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -62,7 +63,7 @@ final class Ordeal {
 
   Ordeal(long seed, Parts parts) {
     random = new SplittableRandom(seed);
-    World hall = compressible(seed);
+    World hall = hall(seed);
     hall = random.nextInt(3) == 0 ? withGroupsToStage(hall) : hall;
     double gapS = MEAN_FAULT_GAPS_S.get(random.nextInt(MEAN_FAULT_GAPS_S.size()));
     world = hall.withFaults(FaultDraw.draw(hall.site(), seed, TROUBLE_S, gapS));
@@ -72,15 +73,22 @@ final class Ordeal {
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
   }
 
-  /** Memory compresses in every hall. One hall in ten forbids making use of that. */
-  private static World compressible(long seed) {
+  /**
+   * Memory compresses in every hall. One hall in ten forbids making use of that. A third have
+   * placement rules, and a third windows.
+   */
+  private static World hall(long seed) {
     var dice = new SplittableRandom(-seed).split();
     Set<Trait> traits = EnumSet.of(Trait.UNLIKE_CORES, Trait.STOPS_COMPRESSING);
     traits.removeIf(_ -> dice.nextBoolean());
     traits.add(Trait.COMPRESSIBLE);
+    boolean compresses = dice.nextInt(10) > 0;
+    Stream.of(Trait.PLACEMENT_RULES, Trait.WINDOWS)
+        .filter(_ -> dice.nextInt(3) == 0)
+        .forEach(traits::add);
     World hall = Generator.small(seed, traits);
     Site site = hall.site();
-    return hall.withSite(site.withLimits(site.limits().withCompression(dice.nextInt(10) > 0)));
+    return hall.withSite(site.withLimits(site.limits().withCompression(compresses)));
   }
 
   /** Half of the halls stand side by side. */

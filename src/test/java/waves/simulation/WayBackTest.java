@@ -1,24 +1,34 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
+import waves.planner.Fit;
 import waves.report.Report;
 import waves.report.VmRow;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Preview;
 import waves.scheduler.view.NightReport;
 import waves.scheduler.view.PastNights;
+import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
 import waves.site.Host;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
@@ -126,6 +136,135 @@ class WayBackTest {
     assertThat(askBack(drill).getVms()).isEqualTo(2);
     drill.finish();
     assertThat(hosts(drill)).containsExactly("a0", "a1");
+  }
+
+  /** Only the new hall's hosts have labels, and every VM needs them. */
+  private static World labelled(World world) {
+    Site site = world.site();
+    List<String> gpu = List.of("gpu");
+    return world.withSite(
+        site.withHosts(
+                site.hosts().stream()
+                    .map(host -> host.hall().equals("b") ? host.withLabels(gpu) : host)
+                    .toList())
+            .withVms(
+                site.vms().stream()
+                    .map(vm -> vm.withRules(vm.rules().withPlacement(gpu, false, "")))
+                    .toList()));
+  }
+
+  private static Fit fitOfWayBack(Drill drill) {
+    StatusSnapshot known = drill.look(StatusReader::snapshot);
+    WayBack way = requireNonNull(known.wayBack());
+    Measurements measured = drill.look(reader -> reader.measurements().get());
+    return new Preview(Inventories.decode(way.inventory()), known.status(), known.vms(), measured)
+        .fitOfWayBack(way, Evacuate.getDefaultInstance());
+  }
+
+  @Test
+  void needsKeepAVmOffEveryUnlabelledHostButItsOwn() {
+    Drill drill = emptied(labelled(Drill.hall(4)));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(20).runs("vm0")).endsWith("a0").hasSize(3);
+    assertThat(fitOfWayBack(drill).fits()).isTrue();
+
+    drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("a1").setCordoned(true)));
+    assertThat(fitOfWayBack(drill).fits()).isFalse();
+    askBack(drill);
+    drill.pass(1).fault(Fault.Action.KILL, Fault.Kind.LEADER, 2).pass(40);
+    assertThat(hosts(drill)).startsWith("a0").endsWith("a2", "a3");
+    assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("needs the labels gpu");
+
+    drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("a1")));
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0", "a1", "a2", "a3");
+  }
+
+  @Test
+  void aStagedGroupWithNeedsTurnsBackToItsUnlabelledHosts() {
+    Drill drill = new Drill(labelled(Drill.groupToStage())).evacuate();
+    drill.until(() -> drill.ledger().fleet().isSplit("group"));
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0", "a1", "a2", "a3", "a4");
+  }
+
+  @Test
+  void aSpreadGroupThatBeganInOneRackReturnsToTwo() {
+    Drill drill =
+        emptied(
+            Drill.hall(
+                2,
+                vm ->
+                    new Vm(
+                            vm.name(),
+                            "a0",
+                            vm.memoryBytes(),
+                            2,
+                            "",
+                            "",
+                            "apart",
+                            0.3,
+                            0,
+                            null,
+                            null,
+                            List.of())
+                        .withRules(vm.rules().withPlacement(List.of(), true, ""))));
+    assertThat(fitOfWayBack(drill).fits()).isTrue();
+    askBack(drill);
+    drill.finish();
+    assertThat(hosts(drill))
+        .contains("a0")
+        .doesNotHaveDuplicates()
+        .allMatch(host -> host.startsWith("a"));
+  }
+
+  private static Vm timed(Vm vm, @Nullable Moment opens, @Nullable Moment closes) {
+    return vm.withRules(vm.rules().withWindow(opens, closes));
+  }
+
+  @Test
+  void aWindowThatHasClosedIsDroppedAndSecondsCountFromTheReturn() {
+    Drill drill =
+        emptied(
+                Drill.hall(
+                    2,
+                    vm ->
+                        vm.name().equals("vm0")
+                            ? timed(vm, null, Moment.at(Scene.EPOCH_MS + 100_000))
+                            : timed(vm, Moment.after(50), Moment.after(100))))
+            .pass(200);
+    assertThat(fitOfWayBack(drill).fits()).isTrue();
+    askBack(drill);
+    assertThat(drill.pass(45).ledger().fleet().vmsLeft()).isEqualTo(1);
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0", "a1");
+  }
+
+  @Test
+  void aWindowThatWasGivenForTheWayBackIsKept() {
+    Drill drill = emptied(Drill.hall(1));
+    Site site = drill.simulation.scene.world.site();
+    Vm vm =
+        timed(
+            site.vms().getFirst().on(hosts(drill).getFirst()),
+            Moment.at(Scene.EPOCH_MS + 300_000),
+            Moment.at(Scene.EPOCH_MS + 400_000));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site.withVms(List.of(vm)))));
+    askBack(drill);
+    assertThat(drill.pass(200).ledger().fleet().vmsLeft()).isEqualTo(1);
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0");
+  }
+
+  @Test
+  void aMoveBackAfterTheWindowSaysWhatHoldsIt() {
+    Drill drill = emptied(Drill.hall(1, vm -> timed(vm, null, Moment.after(100)))).pass(200);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(10).look(reader -> reader.vm("vm0")).reason())
+        .contains("window", "has passed");
+    assertThat(drill.runs("vm0")).hasSize(2);
   }
 
   @Test

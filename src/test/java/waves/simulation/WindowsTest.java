@@ -100,6 +100,27 @@ class WindowsTest {
         .contains("outside its window");
   }
 
+  @ParameterizedTest
+  @CsvSource({"56, 70, 400", "-56, 100, 160"})
+  void aLeaderWhoseClockJumpsBreaksNoWindow(double jumpS, double opensS, double closesS) {
+    Drill drill = new Drill(Drill.hall(1, vm -> timed(vm, opensS, closesS))).evacuate().pass(5);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.simulation.injector.inject(
+        new Fault(
+            0, Fault.Action.CLOCK_JUMP, Fault.Target.of(Fault.Kind.LEADER), 300, null, jumpS));
+    drill.pass(jumpS > 0 ? 15 : 160).ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.finish().moved()).isEqualTo(jumpS > 0 ? 1 : 0);
+  }
+
+  @Test
+  void oneHostWithAWrongClockHoldsUpNoWindow() {
+    Drill drill = new Drill(Drill.hall(1, vm -> timed(vm, 30.0, 90.0))).evacuate();
+    var source = new Fault.Target(Fault.Kind.AGENT, "a0");
+    drill.simulation.injector.inject(
+        new Fault(0, Fault.Action.CLOCK_JUMP, source, 300, null, -3600));
+    assertThat(drill.finish().moved()).isEqualTo(1);
+  }
+
   @Test
   void aStagedGroupIsSplitOnlyWhileItsWindowOutlastsTheSplitLimit() {
     assertThat(plan(staged(500)).blocked())

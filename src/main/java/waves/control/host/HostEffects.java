@@ -21,6 +21,9 @@ public interface HostEffects {
   /** Sends to every scheduler. */
   void broadcast(ToScheduler message);
 
+  /** The time of day, which may jump. No lease or pause is timed by it. */
+  long epochMs();
+
   /** Asks for {@link HostAgent#wake} at this time, in place of any earlier request. */
   void wakeAt(double atS);
 

@@ -102,6 +102,7 @@ final class Reporter {
             .setIncarnation(incarnation)
             .setSeq(++seq)
             .setSentAtS(nowS)
+            .setSentEpochMs(effects.epochMs())
             .setTerm(inForce.getTerm())
             .setGrantSeq(inForce.getSeq());
     if (inForce.hasClocks()) {

@@ -3,6 +3,7 @@ package waves.control.leader;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.RoundTrip;
@@ -55,6 +56,9 @@ final class Session {
   /** Where the span that {@link ClockCheck} is timing began. */
   Ask timed = Ask.NONE;
 
+  /** The host's time of day at its latest report, if it gave that. */
+  OptionalLong epochMs = OptionalLong.empty();
+
   private long reportSeq;
 
   Session(String host, long incarnation) {
@@ -92,6 +96,8 @@ final class Session {
       return false;
     }
     reportSeq = report.getSeq();
+    epochMs =
+        report.hasSentEpochMs() ? OptionalLong.of(report.getSentEpochMs()) : OptionalLong.empty();
     latest = new Ask(report.getSentAtS(), nowS);
     return true;
   }

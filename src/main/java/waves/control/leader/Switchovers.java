@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.ledger.Admissions;
@@ -22,6 +23,7 @@ import waves.planner.Move.Stage;
 import waves.planner.PauseBudget;
 import waves.planner.WireRate;
 import waves.site.Site;
+import waves.site.SwitchWindow;
 
 /**
  * Orders switchovers and decides them, for one VM or a whole declared group. An order is not
@@ -220,8 +222,7 @@ final class Switchovers {
     if (nowS < stopAtS) {
       return stopAtS;
     }
-    if (!Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
-        .allowsStop(epochMs.getAsLong())) {
+    if (!isWindowOpen(unit)) {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
@@ -344,5 +345,15 @@ final class Switchovers {
   private void decide(List<Flight> flights, Entry.Builder record) {
     flights.forEach(flight -> flight.switchover.submitted());
     outbox.submit(record, (_, _) -> flights.forEach(flight -> flight.switchover.applied()));
+  }
+
+  /** A clock can jump, so one of the unit's hosts must agree with this leader's. */
+  private boolean isWindowOpen(List<Flight> unit) {
+    SwitchWindow window = Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged());
+    long ownMs = epochMs.getAsLong();
+    return window.allowsStop(ownMs)
+        && unit.stream()
+            .flatMap(flight -> Stream.of(flight.sender, flight.receiver))
+            .anyMatch(host -> window.allowsStop(host.epochMs.orElse(ownMs)));
   }
 }

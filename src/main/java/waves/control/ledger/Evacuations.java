@@ -96,7 +96,7 @@ final class Evacuations {
 
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
-    WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings());
+    WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs);
     var stock = new Stocktaking(ledger, new Intake(way.inventory()));
     if (way.moving().isEmpty()) {
       throw new Refusal(

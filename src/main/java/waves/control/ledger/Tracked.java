@@ -8,20 +8,22 @@ import waves.site.Vm;
  * One VM as the ledger has it at one moment.
  *
  * @param listed as the inventory gave it
- * @param vm on its owner, with the operator's changes to its limits
+ * @param vm on its owner, with the operator's changes to its limits, and the hosts that it began on
  */
 public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
   static Tracked of(Vm listed, Host host, VmState state) {
-    if (host.name().equals(listed.host()) && !state.hasMaxDowntimeS() && !state.hasMaxThrottle()) {
-      return new Tracked(listed, listed, host, state);
-    }
+    boolean asListed =
+        host.name().equals(listed.host()) && !state.hasMaxDowntimeS() && !state.hasMaxThrottle();
     Vm vm =
-        listed
-            .on(host.name())
-            .withLimits(
-                state.hasMaxDowntimeS() ? state.getMaxDowntimeS() : listed.maxDowntimeS(),
-                state.hasMaxThrottle() ? state.getMaxThrottle() : listed.maxThrottle());
-    return new Tracked(listed, vm, host, state);
+        asListed
+            ? listed
+            : listed
+                .on(host.name())
+                .withLimits(
+                    state.hasMaxDowntimeS() ? state.getMaxDowntimeS() : listed.maxDowntimeS(),
+                    state.hasMaxThrottle() ? state.getMaxThrottle() : listed.maxThrottle());
+    return new Tracked(
+        listed, vm.withOwnHosts(state.getHome(), state.getOriginalHost()), host, state);
   }
 
   public String name() {

@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +25,8 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
   /**
    * A VM that began in the other hall, or was first booted there, stays unless its group returns.
    */
-  public static WayBack of(Inventory out, Collection<Tracked> vms, Settings settings) {
+  public static WayBack of(
+      Inventory out, Collection<Tracked> vms, Settings settings, long epochMs) {
     Map<String, String> halls = new HashMap<>();
     out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
     Map<String, String> hosts = new LinkedHashMap<>();
@@ -54,7 +57,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
         moving.add(vm.name());
       }
     }
-    return new WayBack(swapped(out, EvacuationClock.of(settings)), hosts, moving);
+    return new WayBack(swapped(out, vms, EvacuationClock.of(settings), epochMs), hosts, moving);
   }
 
   /** Whether the present evacuation is a way back. */
@@ -62,17 +65,26 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
     return vms.stream().anyMatch(vm -> vm.state().hasOriginalHost());
   }
 
-  /** Clock times were for the way out. The way back gets as long as that had. */
-  private static Inventory swapped(Inventory out, EvacuationClock clock) {
+  /**
+   * The deadline was for the way out, as were windows that have closed. The way back gets as long
+   * as that had.
+   */
+  private static Inventory swapped(
+      Inventory out, Collection<Tracked> vms, EvacuationClock clock, long epochMs) {
     Inventory.Builder back =
         out.toBuilder().setFromHall(out.getToHall()).setToHall(out.getFromHall());
     if (out.hasByEpochMs()) {
       long beganMs = Math.max(clock.acknowledgedEpochMs(), clock.startEpochMs());
       back.setWithinS(Math.max(1, Math.abs(out.getByEpochMs() - beganMs) / 1e3));
     }
+    Set<String> closed =
+        vms.stream()
+            .filter(vm -> vm.listed().rules().closedBefore(epochMs))
+            .map(Tracked::name)
+            .collect(toSet());
     for (int place = 0; place < out.getVmsCount(); place++) {
       VmSpec vm = out.getVms(place);
-      if (vm.getNotBefore().hasAtEpochMs() || vm.getNotAfter().hasAtEpochMs()) {
+      if (closed.contains(vm.getName())) {
         back.setVms(place, vm.toBuilder().clearNotBefore().clearNotAfter());
       }
     }

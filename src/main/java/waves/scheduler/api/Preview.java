@@ -122,7 +122,7 @@ public final class Preview {
             goals.put(vm, new Goal(site.evacuation().to(), host, 0));
           }
         });
-    return Fit.of(backlog(goals, request), measured, links, pastMoves);
+    return Fit.of(backlog(goals, request).goingHome(), measured, links, pastMoves);
   }
 
   private @Nullable Backlog newWork(Evacuate request) {

@@ -77,7 +77,8 @@ public final class StatusSnapshot {
             || facts.vms().stream().anyMatch(Tracked::due)
             || WayBack.hasBegun(facts.vms())
         ? null
-        : WayBack.of(Inventories.encode(site), facts.vms(), facts.settings());
+        : WayBack.of(
+            Inventories.encode(site), facts.vms(), facts.settings(), facts.rows().epochMs());
   }
 
   public List<HostStatus> hosts() {

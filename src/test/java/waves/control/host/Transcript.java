@@ -27,6 +27,11 @@ final class Transcript implements HostEffects {
   }
 
   @Override
+  public long epochMs() {
+    return 0;
+  }
+
+  @Override
   public void broadcast(ToScheduler message) {
     if (message.hasReport()) {
       report = message.getReport();

@@ -118,6 +118,11 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   @Override
+  public long epochMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void broadcast(ToScheduler message) {
     lines.values().forEach(line -> line.send(message));
   }
