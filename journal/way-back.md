@@ -19,3 +19,12 @@ In the simulator, with no faults:
 
 Times are to the nearest 5 s. Where a VM began is harder to know than it looked. Files that list a cold-moved VM in its new
 hall used to reset it, and now do not. A VM that wrong files put in the hall, and that was only ever seen in the other, does not return.
+
+## Rules and windows
+
+| case | what happens, and why |
+| --- | --- |
+| The original host lacks the VM's `needs`. | It goes there, and to no other unlabelled host. Often only the new hall is labelled, and the rule stranded every such VM. It has run on that host. |
+| A spread group began too close together. | One member gets its host, and the others go elsewhere. That a VM ran there shows nothing about this rule. |
+| A window in clock time | It is dropped only if it has closed. At first all were dropped, even one that a survey had given for the way back. |
+| `move --back` after the window | It is blocked until the files give another. It pauses the guest like any move, within the same night. |

@@ -8,8 +8,16 @@ VMs on other hosts than its plan had, because the leader plans again from measur
 The dispatcher only times the copies. The leader stops no guest in a window's last 15 s, and the ledger turns a commit that is
 stamped in the last 10 s into an abort. The leader alone would not do: a guest that was ready when the schedulers failed is
 committed by the next leader, at any later time. The 10 s cover an entry that the old leader logged and the new one commits.
-Windows go by the leader's wall clock. In 1,300 seeds of `bench/faults` with windows added, the two switchovers outside a window
+Windows first went by the leader's wall clock alone. In 1,300 seeds of `bench/faults` with windows added, the two switchovers outside a window
 both followed a jump of that clock, by 20 s and by 56 s.
+
+| who could notice a jump | result |
+| --- | --- |
+| the leader's monotonic clock | Not built. After a suspend, and in the simulated fault, both clocks leap together. A new leader has no earlier reading. |
+| the log's last time | Not built. It shows a jump back, but a jump ahead looks like an idle spell. |
+| **the hosts' wall clocks, which come with each report** | A guest is stopped only if the leader and one of its hosts find the window open. No state is kept, and one wrong host holds up nothing. |
+
+A window in seconds still shifts if the leader's clock is wrong as it stamps the `evacuate`.
 
 A staged group can be split when its window closes, and one of two promises must then break.
 
