@@ -140,4 +140,24 @@ the whole budget, of which the lab spares some.
 | 30 ms | 86.9% | 90% | 314, 74, 125 |
 | 10 ms, with 1% loss and 5 ms of jitter | 88.6% | | 404, 44, 191 |
 
-All three shares **miss** their aims. Under loss no stopped guest was resumed at its source, where 26% of switchovers had been aborted. Slow hosts were not tried.
+All three shares **miss** their aims. Under loss no stopped guest was resumed at its source, where 26% of switchovers had been aborted. Slow hosts were not tried. [round-trips](round-trips.md#where-the-budget-goes-on-separate-machines) has a later night, with each loss accounted for.
+
+### Where a power loss's time goes
+
+Five more losses were traced at 611b033. One hosts' machine was ailing by then, so the links carried 87% between them, and losses are counted against that.
+Seconds are from the start of the last scheduler's JVM.
+
+| | range of the five |
+| --- | --- |
+| a leader is elected | 3.3 to 4.2 |
+| its wait for old leases ends, and bytes flow | 5.3 to 6.2 |
+| its first plan is made, and moves are admitted | 7.8 to 12.8 |
+| 800 agents have reached it | 12.4 to 16.2 |
+| link time lost beyond the outage | 6.9 to 10.0 |
+
+The aim of 6 s was **missed in all five**. Starting and the wait for leases take 5.3 to 6.2 s by themselves. The dip that follows has two causes:
+
+- The moves in flight end before the first plan, which shares two cores with the handshakes and takes 4.5 to 8.7 s. The links fell to a tenth or a third meanwhile. Holding
+  the handshakes back was not built, since the plan's moves need those agents.
+- The allowances that had been logged ahead came to 21 to 27% of each budget at that wide margin, and stayed reserved for five seconds after their release. They now stay for 1.3 s (ad74091).
+  That was not run again on these machines, and the simulator, whose margins are thin, shows no gain.

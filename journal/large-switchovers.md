@@ -37,8 +37,29 @@ and the same forty resumes.
 With frames served from shared threads, the same site on eight cores paused for 110 ms at most. Holding back every
 handover then cost the whole hall about 1%, so since 7a10aa8 only admissions wait (whole-hall.md).
 
+## On four cores
+
+Each member's steps were traced, and the cores sampled with `perf`. The guess was that forty stops and final copies were too much. But the cores were 70 to 100% busy
+before the order, and stayed so with work that could wait. Of about 1,000 ms of CPU in the first quarter of a second, 450 were frames, pings and closing 160 connections, and 70 the
+compilers. The stops queued behind all that, and a member that had yet to stop kept adding to it.
+
+The runs are on 4-core virtual machines that share their processors and differ in speed by a factor of two. Each row adds to the one before.
+
+| change | runs | outcome |
+| --- | ---: | --- |
+| none | 1 | aborted; the last stop came at 236 ms |
+| the other moves of the group's hosts rest (be1e41b) | 2 | one committed |
+| connections close after the resume; no polls or listings in the pause; shrunk twice | 4 | none committed |
+| that with huge pages, or with batch scheduling | 4 each | one each; dropped |
+| fewer pings; streams below commands in priority; hosts cleared ahead while commits are slow; no settling until all run; the group keeps its slack (d3562c3) | 7 | every promise held in 4 |
+| the warm-up links the lambdas of a stop and a resume, which had taken 42 ms of CPU (0004e44) | 5 | held in 3 |
+| a slow log shortens the group's time less, and the warm-up resumes a source too (00b4835) | 1 | held, at 169 ms, on four cores of a busy 32-core machine |
+
+Giving up early was the wrong defence here. In two failures all forty were ready within 20 ms after the leader gave up, and the abort's resumes came later than a commit's would have.
+
+What is left is about 15 ms of CPU for each member until it is ready, and 8 to resume it, spread thinly over 27 JVMs whose code for it has run once. The lab counts those 15 ms.
+
 ## Still open
 
-The resumes take 60 to 110 ms from first to last, when ten agents share eight cores with the rest of the lab. Hosts
-of their own would not share them, but that has not been measured. Hundreds of lone VMs that end together
+Hundreds of lone VMs that end together
 overstayed in the same way, which led to [turns](turns.md).

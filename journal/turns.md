@@ -83,7 +83,7 @@ A log of it showed 32 classes in the leader and a few elsewhere. The time went i
 
 `forty-group` was not cured so. Its 40 held members keep four cores full before the stop, and the stops alone spread over 180 to 250 ms.
 On eight cores one such switchover took 224 ms, so the lab was made to count 20 ms of a core for each member. That was too little: of seven more runs on seven or eight
-cores of shared machines, three had guests past the limit. It counts 30 ms, and so refuses the site on fewer than ten cores. No run on ten was made.
+cores of shared machines, three had guests past the limit. It then counted 30 ms, and refused the site on fewer than ten cores. [large-switchovers](large-switchovers.md#on-four-cores) has how it came to run on four.
 
 ### What else was tried for the demo
 
