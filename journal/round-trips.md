@@ -179,5 +179,7 @@ One sound destination was still named in the whole hall, while it received from 
 
 - Guests with a limit of 100 ms overstayed it from about 35 ms. The leader now leaves time for the decision's way.
 - A staged group with such a member crossed and turned back for ever. The cost model now has the round trip, and blocks it (9f46001).
+- Seed 8639 broke `tenants` after a cut of 0.8 s at 44 ms, with a margin of 28 ms. The simulator's lane saved a second margin while it waited for the answers to
+  what the cut had held. A real bucket has no room for that, as `PacerTest` now shows, so the lane was mended.
 - Two breaches of the budget were the simulator's. A slow host's stream lost the alarm for the end of its lease. And bytes landed from a host that had lost power:
   a killed process's socket that is set to reset leaves nothing in Linux's queue, which was checked with `ss`.

@@ -3,6 +3,7 @@ package waves.simulation;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Lease;
 import waves.agent.stream.WireCost;
+import waves.control.Tuning;
 import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
 
@@ -37,6 +38,8 @@ final class SimulatedLane {
 
   /** After a cut it waits until this for the answers to what had piled up. */
   private double answeredAtS;
+
+  private boolean awaitsAnswers;
 
   private double opensAtS = Double.POSITIVE_INFINITY;
   private double blockedSinceS = Double.NaN;
@@ -84,7 +87,11 @@ final class SimulatedLane {
 
   /** A burst that takes more than this is followed by as long a wait for answers. */
   private double mostSavedBytes() {
-    return Math.max(0, allowanceBytes - (stuck ? 0 : leasedBytesPerS * roundTripS));
+    double bytes = Math.max(0, allowanceBytes - (stuck ? 0 : leasedBytesPerS * roundTripS));
+    // What a cut held fills the allowance until it is answered, so a bucket only makes up a stall.
+    return awaitsAnswers && !stuck
+        ? Math.clamp(Tuning.MOST_BURST_S * leasedBytesPerS - bytes, 0, bytes)
+        : bytes;
   }
 
   void pass(double spanS) {
@@ -127,7 +134,8 @@ final class SimulatedLane {
     if (stuck && clear) {
       answeredAtS = nowS + Math.min(roundTripS, savedBytes / Math.max(1, leasedBytesPerS));
     }
-    long next = open && clear && live && sending && nowS >= answeredAtS ? (long) reachBytesPerS : 0;
+    awaitsAnswers = nowS < answeredAtS;
+    long next = open && clear && live && sending && !awaitsAnswers ? (long) reachBytesPerS : 0;
     wire.offer(next - offeredBytesPerS);
     offeredBytesPerS = next;
   }

@@ -42,6 +42,22 @@ class PacerTest {
     assertThat(pacer.tokens(5)).isZero();
   }
 
+  /** The simulator's lanes count on this. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.005, 0.012, 0.028})
+  void afterACutItMakesUpForAShortStallAndSavesNoSecondMargin(double marginS) {
+    double rate = 1e9;
+    double roundTripS = 0.044;
+    pacer.roundTrip().measured(roundTripS, 0);
+    pacer.renew(new Lease(rate, rate * (roundTripS + marginS), 10), 0);
+    for (int step = 0; step <= 800; step++) {
+      pacer.spend(pacer.tokens(step * STEP_S));
+    }
+    pacer.settle(pacer.unansweredBytes(), 0.8);
+    assertThat(pacer.tokens(0.8) / rate)
+        .isLessThanOrEqualTo(Math.max(0, Tuning.MOST_BURST_S - marginS) + 1e-9);
+  }
+
   /** Sends all that it may at each step, and has it acknowledged at the next. */
   private void flow(double fromS, double toS) {
     for (double nowS = fromS; nowS < toS; nowS += STEP_S) {
