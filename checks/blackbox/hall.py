@@ -20,7 +20,7 @@ PACKED, CORE_MB_S = 0.35, 400
 INCOMPRESSIBLE = "search-1", "plain-6"
 FICKLE, SPELL_S, SPELLS = ("shop-2", "billing-1", "plain-2", "plain-5", "writer"), 1.5, 400
 # It would compress, and its row forbids that.
-SECRETIVE = "plain-8"
+SECRETIVE = "plain-7"
 
 
 class Vm(NamedTuple):

@@ -71,8 +71,8 @@ def kept_raw(h):
     for night, told in records(h):
         raw_night = not any(now["compression"] for now in h.settings if now["evacuation"] == night.number)
         for vm, row in told.items():
-            if row["sent_gib"] and (raw_night or vm == hall.SECRETIVE):
-                yield unless(float(row["wire_gib"]) >= 0.9 * float(row["sent_gib"]) - ROUNDING_GIB,
+            if float(row["sent_gib"] or 0) and (raw_night or vm == hall.SECRETIVE):
+                yield unless(float(row["wire_gib"] or 0) >= 0.9 * float(row["sent_gib"]) - ROUNDING_GIB,
                              lambda: f"{vm} may not be compressed: {row}")
 
 
