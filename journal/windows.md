@@ -75,3 +75,15 @@ How far one VM upsets a fresh plan is luck: another, at the head of `kestrel`'s 
 The last two rows are bound by the forecast. `write-heavy` loses a link and runs 31 minutes late. `kestrel-real` compresses, which
 its files do not say, and ends in 43% of the published time. A plan to be published should come from a surveyed cluster. Where
 times must bind, the rows of `apps.csv` can be given as windows: `kestrel` then keeps all 9,000, in 17,916 s against 17,904.
+
+What the plan knows decides whether its times hold. All of these nights ran with `--like`, and put every VM on its host.
+
+| site | the plan knows | planned | the night | within half an hour |
+| --- | --- | ---: | ---: | ---: |
+| `kestrel-real` | the true `packed`, in `vms.csv` | 7,884 s | 7,805 s | 100% |
+| `kestrel-real` | a survey of 60 s | 7,818 s | 7,802 s | 100% |
+| `chatty-blind` | its files | 13,791 s | 13,753 s | 22.3% |
+| `chatty-blind` | a survey of 60 s, with flow samples | 13,807 s | 13,756 s | 100% |
+
+The first and third rows are from `bench/published`. The others are from a one-off simulation that surveyed, planned and
+evacuated on one cluster, with no VM added. A blind plan's order is given up once samples show its chatter.

@@ -71,15 +71,7 @@ public record Backlog(
             .map(
                 vm -> goals.get(vm.name()) instanceof Goal goal ? vm.withOwnHosts(goal.home()) : vm)
             .toList();
-    return new Backlog(
-        site.withVms(vms),
-        goals,
-        inFlight,
-        controls,
-        epochMs,
-        impediments,
-        compressions,
-        roundTripS);
+    return withSite(site.withVms(vms));
   }
 
   /** What a plan's times count from. */
@@ -93,15 +85,7 @@ public record Backlog(
       return this;
     }
     List<Host> hosts = site.hosts().stream().map(host -> host.slowedTo(bytesPerSByHost)).toList();
-    return new Backlog(
-        site.withHosts(hosts),
-        goals,
-        inFlight,
-        controls,
-        epochMs,
-        impediments,
-        compressions,
-        roundTripS);
+    return withSite(site.withHosts(hosts));
   }
 
   boolean takesVms(String host) {
@@ -109,15 +93,12 @@ public record Backlog(
   }
 
   public Backlog withTraffic(List<Flow> flows) {
+    return withSite(site.withTraffic(flows));
+  }
+
+  private Backlog withSite(Site other) {
     return new Backlog(
-        site.withTraffic(flows),
-        goals,
-        inFlight,
-        controls,
-        epochMs,
-        impediments,
-        compressions,
-        roundTripS);
+        other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripS);
   }
 
   /** The hosts that would take VMs but for their failures. */

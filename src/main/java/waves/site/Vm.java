@@ -82,16 +82,12 @@ public record Vm(
     return with(host, memoryBytes, maxDowntimeS, maxThrottle, dirty, hot);
   }
 
-  public Vm withIps(List<String> addresses) {
-    return with(addresses, coldMoveReason, compression, rules);
-  }
-
   public Vm withColdMoveReason(@Nullable String reason) {
-    return with(ips, reason, compression, rules);
+    return with(reason, compression, rules);
   }
 
   public Vm withCompression(CompressionPolicy stated) {
-    return with(ips, coldMoveReason, stated, rules);
+    return with(coldMoveReason, stated, rules);
   }
 
   /** The same VM, whose needs do not keep it off these hosts. */
@@ -125,7 +121,7 @@ public record Vm(
   }
 
   public Vm withRules(VmRules own) {
-    return with(ips, coldMoveReason, compression, own);
+    return with(coldMoveReason, compression, own);
   }
 
   private Vm with(
@@ -153,8 +149,7 @@ public record Vm(
         rules);
   }
 
-  private Vm with(
-      List<String> addresses, @Nullable String reason, CompressionPolicy stated, VmRules own) {
+  private Vm with(@Nullable String reason, CompressionPolicy stated, VmRules own) {
     return new Vm(
         name,
         host,
@@ -167,7 +162,7 @@ public record Vm(
         maxThrottle,
         dirtyBytesPerS,
         hotBytes,
-        addresses,
+        ips,
         reason,
         stated,
         own);

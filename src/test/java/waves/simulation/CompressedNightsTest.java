@@ -21,8 +21,10 @@ import waves.planner.Backlog;
 import waves.scheduler.api.Status;
 import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.LinkLoad;
@@ -97,6 +99,19 @@ class CompressedNightsTest {
     var drill = new Drill(world).evacuate();
     assertThat(drill.finish().timeS()).isLessThan(41);
     assertThat(drill.schedule.toString()).containsSubsequence(",compress,", ",raw,", ",commit,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 0", "130, 1"})
+  void aWindowHoldsThoughMemoryStopsCompressingAndTheLeaderDies(double closesS, int moved) {
+    var stops = new Steps.Change<>(5, GuestMemory.INCOMPRESSIBLE);
+    World hall = hall(1, 4, vm -> vm.withRules(vm.rules().withWindow(null, Moment.after(closesS))));
+    // It would take 35 s if it went on compressing, and takes about 80.
+    var drill = new Drill(packing(writing(hall, 1, 200), new Steps<>(USUAL, List.of(stops))));
+    Summary night =
+        drill.evacuate().pass(20).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).finish();
+    assertThat(night.moved()).isEqualTo(moved);
+    assertThat(night.blocked()).hasSize(1 - moved).allMatch(vm -> vm.reason().contains("window"));
   }
 
   @Test
