@@ -1,5 +1,7 @@
 # Noticing chatter from the counters
 
+This is what guards a night with no [flow samples](flow-samples.md). Its figures are from before those existed.
+
 ## The problem
 
 At 2427b3e a wrong `traffic.csv` filled the link with chatter for good after 83 of 300 VMs (`stale-traffic`), and no data at
