@@ -10,8 +10,14 @@ import java.util.function.Supplier;
  * memory.
  */
 public final class Codecs implements Codec {
+  /** A codec keeps the tables of its largest batch, which above this size take megabytes. */
+  private static final int LARGE_BYTES = 512 << 10;
+
+  private static final int SMALL_BYTES = LARGE_BYTES / 2;
+
   private final Supplier<Codec> maker;
   private final ArrayDeque<Codec> idle = new ArrayDeque<>();
+  private boolean large;
   private boolean closed;
 
   /** Unlike those that it makes, it may be called on many threads, and closed meanwhile. */
@@ -21,6 +27,7 @@ public final class Codecs implements Codec {
 
   @Override
   public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
+    fit(from.remaining());
     Codec codec = take();
     try {
       codec.compress(from, to, effort);
@@ -42,6 +49,18 @@ public final class Codecs implements Codec {
   @Override
   public synchronized void close() {
     closed = true;
+    dropIdle();
+  }
+
+  /** A stream's batches shrink near its end, where it may wait long for the rest of its group. */
+  private synchronized void fit(int batchBytes) {
+    if (large && batchBytes < SMALL_BYTES) {
+      dropIdle();
+    }
+    large = batchBytes >= (large ? SMALL_BYTES : LARGE_BYTES);
+  }
+
+  private void dropIdle() {
     idle.forEach(Codec::close);
     idle.clear();
   }
