@@ -58,3 +58,24 @@ broke the pause limit. The new one was slower there, at 2.08 and 2.21 against on
 
 What is left is the buffers of ended streams, which wait in the old generation until the agent has no move. Passing them on to the
 next stream was not built: a late write would then reach another guest's memory.
+
+## An agent that is never idle
+
+The collection waited for a moment with no move, so an agent whose moves overlapped grew until its heap was full. It now also collects once the
+heap has grown by half and 16 MiB, while no guest is stopped (0d58097, f5134f7). Passing buffers from stream to stream was again left
+alone for the heap's blocks, which late writers can reach. Batches' buffers are passed on, since one thread has each at a time.
+
+Each row is one `waves lab run --scale 1` on four cores: 60 guests of 128 MiB that compress to 0.4, from one host to another over 0.8 Gbps, with
+four migration cores. The figures are the peaks of the two agents' `Pss_Anon`, read each second. The aim was 150 MiB.
+
+| | MiB |
+| --- | --- |
+| lone guests, one after another (91699d6) | 80 and 100 |
+| two declared groups of 30, so 30 streams are open (91699d6) | 134 and 251 |
+| the same, with a stream's large zstd tables freed near its end | 131 and 222 |
+
+So the aim holds for streams that follow each other, and not for 30 at once. Each open stream then adds 3 to 5 MiB at its end, which was not
+broken down further. Idle, ten agents of a lab had 36.1 MiB of PSS each, of which zstd's library is 0.5.
+
+The first such run ended with an agent out of memory. The leader asked for samples of all 120 guests' pages at once, at 4 MiB each. They
+now take turns.

@@ -40,6 +40,8 @@ The stage adds one copy of the compressed bytes, and the first version already r
   a hypervisor that has caught up may give nothing more.
 - **The threads give up the agent's real-time priority.** What that costs a final copy on a full host was not measured.
 
+Real guests' whole moves are in [real-guests.md](real-guests.md).
+
 ## Batches against a long window
 
 Level 3, each whole stream once, with no limit from the lease. A window that is kept across batches makes a stream serial.
