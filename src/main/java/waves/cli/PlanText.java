@@ -62,7 +62,7 @@ final class PlanText {
       out.println(
           "  headers   counted at 1,500 where site.yaml names no mtu; jumbo frames save 6%");
     }
-    out.printf("  floor     %s%n", time(plan.floorS()));
+    out.printf("  floor     %s, for each VM's memory once and uncompressed%n", time(plan.floorS()));
     out.printf(
         "  sends     %,.0f GiB of memory, as %,.0f GiB on the wire, beside %.3f TB of chatter%n",
         plan.sentBytes() / Units.GIB, plan.wireBytes() / Units.GIB, plan.chatterBytes() / 1e12);
@@ -74,7 +74,7 @@ final class PlanText {
         plan.linksMeasured() ? "links measured" : "tenants taken to leave the links' budgets free");
     if (site.limits().compression()) {
       out.printf(
-          "  packing   measured or stated for %.0f%% of guests; the others count as raw%n",
+          "  zstd      its gain is measured or stated for %.0f%% of guests; others count as raw%n",
           100 * plan.packedShare());
     }
     printPrecedent(plan, out);

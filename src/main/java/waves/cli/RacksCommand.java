@@ -12,7 +12,7 @@ import waves.site.BadInput;
 
 @Command(
     name = "racks",
-    description = "List the racks of the hall, and which are safe to power off.")
+    description = "List the racks of the hall being emptied, and which are safe to power off.")
 final class RacksCommand extends ClientCommand {
   @Override
   int run(ApiClient client) throws IOException {
@@ -24,8 +24,11 @@ final class RacksCommand extends ClientCommand {
     int width = racks.stream().mapToInt(rack -> rack.rack().length()).reduce(1, Math::max);
     print(
         racks,
-        out ->
-            racks.forEach(rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack))));
+        out -> {
+          // Both halls may use the same rack names, and `return` swaps the halls.
+          out.printf("In %s:%n", racks.getFirst().hosts().getFirst().hall());
+          racks.forEach(rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack)));
+        });
     return Exit.OK;
   }
 

@@ -59,12 +59,13 @@ final class VmText {
     if (vm.attempts() > 0) {
       out.printf(
           "  attempts  %d: %.1f GiB sent (%.1f on the links), longest pause %.0f ms, %.1f throttle"
-              + " seconds%n",
+              + " seconds%s%n",
           vm.attempts(),
           vm.sentBytes() / GIB,
           vm.wireBytes() / GIB,
           vm.pauseS() * 1000,
-          vm.throttleS());
+          vm.throttleS(),
+          copy == null ? "" : ", not counting the copy in flight");
     }
     Long switched = vm.switchedEpochMs();
     if (switched != null) {

@@ -74,7 +74,9 @@ final class Advice {
     } else if (!forecast.bounds().isEmpty()
         && forecast.bounds().getFirst().kind() == Forecast.Kind.WINDOW) {
       Bound bound = forecast.bounds().getFirst();
-      binds.add("%s: it opens after %s".formatted(subject(bound), Times.words(bound.timeS())));
+      binds.add(
+          "%s: it allows a switchover only after %s"
+              .formatted(subject(bound), Times.words(bound.timeS())));
     } else if (!forecast.bounds().isEmpty()) {
       Bound bound = forecast.bounds().getFirst();
       binds.add(

@@ -209,7 +209,8 @@ class OperatorIT {
     assertThat(ok("status")).contains("UNKNOWN (", "Run: waves resolve --gone ");
     listed.forEach(vm -> ok("resolve", "--gone", vm.name()));
     assertThat(ok("racks"))
-        .contains("rack-1  safe to power off", "rack-2  occupied: a-3 does not answer");
+        .contains(
+            "In hall-a:", "rack-1  safe to power off", "rack-2  occupied: a-3 does not answer");
 
     var fewer = site.hosts().stream().filter(host -> !host.name().equals("b-3")).toList();
     SiteWriter.write(
