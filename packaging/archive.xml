@@ -6,6 +6,10 @@
     <file><source>README.md</source></file>
     <file><source>CHANGELOG.md</source></file>
     <file>
+      <source>checks/README.md</source>
+      <outputDirectory>checks</outputDirectory>
+    </file>
+    <file>
       <source>packaging/bin/waves</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
@@ -22,6 +26,7 @@
   <fileSets>
     <fileSet><directory>docs</directory></fileSet>
     <fileSet><directory>examples</directory></fileSet>
+    <fileSet><directory>journal</directory></fileSet>
     <fileSet><directory>packaging/libvirt</directory></fileSet>
     <fileSet><directory>packaging/prometheus</directory></fileSet>
     <fileSet>

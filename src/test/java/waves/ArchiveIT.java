@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
@@ -17,6 +20,8 @@ import waves.site.Json;
 
 @DisabledIfSystemProperty(named = "archive.skipped", matches = "true")
 class ArchiveIT {
+  private static final Pattern LOCAL_LINK = Pattern.compile("]\\(([^):#]+)[#)]");
+
   @TempDir Path temp;
 
   @Test
@@ -56,6 +61,24 @@ class ArchiveIT {
         .noneMatch(line -> line.startsWith("NoNewPrivileges") || line.startsWith("ProtectHome"));
     assertThat(Files.readAllLines(home.resolve("systemd/waves-scheduler.service")))
         .contains("RuntimeDirectoryPreserve=yes", "KillMode=mixed");
+  }
+
+  @Test
+  void holdsEveryFileThatItsPagesLinkTo() throws Exception {
+    run("tar", "xzf", Path.of("target/waves.tar.gz").toAbsolutePath().toString());
+    List<Path> pages;
+    try (Stream<Path> files = Files.walk(temp.resolve("waves"))) {
+      pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+    }
+
+    List<Path> linked = new ArrayList<>();
+    for (Path page : pages) {
+      LOCAL_LINK
+          .matcher(Files.readString(page))
+          .results()
+          .forEach(link -> linked.add(page.resolveSibling(link.group(1))));
+    }
+    assertThat(linked).isNotEmpty().allSatisfy(file -> assertThat(file).exists());
   }
 
   @Test
