@@ -43,3 +43,34 @@ The replay takes a VM's last row of `memory.csv` for the whole night, so it cann
 Every hall of `bench/faults` now has memory that compresses. In half of them it stops doing so in spells, half have unlike cores, and a tenth forbid compression.
 One seed of the first 10,000 failed, 7151, and not for compression. An agent was killed behind a cut, the budget was set to 0, and 2.2 MB landed when the cut healed. A real kernel resets those sockets at the death. The simulator keeps them on purpose
 until something counts on their being gone, and a new budget was missing from that list.
+
+Two more sets of 10,000 followed as other work landed, and each change moves every seed. At 00b4835 five failed. One was the simulator's own burst after a cut on a long path. Four were `durable`, broken in 3165, 6463 and 7825 and unknown in 6493.
+Those three were of VMs that had died or that the files had left out, in nights whose halls were swapped. They were not traced further, so **they may still be there**. At 830d7bb none failed.
+
+## The whole hall
+
+`kestrel-real`, `--shrink 5 --scale 128`, on 990 agents over eight 8-core virtual machines, and three schedulers with 4 cores each. The machines were about 2 ms apart, through tunnels that use their cores, and can differ in speed by a
+factor of two. Their clocks were kept within 0.5 ms. It is one run of 24b2cfa, with a line added that logged every poll of a quarter of the attempts.
+
+| | measured | `simulate`, at 8483698 | aim |
+| --- | ---: | ---: | --- |
+| ratio | 0.482 | 0.459 | 0.48, **missed** by 0.002 |
+| sent over memory | 1.023 | 1.020 | |
+| on the links over memory | 0.459 | 0.452 | |
+| pause, median and 99th percentile, ms | 30, 110 | 28, 51 | 50 and 150, met |
+| pauses past the limit | 1 of 9,001 | 0 | |
+
+The links carried 95.3% of their room, as in the raw night on such machines (across-machines.md). So compression costs little beyond that, and what bounds the ratio is the window:
+
+| share of the room | | how it was measured |
+| --- | ---: | --- |
+| never leased: allowances, and what the lab spares | about 3% | ten reads of status, early in the night |
+| leased, but stalled for late answers | 0.8% | the logged polls |
+| leased, but unused in a move's first 0.3 s or its last 60 MB | 0.5% | the same |
+| leased, but short of cores | 0.01% | the same |
+
+The bytes on the links were 2% over what `memory.csv` leaves of the memory sent; the simulator's are 0.7% over. An earlier run, of 8483698 and stopped after 165 s, carried 92% once under way, with pauses of 45 and 172 ms.
+Larger batches in the lab (32bd443) and quicker handovers (0004e44) came between the two, and their gains were not measured apart. No other scale or window was tried.
+
+The long pause **broke `one-host`**. It came 4.5 s into the night. The final copy did not finish, the source gave up after about 220 ms, and its guest ran 100 ms later. That code was probably cold on a machine where 150 agents
+had just started; no profile was taken.
