@@ -109,6 +109,12 @@ and for the write-heavy one 4.6% (8 cores, good) and 11% (1 or 2 cores). That bu
 After a survey, the forecast was within 5% on 51 of 60 fresh halls with steady guests and links (seeds from 73001). The other nine, of 300 VMs or fewer,
 ended 6% to 16% later than forecast. Those that were traced have hosts of one or two cores, or a narrow rack.
 
+## Troubled halls
+
+`bench/troubled --seeds 90001-90040 --with compressible,unlike-cores` emptied all 40 at 7e5c659, with nothing broken in the audit or the replay.
+Seeds 90101 to 90500, with `stops-compressing` too, were all emptied at b795b4b, judged by the audit alone. The replay reads one row of
+`lab/memory.csv` for each VM, so it cannot judge memory that changes.
+
 ## What gained nothing
 
 | tried | result |
