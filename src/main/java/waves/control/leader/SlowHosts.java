@@ -3,6 +3,7 @@ package waves.control.leader;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,10 @@ final class SlowHosts {
   private final Collection<Flight> flights;
   private final Window window;
   private final Map<String, HostRate> hosts = new LinkedHashMap<>();
+
+  /** What each host's moves held when the last review began. */
+  private final Map<String, Double> leased = new HashMap<>();
+
   private Map<String, Double> rates = Map.of();
   private double busyAtS;
 
@@ -64,7 +69,7 @@ final class SlowHosts {
             new HostRate(
                 host.migrationBytesPerS(),
                 (double) flight.lease.gauges.getFirst().limitBytesPerS,
-                () -> flightsOf(name).mapToDouble(Flight::leasedBytesPerS).sum()));
+                () -> leased.getOrDefault(name, 0.0)));
   }
 
   private Stream<Flight> flightsOf(String host) {
@@ -80,6 +85,12 @@ final class SlowHosts {
     boolean someShort = hosts.values().stream().anyMatch(HostRate::fallsShort);
     Set<String> excused = someShort ? waitingForMargin() : Set.of();
     boolean standsOut = someShort && !isShortfallCommon();
+    leased.clear();
+    for (Flight flight : flights) {
+      double bytesPerS = flight.leasedBytesPerS();
+      leased.merge(flight.sender.host, bytesPerS, Double::sum);
+      leased.merge(flight.receiver.host, bytesPerS, Double::sum);
+    }
     boolean changed = false;
     for (var each = hosts.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<String, HostRate> host = each.next();
