@@ -53,7 +53,7 @@ The runs are on 4-core virtual machines that share their processors and differ i
 | that with huge pages, or with batch scheduling | 4 each | one each; dropped |
 | fewer pings; streams below commands in priority; hosts cleared ahead while commits are slow; no settling until all run; the group keeps its slack (d3562c3) | 7 | every promise held in 4 |
 | the warm-up links the lambdas of a stop and a resume, which had taken 42 ms of CPU (0004e44) | 5 | held in 3 |
-| a slow log shortens the group's time less, and the warm-up resumes a source too (00b4835) | 1 | held, at 169 ms, on four cores of a busy 32-core machine |
+| a slow log shortens the group's time less, and the warm-up resumes a source too (00b4835) | 10 | held in all, at f029ca9; the longest pauses were 131 to 289 ms |
 
 Giving up early was the wrong defence here. In two failures all forty were ready within 20 ms after the leader gave up, and the abort's resumes came later than a commit's would have.
 

@@ -109,3 +109,7 @@ Another 21 demos on that code, three on each of seven of those machines, held 20
 
 Three sets of ten followed on two pinned cores of one 32-core machine whose other cores were busy. At 54ff3ed nine held, and one paused for 314 ms
 at a load of 52. At dd61c39 nine held, and one paused for 309 ms at a load of 77. At 17af379, at loads of 12 to 43, all ten held, with 269 ms at most.
+
+At f029ca9 it held in only 16 of 33 runs on 2-core virtual machines, and in 8 of 10 on pinned cores at loads of 80 to 127. The lab had just put hosts' commands at nice 1 and their streams
+at 7. That is not the cause: in turn on the same machines, 9 of 21 held with it and 8 of 21 without. Some of those runs took half as long again as usual. No earlier build ran beside them,
+so slow machines cannot be told from a regression.
