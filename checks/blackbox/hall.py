@@ -60,10 +60,13 @@ VMS = {
 
 
 def spells(vm):
-    """(seconds since the evacuation was acknowledged, the share of bytes left from then on)."""
+    """(seconds since the evacuation was acknowledged, the share of bytes left from then on).
+
+    A guest that a scenario adds does not compress, or the group that must be staged could commit at once.
+    """
     if vm in FICKLE:
         return [(spell * SPELL_S, 1 if spell % 2 else PACKED) for spell in range(SPELLS)]
-    return [(0, 1 if vm in INCOMPRESSIBLE else PACKED)]
+    return [(0, 1 if vm in INCOMPRESSIBLE or vm not in VMS else PACKED)]
 
 
 class Hall(NamedTuple):
