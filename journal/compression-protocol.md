@@ -45,7 +45,7 @@ One seed of the first 10,000 failed, 7151, and not for compression. An agent was
 until something counts on their being gone, and a new budget was missing from that list.
 
 Two more sets of 10,000 followed as other work landed, and each change moves every seed. At 00b4835 five failed. One was the simulator's own burst after a cut on a long path. Four were `durable`, broken in 3165, 6463 and 7825 and unknown in 6493.
-Those three were of VMs that had died or that the files had left out, in nights whose halls were swapped. They were not traced further, so **they may still be there**. At 830d7bb none failed.
+Those three were of VMs that had died or that the files had left out, in nights whose halls were swapped. They were not traced further, so **they may still be there**. At 830d7bb none failed. A set just before 31db5c7 had that kind once more, in 7773, and left `affinity` unknown in 2842.
 
 ## The whole hall
 

@@ -73,4 +73,4 @@ At c7a7e65, one of 80,808 is off. With compression on, at 0488e72, three of 81,4
 | ---: | --- | --- |
 | 4 | The guest died later and was booted again. Its pause had been logged rightly, and was lost, probably when files left the dead VM out. | a VM that leaves the inventory keeps no figures |
 | 1 | The source was cut off from its pause until it lost power. | no scheduler ever knew the figure |
-| 1 | Seed 8909, 458 ms for 236. One cut held up the confirmation, which lengthens the hosts' reading. A second held up the report of the resume, which lengthens the leader's. | since mended: the resume is also dated from the destination's last report before the stop |
+| 1 | Seed 8909, 458 ms for 236. One cut held up the confirmation, which lengthens the hosts' reading. A second held up the report of the resume, which lengthens the leader's. | A third reading, from the destination's last report before the stop (31db5c7), mended this seed. It also gave 0 for the pauses of three others, for a reason that was not found, and was taken out. |

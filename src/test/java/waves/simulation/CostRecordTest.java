@@ -39,14 +39,6 @@ class CostRecordTest {
     assertThat(check(drill.evacuate()).getPauseS()).isLessThan(0.3);
   }
 
-  @Test
-  void thoughBothTheConfirmationAndTheReportOfTheResumeAreHeldUp() {
-    var drill = new Drill(Drill.hall(1));
-    drill.at(Fault.Step.RECEIVED, move -> drill.fault(Action.CUT_OUT, move.getDestination(), 0.1));
-    drill.at(Fault.Step.RESUME, move -> drill.fault(Action.CUT_OUT, move.getDestination(), 0.3));
-    assertThat(check(drill.evacuate()).getPauseS()).isBetween(0.1, 0.2);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "BUSY_SOURCE, 0.05",

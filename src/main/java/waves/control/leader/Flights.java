@@ -164,7 +164,7 @@ final class Flights {
     boolean handsOn = part.getRemainderCount() > flight.reports.source().getRemainderCount();
     boolean followUp = part.getStep() != flight.reports.sourceStep();
     flight.hearSource(part, nowS);
-    flight.pause.hearSource(report, part, report.getTerm() == term, flight.receiver);
+    flight.pause.hearSource(report, part, report.getTerm() == term);
     if (part.getUnsure()) {
       flight.sender.metered.add(flight);
     } else {

@@ -13,20 +13,11 @@ final class Pause {
 
   private double lagS;
 
-  /**
-   * The destination's latest report when the stop was first heard of. It sets the two clocks side
-   * by side.
-   */
-  private Session.Ask beforeStop = Session.Ask.NONE;
-
   /** From the stop until the destination's confirmation, on the source's clock, or 0. */
   private double readyAfterS;
 
   /** Takes a source's report, which can be dated only if it answers this leader's grant. */
-  void hearSource(Report report, AttemptReport part, boolean answersUs, Session destination) {
-    if (Reports.isStopped(part.getStep()) && beforeStop.equals(Session.Ask.NONE)) {
-      beforeStop = destination.latest;
-    }
+  void hearSource(Report report, AttemptReport part, boolean answersUs) {
     if (answersUs && report.hasSentAfterS() && Reports.isStopped(part.getStep())) {
       orderedAtS = Math.max(orderedAtS, report.getSentAfterS() - part.getStoppedForS());
     }
@@ -51,13 +42,6 @@ final class Pause {
 
     double stoppedAtS = (dated() ? orderedAtS : flight.switchover.stoppedAtS()) + lagS;
     double resumedAtS = nowS - part.getDoneForS();
-    // The report of the resume may have been held up, where an earlier one was not.
-    double sinceS = flight.receiver.latest.sentAtS() - part.getDoneForS() - beforeStop.sentAtS();
-    if (sinceS > 0
-        && !beforeStop.equals(Session.Ask.NONE)
-        && flight.receiver.incarnation == flight.attempt.getDestinationIncarnation()) {
-      resumedAtS = Math.min(resumedAtS, beforeStop.arrivedAtS() + sinceS);
-    }
     double soonestS =
         flight.switchover.committingSinceS() < Flight.NEVER
             ? flight.switchover.committingSinceS()
