@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -27,6 +28,7 @@ public final class Cores {
       new ThreadPoolExecutor(
           1, 1, IDLE_THREAD_S, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Cores::newThread);
 
+  private final AtomicInteger working = new AtomicInteger();
   private volatile int count = 1;
   private volatile double allowed;
   private long urgentAtNanos = System.nanoTime() - HELD_NANOS;
@@ -79,7 +81,19 @@ public final class Cores {
   }
 
   private void runNext() {
-    Runnable work = next();
+    try {
+      if (working.incrementAndGet() <= count) {
+        runAndRest(next());
+      } else {
+        // This thread is left over from a higher limit, and the pool ends it once it returns.
+        threads.execute(this::runNext);
+      }
+    } finally {
+      working.decrementAndGet();
+    }
+  }
+
+  private void runAndRest(Runnable work) {
     long beganNanos = System.nanoTime();
     work.run();
     long restedNanos = beganNanos + (long) ((System.nanoTime() - beganNanos) * count / allowed);
