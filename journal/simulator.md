@@ -111,6 +111,38 @@ So a plan is within its 2 s, and a simulation still takes 1.5 times as long as i
 | no uncommon traps, to compile less often | 52.1 CPU seconds against 47.8 |
 | four compiler threads from the start | 36.9 against 36.7 |
 
+### Why it stays slower
+
+The first guess was that the new dispatcher and leases make more events. Counted on `kestrel`, they do not:
+
+| | 2427b3e | d76ed3a |
+| --- | ---: | ---: |
+| tasks run | 8,850,075 | 8,836,671 |
+| agents' reports | 1,704,089 | 1,702,831 |
+| the dispatcher's reviews | 95,520 | 94,693 |
+
+Each event does more. Of 908 more profile samples, on 1,720, the leader took 246, the planner 340, and the ledger and the agents 152.
+The largest classes that are new are the allocator's sums (92), the check of each round of grants (58), convergence (52), slow hosts (34) and
+the agent's own check of a grant (28). The simulator runs the servers' code, so it pays for every check that they make.
+
+Flow samples, compression's messages and the rules for slow hosts then added a third. On an idle 32-core EPYC, three runs each, taking turns, in seconds:
+
+| | 2427b3e | 8ec3019 |
+| --- | --- | --- |
+| `simulate kestrel` | 18.6, 17.1, 15.4 | 37.7, 38.7, 35.3 |
+| `plan kestrel` | 2.08, 1.96, 1.51 | 2.18, 1.95, 1.99 |
+| `plan`, 90,000 generated VMs | 14.7, 12.6, 11.6 | 19.2, 13.8, 16.3 |
+
+No method now has 2% of the profile to itself. The whole dispatcher has 25%, the leader's other work 20%, flow samples about 9%, and
+the audit and the report 5%. Were the dispatcher and the samples free, the night would still take about 24 s.
+
+| tried | result |
+| --- | --- |
+| a routine review every 0.98 s, not 0.24 | ratio 1.0395 for 1.0390, and no saving that a crowded machine could show (92 CPU seconds against 85); left out |
+| each host's leases added up once for a review of slow hosts (5fe1f1e) | those sums were 3% of the profile, and grew with the square of the moves; kept, not timed alone |
+
+Running the leader and the hosts on threads of their own was not built: they trade a message every few events.
+
 ## Packet headers
 
 Real agents pay for 1,500-byte packets where the site names no `mtu`, and forecasts did not know. Looking
