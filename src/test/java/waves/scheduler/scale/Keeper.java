@@ -111,7 +111,19 @@ final class Keeper {
     return command.redirectErrorStream(true).redirectOutput(log).start();
   }
 
-  private double residentMib() throws IOException {
+  /** Stops the scheduler for a full collection, and leaves a count by class beside its log. */
+  double liveMib() throws IOException, InterruptedException {
+    Path counts = ground.folder().resolve(id + ".classes");
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    new ProcessBuilder(jcmd, Long.toString(process.pid()), "GC.class_histogram")
+        .redirectOutput(counts.toFile())
+        .start()
+        .waitFor();
+    String total = Files.readAllLines(counts).getLast();
+    return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1)) / 0x1p20;
+  }
+
+  double residentMib() throws IOException {
     return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
             .filter(line -> line.startsWith("VmRSS:"))
             .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -30,9 +32,16 @@ import waves.site.Site;
 public final class ScaleBench {
   private static final double PATIENCE_S = 600;
   private static final long SNAPSHOT_EVERY_BYTES = 64 << 20;
-  private static final boolean READS_ONLY = Boolean.getBoolean("reads");
+  private static final Extent EXTENT = Extent.valueOf(System.getProperty("extent", "WHOLE"));
   private static final int READERS = 4;
   private static final double READ_EVERY_S = 0.1;
+
+  /** How much of the benchmark is run. */
+  private enum Extent {
+    READS,
+    STEADY,
+    WHOLE
+  }
 
   private final Site site;
   private final Ground ground;
@@ -64,18 +73,22 @@ public final class ScaleBench {
         alone
             ? Ground.onLoopback(folder)
             : Ground.across(List.of(args[4].split(",")), Path.of(args[5]), folder);
-    List<Thread> keepers = new ArrayList<>();
+    Map<String, Keeper> keepers = new HashMap<>();
+    List<Thread> threads = new ArrayList<>();
     for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
       if (alone || one.api().host().equals(args[6])) {
         var keeper = new Keeper(one.id(), ground, args[1], site.links());
-        keepers.add(Thread.ofPlatform().start(() -> follow(keeper)));
+        keepers.put(one.id(), keeper);
+        if (EXTENT != Extent.STEADY) {
+          threads.add(Thread.ofPlatform().start(() -> follow(keeper)));
+        }
       }
     }
     if (alone || keepers.isEmpty()) {
-      new ScaleBench(ground, hall, site).run();
+      new ScaleBench(ground, hall, site).run(keepers);
     }
-    for (Thread keeper : keepers) {
-      keeper.join();
+    for (Thread thread : threads) {
+      thread.join();
     }
     System.exit(0);
   }
@@ -93,7 +106,7 @@ public final class ScaleBench {
     System.exit(1);
   }
 
-  private void run() throws Exception {
+  private void run(Map<String, Keeper> keepers) throws Exception {
     int hosts = site.hosts().size();
     System.out.printf(
         "%n%,d VMs, %,d agents, %d links%n", site.vms().size(), hosts, site.links().size());
@@ -108,7 +121,7 @@ public final class ScaleBench {
     show("then until every guest is measured", untilS(this::isMeasured), "s");
     reads("status while it warms up");
     reads("status");
-    if (READS_ONLY) {
+    if (EXTENT == Extent.READS) {
       surveyed();
       System.exit(0);
     }
@@ -119,6 +132,12 @@ public final class ScaleBench {
         () ->
             client.command(
                 Command.newBuilder().setCordon(cordon.setCordoned(!cordon.getCordoned()))));
+    if (EXTENT == Extent.STEADY) {
+      Keeper leader = Objects.requireNonNull(keepers.get(client.status().leader()));
+      show("leader's resident memory", leader.residentMib(), "MiB");
+      show("  its live objects", leader.liveMib(), "MiB");
+      System.exit(0);
+    }
     var vms = site.vms().reversed().iterator();
     steered(
         "moves put first",
