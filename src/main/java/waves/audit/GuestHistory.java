@@ -137,14 +137,21 @@ public final class GuestHistory {
     return !runs.isEmpty() && runs.getLast().deleted;
   }
 
-  /** Whether it ran on one of these hosts at that time, or was booted on one later. */
-  boolean livesOn(Collection<String> hosts, double atS) {
+  /**
+   * That time, if it then ran on one of these hosts; else when it was next booted on one, or
+   * infinity.
+   */
+  double firstOnS(Collection<String> hosts, double atS) {
     String host = vm.host();
+    double bootedS = Double.POSITIVE_INFINITY;
     for (Run run : runs) {
-      boolean booted = run.start.run() == 0 && hosts.contains(run.start.host());
-      host = run.start.atS() <= atS || booted ? run.start.host() : host;
+      if (run.start.atS() <= atS) {
+        host = run.start.host();
+      } else if (run.start.run() == 0 && hosts.contains(run.start.host())) {
+        bootedS = Math.min(bootedS, run.start.atS());
+      }
     }
-    return hosts.contains(host);
+    return hosts.contains(host) ? atS : bootedS;
   }
 
   /** Whether a fault or its tenant ended the copy that held its latest state. */

@@ -2,6 +2,7 @@ package waves.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.ToDoubleFunction;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
@@ -21,6 +23,11 @@ import waves.site.Vm;
 
 /** What the operator asked for, as settings that the checkers hold the system to. Yes is 1. */
 final class Steering {
+  /** Of one request's bearings on a group's members: a sure one, and then the earliest. */
+  private static final Comparator<Request> STRONGEST =
+      Comparator.comparing((Request request) -> request.outcome() != Outcome.ACKNOWLEDGED)
+          .thenComparingDouble(Request::atS);
+
   private final Site site;
   private final List<Request> toAll = new ArrayList<>();
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
@@ -54,18 +61,20 @@ final class Steering {
       if (request.names().isEmpty()) {
         toAll.add(request);
       }
-      Map<String, Boolean> touched = new LinkedHashMap<>();
-      for (String name : subjects(request, guests)) {
-        byName.put(name, request);
-        String group = groups.getOrDefault(name, "");
-        GuestHistory guest = guests.get(name);
-        // The cluster may or may not still know where a dead guest ran, and so take its group.
-        boolean dead = guest != null && guest.diedBy(request.atS());
-        touched.merge(
-            group, !dead || request.action() != Action.EVACUATE_HOSTS, Boolean::logicalOr);
-      }
+      Map<String, Request> touched = new LinkedHashMap<>();
+      subjects(request, guests)
+          .forEach((name, own) -> {
+            byName.put(name, own);
+            GuestHistory guest = guests.get(name);
+            // The cluster may or may not still know where a dead guest ran, and so take its group.
+            boolean dead = guest != null && guest.diedBy(request.atS());
+            touched.merge(
+                groups.getOrDefault(name, ""),
+                dead && request.action() == Action.EVACUATE_HOSTS ? inDoubt(own) : own,
+                BinaryOperator.minBy(STRONGEST));
+          });
       touched.remove("");
-      touched.forEach((group, sure) -> byGroup.put(group, sure ? request : inDoubt(request)));
+      touched.forEach(byGroup::put);
     }
   }
 
@@ -74,10 +83,13 @@ final class Steering {
         sure.sentS(), sure.atS(), sure.action(), sure.names(), sure.value(), Outcome.UNANSWERED);
   }
 
-  /** What a request names, with hosts standing for their guests where it is about those. */
-  private List<String> subjects(Request request, Map<String, GuestHistory> guests) {
+  /**
+   * What a request names, with hosts standing for their guests where it is about those. It binds a
+   * guest that is booted there later only from then on.
+   */
+  private Map<String, Request> subjects(Request request, Map<String, GuestHistory> guests) {
     if (request.action() != Action.EVACUATE_HOSTS && request.action() != Action.HOST_OFF) {
-      return request.names();
+      return Maps.toMap(request.names(), _ -> request);
     }
     Set<String> hosts = new HashSet<>(request.names());
     if (request.action() == Action.EVACUATE_HOSTS) {
@@ -85,10 +97,22 @@ final class Steering {
           .filter(host -> !host.hall().equals(site.evacuation().from()))
           .forEach(host -> hosts.remove(host.name()));
     }
-    return guests.values().stream()
-        .filter(guest -> guest.livesOn(hosts, request.sentS()))
-        .map(guest -> guest.vm().name())
-        .toList();
+    Map<String, Request> subjects = new LinkedHashMap<>();
+    guests.forEach((name, guest) -> {
+      double boundS = Math.max(request.atS(), guest.firstOnS(hosts, request.sentS()));
+      if (Double.isFinite(boundS)) {
+        subjects.put(
+            name,
+            new Request(
+                request.sentS(),
+                boundS,
+                request.action(),
+                request.names(),
+                request.value(),
+                request.outcome()));
+      }
+    });
+    return subjects;
   }
 
   /**

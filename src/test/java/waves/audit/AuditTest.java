@@ -120,6 +120,21 @@ class AuditTest {
     }
 
     @Test
+    void emptyingAHostAsksForAGuestThatIsBootedThereLaterOnlyFromThenOn() {
+      History night =
+          History.withGroupMoved()
+              .without(event -> event instanceof Event.Request)
+              .ask(1, Action.EVACUATE_HOSTS, 0, "a2")
+              .read(30, "solo", "a1", Standing.UNREQUESTED)
+              .add(new Event.Crashed(35, "solo", "a1"))
+              .add(new Event.Created(40, "solo", "a2", 1, 1, 0))
+              .add(new Event.Running(40, "solo", "a2", 0, 0));
+      assertThat(night.failures()).doesNotContainKey("durable");
+      assertThat(night.read(80, "solo", "a2", Standing.UNREQUESTED).failures())
+          .containsEntry("durable", BROKEN);
+    }
+
+    @Test
     void aMoveBeforeTheStartTimeIsCaught() {
       breaks("durable", History.clean().ask(2, Action.START, 1000));
     }
