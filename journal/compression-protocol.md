@@ -45,7 +45,13 @@ One seed of the first 10,000 failed, 7151, and not for compression. An agent was
 until something counts on their being gone, and a new budget was missing from that list.
 
 Two more sets of 10,000 followed as other work landed, and each change moves every seed. At 00b4835 five failed. One was the simulator's own burst after a cut on a long path. Four were `durable`, broken in 3165, 6463 and 7825 and unknown in 6493.
-Those three were of VMs that had died or that the files had left out, in nights whose halls were swapped. They were not traced further, so **they may still be there**. At 830d7bb none failed. A set just before 31db5c7 had that kind once more, in 7773, and left `affinity` unknown in 2842.
+At 830d7bb none failed, but only because the seeds had moved. A set just before 31db5c7 broke `durable` in 7773, and left `affinity` unknown in 2842. Each fix below was tried on the build that failed.
+
+| seeds | whose fault | cause |
+| --- | --- | --- |
+| 3165 | the ledger's | A return left out a VM whose own host the files had dropped, and whose request had been cancelled. Its switchover now shows that it had left. |
+| 6463, 7825, 7773 | the audit's | A request to empty a host was held against a guest from its acknowledgement, though the guest was booted there only later. It now binds from the boot. |
+| 6493 | the simulator's | It waited 0.1 s for its last read of status, and the answer took 0.102 s. It now waits for the answer. |
 
 ## The whole hall
 

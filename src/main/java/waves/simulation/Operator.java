@@ -37,7 +37,7 @@ import waves.scheduler.view.StatusReader;
  */
 final class Operator {
   private static final double ROUND_S = 0.4;
-  private static final double PATIENCE_S = 20;
+  static final double PATIENCE_S = 20;
 
   /** Racks are read at most this often for each read of every VM, as they cost about as much. */
   private static final int RACK_READS_A_HALL = 100;

@@ -1,6 +1,7 @@
 package waves.simulation;
 
 import java.io.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
@@ -143,8 +144,12 @@ public final class Simulation {
         watcher.passed(scene.nightS(), ledger.fleet().vmsLeft());
       }
     } while (!over());
-    operator.read(scene.world.site().vms().stream().map(Vm::name).toList(), _ -> {});
-    pass(0.1);
+    List<List<Event.StatusRead>> answers = new ArrayList<>();
+    operator.read(scene.world.site().vms().stream().map(Vm::name).toList(), answers::add);
+    double giveUpS = scene.nowS() + Operator.PATIENCE_S;
+    do {
+      pass(0.1);
+    } while (answers.isEmpty() && scene.nowS() < giveUpS);
     halls.schedule.flush();
     scene.record(new Event.Closed(scene.nowS(), WITNESS, scene.evidence.size() - 1));
     return scene.evidence;

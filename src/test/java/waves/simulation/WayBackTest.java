@@ -243,6 +243,21 @@ class WayBackTest {
   }
 
   @Test
+  void aVmReturnsThoughItsRequestWasCancelledAndItsOwnHostDropped() {
+    Drill drill = emptied(Drill.hall(1));
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    Site site = drill.simulation.scene.world.site();
+    Site later =
+        site.withHosts(site.hosts().stream().filter(host -> !host.name().equals("a0")).toList())
+            .withVms(List.of(site.vms().getFirst().on(hosts(drill).getFirst())));
+    assertThat(drill.ask(Command.newBuilder().setSurvey(Inventories.encode(later))).getResult())
+        .isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(askBack(drill).getVms()).isEqualTo(1);
+  }
+
+  @Test
   void aWindowThatWasGivenForTheWayBackIsKept() {
     Drill drill = emptied(Drill.hall(1));
     Site site = drill.simulation.scene.world.site();

@@ -34,10 +34,10 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
     for (Tracked vm : vms) {
       VmState state = vm.state();
       String began = halls.get(state.getHome());
-      // Later files may have dropped the hosts that were emptied.
+      // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
           began == null
-              ? state.getGoalHall().equals(out.getToHall())
+              ? state.getGoalHall().equals(out.getToHall()) || state.getSwitchedEpochMs() > 0
               : began.equals(out.getFromHall());
       if (left) {
         hosts.put(vm.name(), state.getHome());
