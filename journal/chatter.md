@@ -53,3 +53,19 @@ At 965977f, by the replay: `kestrel` 1.0387, `chatty` 1.0394, `write-heavy` 1.08
 - That move is made only behind slow counters. With live ones it used up the reserve that labels then needed to finish an app.
 - Forgetting the measured chatter after three quiet commits lost real chatter at its plateau, and the links then filled.
 - Each new leader began from no chatter and added some. It now starts from the logged figure.
+
+## A rise on one link
+
+On a lab, one link's tenants went from 4 to 12 Gbps about 10 s after a failover, with a commit about every second. The charts showed
+9 Gbps of chatter, where flow samples gave 0.86. The meter summed the links, and its only defence was to clip a step to three usual
+ones. A new leader has few steps, so a surge that spans several readings sets what is usual.
+
+Chatter spreads by capacity, so a step now counts only as far as every link stands above its own lowest tenant load (`CommonRise`).
+This limits rises alone. As a cap on the level, tenants that left one small link would erase chatter that had been measured.
+
+With it, one run of the same lab with a failover showed 1.5 Gbps of chatter at most, as the samples did.
+On 24 chatty halls of 150 VMs with several links, misleading labels, no traffic data and no samples, 23 nights stayed the same. The other
+stops after the same 39 VMs, at 1,081 s instead of 1,280.
+
+Flow samples are not used as a bound. They are means over half an hour, the estimate does not say whether every host gave some, and
+the meter is the guard for what they miss. So a rise on all links, or on the only one, can still be taken for chatter.

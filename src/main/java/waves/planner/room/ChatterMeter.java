@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells chatter from tenants by the counters alone. Chatter changes only as VMs cross, and in many
  * small steps. So a change of the links' other load at a crossing is taken for chatter, unless it
- * is far larger than such changes usually are. Each step is held against the one that the traffic
- * data predicted, which shows what the data lacks, and whether it is right at all.
+ * is far larger than such changes usually are, or is a rise that some link does not share. Each
+ * step is held against the one that the traffic data predicted, which shows what the data lacks,
+ * and whether it is right at all.
  */
 final class ChatterMeter {
   private static final double SAMPLE_GAP_S = 1;
@@ -59,6 +60,7 @@ final class ChatterMeter {
   private record Sample(double endS, double capacityBytesPerS, double bytesPerS, boolean full) {}
 
   private final Deque<Crossing> unseen = new ArrayDeque<>();
+  private final CommonRise commonRise = new CommonRise();
   private LoadSteps steps = new LoadSteps();
   private OpenStep open = new OpenStep();
   private PairedStatsAccumulator predictedAndSeen = new PairedStatsAccumulator();
@@ -169,13 +171,14 @@ final class ChatterMeter {
       open.commits += crossings;
     }
     if (open.commits > 1 - ROUNDING) {
-      learn();
+      learn(commonRise.bytesPerS(links, predictedSeen + unlistedBytesPerS));
     }
     last = sample;
     predictedSeenBytesPerS = predictedSeen;
     if (!sample.full) {
       bound(sample);
     }
+    commonRise.follow(links, predictedSeen + unlistedBytesPerS);
   }
 
   /** The capacity of the links whose load shows a crossing, in part where it fell in their span. */
@@ -188,9 +191,10 @@ final class ChatterMeter {
     return seen;
   }
 
-  private void learn() {
+  private void learn(double mostRiseBytesPerS) {
     boolean lone = unseen.isEmpty() && open.commits < 1 + ROUNDING;
-    double unlisted = steps.add(open.seenBytesPerS - open.predictedBytesPerS, open.commits, lone);
+    double step = Math.min(open.seenBytesPerS - open.predictedBytesPerS, mostRiseBytesPerS);
+    double unlisted = steps.add(step, open.commits, lone);
     unlistedBytesPerS += unlisted;
     commits += open.commits;
     if (unlistedBytesPerS > highestBytesPerS) {
