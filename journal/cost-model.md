@@ -84,3 +84,26 @@ Sent raw, `kestrel-real` took 1.028 and `write-heavy-real` 1.089, with nothing b
 - Leaving VMs out in the inventory's order, which no measurement changes, was meant to make plans agree. Keeping the first plan's
   hosts did that alone, so it was dropped. It was also blamed for one hall's chatter, which stayed.
 - A sum for each resource was an array, which made each group's timetable cost as much as the hall was large: a fifth of a plan of 90,000 VMs.
+
+## Two halls far from their forecasts
+
+Both are from `bench/planner exact 87001-87100`.
+
+**Seed 87027 took 1,979 s against a forecast of 986, and now takes 989.** A group of 100 is blocked by one member's pause limit. The plan
+books it last, and puts nothing that can move on the one destination with a port of 2.5 Gbps. The dispatcher looks at a blocked unit
+every 5 s, and each time sought faster hosts for its members. To make room, the `Repacker` sent other VMs elsewhere, and those bookings
+stood although the group stayed blocked. So 408 GiB drifted onto the slow host, which worked alone for the second half of the night.
+The search is now a trial (`Destinations.tryOut`), taken back if the unit is still blocked. On seeds 87001 to 87050 the worst error
+fell from 50.2% to 2.5%, and plan and night block the same VMs in all.
+
+**Seed 87070 takes 408 s against 341, and is not cured.** Its destinations are nearly full, and one with a port of 10 Gbps sets the end.
+The forecast has that port busy from the first second.
+
+| cause | cost |
+| --- | ---: |
+| The second plan, made from sampled writes, places afresh and gives that host 384 GiB instead of 368. Its own forecast is 360 s | 19 s |
+| The port has too little to do in the first 120 s, and is full from then on | 47 s |
+
+The plan starts a group of 6, with 132 GiB for that host, at once. The night starts the group of 13 first, whose members there are small and
+start late by its timetable, and the group of 6 only at 57 s. Why it waits that long was not traced. Nothing compares a second plan's
+placement with the first one's while every VM has room.

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.site.Constraint.Placed;
 import waves.site.Host;
@@ -32,6 +34,9 @@ public final class Destinations {
   private final Map<String, List<HostCapacity>> halls = new HashMap<>();
   private final Map<String, HostCapacity> capacityOf = new HashMap<>();
   private final Set<String> pinned = new HashSet<>();
+
+  /** During a trial, where each VM that it has touched was booked before. */
+  private @Nullable Map<Vm, @Nullable HostCapacity> beforeTrial;
 
   Destinations(Backlog backlog, Map<String, String> planned) {
     this.backlog = backlog;
@@ -136,6 +141,26 @@ public final class Destinations {
     return found == null ? null : found.host;
   }
 
+  /**
+   * Makes a trial that sends unpinned VMs elsewhere. Unless its result is worth that, they all get
+   * back the hosts that they had, those that made way included.
+   */
+  public <T> T tryOut(Supplier<T> trial, Predicate<T> worthKeeping) {
+    Map<Vm, @Nullable HostCapacity> before = new LinkedHashMap<>();
+    beforeTrial = before;
+    T result = trial.get();
+    beforeTrial = null;
+    if (!worthKeeping.test(result)) {
+      before.keySet().forEach(this::drop);
+      before.forEach((vm, capacity) -> {
+        if (capacity != null) {
+          plan(vm, capacity);
+        }
+      });
+    }
+    return result;
+  }
+
   /** Whether the VM is booked on the host that it prefers. */
   public boolean isAsPreferred(String vm) {
     Goal goal = backlog.goals().get(vm);
@@ -170,6 +195,9 @@ public final class Destinations {
   /** Takes away a VM's destination, and returns it. */
   @Nullable HostCapacity drop(Vm vm) {
     HostCapacity capacity = capacityOf.remove(vm.name());
+    if (beforeTrial != null && !beforeTrial.containsKey(vm)) {
+      beforeTrial.put(vm, capacity);
+    }
     if (capacity != null) {
       pinned.remove(vm.name());
       capacity.planned.removeIf(other -> other.name().equals(vm.name()));

@@ -148,6 +148,19 @@ class PlacementTest {
   }
 
   @Test
+  void aTrialThatIsNotKeptGivesEveryVmItsHostBack() {
+    Hall hall = planted(20, 0, 0.98, 1);
+    Plan plan = hall.plan();
+    Destinations book = plan.newDestinations();
+    for (Vm vm : hall.vms) {
+      Host old = book.hostOf(vm.name());
+      book.tryOut(() -> book.placeAgain(vm.name(), host -> !host.equals(old)) != null, _ -> false);
+    }
+    plan.destinations()
+        .forEach((vm, host) -> assertThat(book.hostOf(vm)).extracting(Host::name).isEqualTo(host));
+  }
+
+  @Test
   void aVmWithNowhereElseToGoKeepsItsHost() {
     Hall hall = Hall.of(1, 2);
     hall.add("vm", "a0", 8, "");

@@ -100,9 +100,12 @@ final class AdmissionCheck {
     if (feasibility.obstacle() != null
         || feasibility.throttled()
         || (feasibility.staged() && !split)) {
+      boolean together = !feasibility.staged() && feasibility.obstacle() == null;
+      // A unit that stays blocked must not take the fast hosts from those that can move.
       members =
-          DestinationPicker.faster(
-              members, !feasibility.staged() && feasibility.obstacle() == null, book, estate, room);
+          book.tryOut(
+              () -> DestinationPicker.faster(planned, together, book, estate, room),
+              moved -> feasibility(moved, split, room).obstacle() == null);
       feasibility = feasibility(members, split, room);
     }
 
