@@ -75,3 +75,4 @@ The random faults last a minute, and a group turns back only after several, so t
 
 The checker first judged only the next guest to arrive after a read, so one that was asked for, or that a tenant booted, hid all
 that followed it. It now judges each. A group that turns back is excused only while its host holds another guest.
+That excuse was at first too wide: it covered whole groups too, and guests that had died before the read.

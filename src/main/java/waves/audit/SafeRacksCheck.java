@@ -62,7 +62,7 @@ final class SafeRacksCheck {
       } else if (stay.fromS > read.sentS()) {
         if (stay.received
             && !mayBeAskedLater(read, copy)
-            && !mayTurnBackToHostInUse(copy, all)
+            && !mayTurnBackToHostInUse(read, copy, all)
             && reported.add(copy)) {
           findings.lack(
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
@@ -76,16 +76,29 @@ final class SafeRacksCheck {
     }
   }
 
-  /** A group may turn back to a host that holds another guest, or did too lately to be noticed. */
-  private static boolean mayTurnBackToHostInUse(Copy copy, List<Copy> inRack) {
+  /**
+   * A split group may turn back to a host that has held another guest since the read, and still
+   * does, or lost it too lately to be noticed.
+   */
+  private boolean mayTurnBackToHostInUse(RacksRead read, Copy copy, List<Copy> inRack) {
     Stay stay = copy.stay;
-    return !copy.guest.vm().affinityGroup().isEmpty()
+    return isSplit(copy.guest.vm().affinityGroup(), stay.fromS)
         && inRack.stream()
             .map(Copy::stay)
             .anyMatch(other ->
                 other.host.equals(stay.host)
                     && other.fromS < stay.fromS
+                    && other.toS > read.sentS()
                     && other.toS > stay.fromS - (other.lost ? GuestHistory.FOUND_WITHIN_S : 0));
+  }
+
+  private boolean isSplit(String group, double atS) {
+    if (group.isEmpty()) {
+      return false;
+    }
+    List<GuestHistory> members =
+        night.guests().stream().filter(guest -> guest.vm().affinityGroup().equals(group)).toList();
+    return Splits.of(night, members).stream().anyMatch(split -> split.covers(atS));
   }
 
   /** Whether a tenant booted it too lately for its agent to have listed it. */

@@ -68,9 +68,28 @@ class SafeRacksCheckTest {
 
   @Test
   void aGroupMayTurnBackToAHostOnlyWhileThatHoldsAGuest() {
-    History night = entered().ask(31, Action.MOVE_BACK, 0, "solo");
+    History night = split().move("solo", "a1", "b1", 10, 0.05).racks(30, "a1");
+    night.ask(31, Action.MOVE_BACK, 0, "solo").add(new Event.Receiving(40, "solo", "a1"));
     assertThat(verdict(night.add(new Event.Receiving(50, "web", "a1")))).isEqualTo(HELD);
     assertThat(verdict(night.add(new Event.Destroyed(45, "solo", "a1")))).isEqualTo(BROKEN);
+  }
+
+  @Test
+  void aWholeGroupHasNothingToTurnBackFrom() {
+    History night = entered().ask(31, Action.MOVE_BACK, 0, "solo");
+    assertThat(verdict(night.add(new Event.Receiving(50, "web", "a1")))).isEqualTo(BROKEN);
+  }
+
+  @Test
+  void aGuestThatDiedBeforeTheReadExcusesNoTurningBack() {
+    History night = split().add(new Event.Crashed(25, "solo", "a1")).racks(30, "a1");
+    assertThat(verdict(night)).isEqualTo(HELD);
+    assertThat(verdict(night.add(new Event.Receiving(40, "web", "a1")))).isEqualTo(BROKEN);
+  }
+
+  /** Only web crosses, at 20 s. */
+  private static History split() {
+    return new History().move("web", "a1", "b1", 20, 0.05);
   }
 
   @Test
