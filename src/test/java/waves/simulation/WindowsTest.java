@@ -136,6 +136,19 @@ class WindowsTest {
     assertThat(late.finish().longestSplitS()).isZero();
   }
 
+  @Test
+  void aStagedGroupThatStallsTurnsBackBeforeItsWindowCloses() {
+    var drill = new Drill(staged(720)).evacuate();
+    drill.until(() -> drill.ledger().fleet().isSplit("group"));
+    String source = drill.events(Event.Sending.class).getLast().host();
+    Summary summary = drill.fault(Fault.Action.KILL, source, 900).finish();
+    assertThat(summary.moved()).isZero();
+    assertThat(summary.longestSplitS())
+        .isPositive()
+        .isLessThan(staged(720).site().limits().maxSplitS());
+    assertThat(drill.ledger().fleet().isSplit("group")).isFalse();
+  }
+
   private static World staged(double closesS) {
     World world = Drill.groupToStage();
     Site site = world.site();
