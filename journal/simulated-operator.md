@@ -23,3 +23,6 @@ so only while the guest is dead. And it did not know that a tenant's boot can sp
 
 Still left out: a guest is not booted on a host that files have ever dropped, nor with a group or limits of which files have ever
 dropped the only record. Power is not cut between a guest's resume and the log's word of it, since `resolve --host-off` would then lose its work.
+
+`SimulationTest` pins 36 seeds that once failed. The operator's new commands changed the draws, so those seeds now give other runs
+and no longer replay their failures. They stay as a sample. Only a scripted test keeps a failure from coming back.
