@@ -15,7 +15,9 @@ import waves.audit.evidence.Event;
 import waves.world.Fault;
 
 class SimulationTest {
-  /** Some of the seeds that {@code bench/faults} runs. Any change to the draws changes their runs. */
+  /**
+   * Some of the seeds that {@code bench/faults} runs. Any change to the draws changes their runs.
+   */
   static LongStream seeds() {
     return LongStream.concat(
         LongStream.rangeClosed(1, 40),
