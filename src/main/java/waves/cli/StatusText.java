@@ -107,7 +107,9 @@ final class StatusText {
     }
     if (status.bytesLeft() > 0) {
       String wave =
-          status.wave() > 0 ? "; wave %d of %d".formatted(status.wave(), status.waves()) : "";
+          status.wave() > 0
+              ? "; %d of %d waves begun".formatted(status.wave(), status.waves())
+              : "";
       out.printf("  left      %,.0f GiB of memory%s%n", status.bytesLeft() / GIB, wave);
       out.println("  chatter   " + status.chatter().words());
     }
