@@ -105,6 +105,7 @@ final class SurveyCommand extends SteeringCommand {
     }
     long began = System.nanoTime();
     Measurements measured = measure(client, longestS);
+    List<HostStatus> hosts = afterRollCall(client);
     double leftS = longestS - (System.nanoTime() - began) / 1e9;
     SampledFlows sampled =
         trafficFile == null ? client.traffic() : TrafficSurvey.precise(client, leftS);
@@ -117,7 +118,7 @@ final class SurveyCommand extends SteeringCommand {
     var asking = new Ahead<>(client::cpus);
     Paths paths = client.paths();
     Cpus cpus = asking.get();
-    List<String> problems = problems(client.hosts(), known.get());
+    List<String> problems = problems(hosts, known.get());
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
@@ -185,6 +186,18 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
+  /** The hosts, once a new leader has heard each agent or given it up, which takes seconds. */
+  private static List<HostStatus> afterRollCall(ApiClient client)
+      throws IOException, InterruptedException {
+    while (true) {
+      List<HostStatus> hosts = client.hosts();
+      if (hosts.stream().noneMatch(host -> host.awaited() && !host.connected())) {
+        return hosts;
+      }
+      Thread.sleep(PERIOD);
+    }
+  }
+
   private static List<String> problems(List<HostStatus> all, Knowledge known) {
     Measurements measured = known.measurements();
     List<HostStatus> hosts =
@@ -198,7 +211,7 @@ final class SurveyCommand extends SteeringCommand {
         problems,
         "The hypervisor does not answer",
         hosts.stream()
-            .filter(host -> host.connected() && host.guests() == null)
+            .filter(host -> host.connected() && !host.awaited() && host.guests() == null)
             .map(HostStatus::host)
             .toList());
     add(

@@ -23,6 +23,7 @@ import waves.report.Notice;
 import waves.report.Rack.RackState;
 import waves.report.Report;
 import waves.report.Report.Tone;
+import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -36,6 +37,36 @@ import waves.world.Fault;
 
 /** Which racks are called safe to power off. Rack {@code rN} of a hall has the one host N. */
 class SafeRacksTest {
+  @Test
+  void aNewLeaderSaysThatAHostDoesNotAnswerOnlyOnceItIsOverdue() {
+    Drill drill = emptied();
+    Replica first = drill.simulation.log.leader();
+    drill.fault(Fault.Action.KILL, "a0", 60).fault(Fault.Action.KILL, Fault.Kind.LEADER, 60);
+    drill.until(() -> drill.simulation.log.leader() instanceof Replica next && !next.equals(first));
+    HostStatus early = rack(drill.pass(0.5), "r0").hosts().getFirst();
+    assertThat(early.state()).isEqualTo(UNKNOWN);
+    assertThat(early.awaited()).isTrue();
+    assertThat(early.reason()).isEqualTo("a0 has yet to list its guests");
+    HostStatus late = rack(drill.pass(6), "r0").hosts().getFirst();
+    assertThat(late.awaited()).isFalse();
+    assertThat(late.reason()).isEqualTo("a0 does not answer");
+  }
+
+  @Test
+  void aListingThatAMoveHasOutdatedIsAwaited() {
+    Drill drill = new Drill(Drill.hall(6)).evacuate().untilSeen(Event.Stopped.class);
+    List<HostStatus> seen = new ArrayList<>();
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 60).pass(0.01);
+    drill.until(() -> drill.simulation.log.leader() != null);
+    for (int i = 0; i < 500; i++) {
+      seen.addAll(drill.pass(0.002).look(StatusReader::snapshot).hosts());
+    }
+    assertThat(seen)
+        .filteredOn(host -> host.guests() == null)
+        .isNotEmpty()
+        .allMatch(HostStatus::awaited);
+  }
+
   @Test
   void noRackIsSafeWhileAMoveBackWaitsBehindAPause() {
     Drill drill = emptied();

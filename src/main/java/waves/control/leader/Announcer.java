@@ -107,7 +107,7 @@ final class Announcer {
 
   private PowerOff.Sight sight(String host) {
     return PowerOff.Sight.of(
-        ledger.agent(host), roll.reachable(host), roll.currentListing(host), "");
+        ledger.agent(host), roll.reachable(host), roll.awaits(host), roll.currentListing(host), "");
   }
 
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */

@@ -108,7 +108,7 @@ public final class Leader {
     this.effects = effects;
     outbox = new Outbox(term, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
-    roll = new Roll(ledger, outbox, effects, toGrant);
+    roll = new Roll(ledger, outbox, effects, toGrant, nowS);
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, roll, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));

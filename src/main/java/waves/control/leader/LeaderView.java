@@ -121,6 +121,11 @@ public final class LeaderView {
     return roll.reachable(host);
   }
 
+  /** Whether the host's listing is due, and not yet overdue. */
+  public boolean awaits(String host) {
+    return roll.awaits(host);
+  }
+
   /** What the host's hypervisor holds, or null if that is unknown or a move has outdated it. */
   public @Nullable Listing listing(String host) {
     return roll.currentListing(host);

@@ -9,9 +9,6 @@ import waves.control.proto.Step;
 
 /** Checks the operator's word in a {@code resolve} against what the agents say. */
 final class Resolutions {
-  /** As long as a silent agent keeps its connection, and so counts as answering. */
-  private static final double ROLL_CALL_S = 5;
-
   private record Held(Command command, DoubleConsumer submit) {}
 
   private final Roll roll;
@@ -22,7 +19,7 @@ final class Resolutions {
   Resolutions(Roll roll, Flights flights, double electedAtS) {
     this.roll = roll;
     this.flights = flights;
-    rollCallEndsAtS = electedAtS + ROLL_CALL_S;
+    rollCallEndsAtS = electedAtS + Roll.ROLL_CALL_S;
   }
 
   /** Submits at once, unless a new leader cannot yet tell a dead host from one it has not heard. */

@@ -23,6 +23,9 @@ import waves.control.proto.Welcome;
 
 /** The agents: it logs their incarnations, tells them who leads, and checks what they run. */
 final class Roll {
+  /** As long as a silent agent keeps its connection, and so counts as answering. */
+  static final double ROLL_CALL_S = 5;
+
   private static final double ANNOUNCE_EVERY_S = 0.5;
 
   /** A command or a failover calls for every host to be checked, which must not hold up leases. */
@@ -37,11 +40,20 @@ final class Roll {
   private final Map<String, Session> sessions = new LinkedHashMap<>();
   private final Set<Session> unlisted = new LinkedHashSet<>();
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
+  private final double electedAtS;
+
+  /** The agents of earlier leaders, until each is heard or lost, or the roll call ends. */
+  private final Set<String> unheard = new HashSet<>();
+
   private Set<String> changed = new HashSet<>();
   private Set<String> changedForRacks = new HashSet<>();
   private double announceAtS = Session.LONG_AGO;
 
-  Roll(Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant) {
+  Roll(Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant, double nowS) {
+    electedAtS = nowS;
+    ledger.agents().stream()
+        .filter(agent -> !agent.getOff())
+        .forEach(agent -> unheard.add(agent.getHost()));
     this.ledger = ledger;
     this.outbox = outbox;
     this.effects = effects;
@@ -65,6 +77,15 @@ final class Roll {
   boolean reachable(String host) {
     Session session = sessions.get(host);
     return session != null && session.connected && session.listing != null;
+  }
+
+  /** Whether a listing is due and not overdue: the leader is new, or a move outdated the last. */
+  boolean awaits(String host) {
+    Session session = sessions.get(host);
+    Listing listing = session == null ? null : session.listing;
+    return listing == null
+        ? unheard.contains(host)
+        : listing.getAnswered() && !Census.isCurrent(ledger, host, listing);
   }
 
   /** Notes a change in a host's connection, its listing, or the log's record of its agent. */
@@ -103,6 +124,7 @@ final class Roll {
   void disconnected(String host) {
     changed(host);
     Session session = session(host);
+    unheard.remove(host);
     session.connected = false;
     session.listing = null;
     unlisted.remove(session);
@@ -165,6 +187,7 @@ final class Roll {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
+      unheard.remove(host);
       flows.listed(host, listing);
       changed(host);
       toCheck.add(session);
@@ -213,6 +236,10 @@ final class Roll {
   }
 
   void tick(double nowS) {
+    if (!unheard.isEmpty() && nowS >= electedAtS + ROLL_CALL_S) {
+      unheard.forEach(this::changed);
+      unheard.clear();
+    }
     if (nowS >= announceAtS) {
       announceAtS = nowS + ANNOUNCE_EVERY_S;
       toGrant.addAll(unlisted);

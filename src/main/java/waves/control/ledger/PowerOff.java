@@ -38,21 +38,27 @@ public record PowerOff(
   /**
    * What is known of a host beside the VMs that it owns.
    *
+   * @param awaited its listing is due, and not yet overdue
    * @param guests how many its hypervisor holds, stopped copies included, or null if it has not
    *     said
    * @param strays the names of those that the log does not explain, in words
    */
-  public record Sight(boolean off, boolean connected, @Nullable Integer guests, String strays) {
+  public record Sight(
+      boolean off, boolean connected, boolean awaited, @Nullable Integer guests, String strays) {
     public static Sight of(
-        AgentState agent, boolean connected, @Nullable Listing listing, String strays) {
+        AgentState agent,
+        boolean connected,
+        boolean awaited,
+        @Nullable Listing listing,
+        String strays) {
       if (!connected || listing == null) {
-        return new Sight(agent.getOff(), connected, null, strays);
+        return new Sight(agent.getOff(), connected, awaited, null, strays);
       }
       int guests = 0;
       for (int i = 0; i < listing.getGuestsCount(); i++) {
         guests += listing.getGuests(i).getState() == GuestState.ABSENT ? 0 : 1;
       }
-      return new Sight(agent.getOff(), true, guests, strays);
+      return new Sight(agent.getOff(), true, false, guests, strays);
     }
   }
 
@@ -100,7 +106,9 @@ public record PowerOff(
       // It takes guests again as soon as its agent is back.
       return new Verdict(State.OFF, holds != null ? holds : reservation);
     } else if (guests == null && !(facts.connected() && settling.contains(host))) {
-      return new Verdict(State.UNKNOWN, host + " does not answer");
+      return new Verdict(
+          State.UNKNOWN,
+          host + (facts.awaited() ? " has yet to list its guests" : " does not answer"));
     } else if (holds != null || settling.contains(host)) {
       return new Verdict(State.OCCUPIED, holds != null ? holds : host + " is finishing a move");
     } else if (unknownVms > 0) {

@@ -59,7 +59,11 @@ public final class SafeRacks {
             host -> {
               boolean joined = ledger.agent(host).getIncarnation() > 0;
               return new Sight(
-                  ledger.agent(host).getOff(), joined, joined ? Integer.valueOf(0) : null, "");
+                  ledger.agent(host).getOff(),
+                  joined,
+                  false,
+                  joined ? Integer.valueOf(0) : null,
+                  "");
             });
     return verdict == null ? null : verdict.reason();
   }

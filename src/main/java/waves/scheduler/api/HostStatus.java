@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One host.
  *
  * @param connected its agent has joined and is connected to the leader
+ * @param awaited its listing is not yet overdue: the leader is new, or a move has just ended
  * @param vms how many it owns, by the log
  * @param guests how many its hypervisor holds, stopped copies included; null if it has not said
  * @param unreachableLinks the links for which its agent gave no address
@@ -18,6 +19,7 @@ public record HostStatus(
     String rack,
     State state,
     boolean connected,
+    boolean awaited,
     boolean cordoned,
     int vms,
     @Nullable Integer guests,

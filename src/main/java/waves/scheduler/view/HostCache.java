@@ -121,6 +121,7 @@ final class HostCache {
         host,
         view.ledger().agent(name),
         view.reachable(name),
+        view.awaits(name),
         view.listing(name),
         strays(view, name));
   }

@@ -17,14 +17,19 @@ import waves.site.Link;
  * @param strays the guests in that listing that the log does not have on this host
  */
 record HostFacts(
-    Host host, AgentState agent, boolean connected, @Nullable Listing listing, List<Stray> strays) {
+    Host host,
+    AgentState agent,
+    boolean connected,
+    boolean awaited,
+    @Nullable Listing listing,
+    List<Stray> strays) {
   HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
-    this(host, agent, connected, listing, List.of());
+    this(host, agent, connected, false, listing, List.of());
   }
 
   PowerOff.Sight sight() {
     String names = strays.isEmpty() ? "" : Notice.names(strays.stream().map(Stray::guest).toList());
-    return PowerOff.Sight.of(agent, connected, listing, names);
+    return PowerOff.Sight.of(agent, connected, awaited, listing, names);
   }
 
   /** The links for which its agent gave no address. */

@@ -126,6 +126,7 @@ final class HostRows {
         host.rack(),
         HostStatus.State.valueOf(verdict.state().name()),
         facts.connected(),
+        facts.awaited(),
         rule.cordoned().contains(host.name()),
         vms,
         sight.guests(),
