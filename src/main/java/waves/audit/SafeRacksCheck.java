@@ -84,11 +84,12 @@ final class SafeRacksCheck {
     Stay stay = copy.stay;
     return isSplit(copy.guest.vm().affinityGroup(), stay.fromS)
         && inRack.stream()
+            .filter(other -> other.stay.fromS > read.sentS() || isNew(read, other))
             .map(Copy::stay)
             .anyMatch(other ->
                 other.host.equals(stay.host)
                     && other.fromS < stay.fromS
-                    && other.toS > read.sentS()
+                    && other.toS >= read.atS()
                     && other.toS > stay.fromS - (other.lost ? GuestHistory.FOUND_WITHIN_S : 0));
   }
 

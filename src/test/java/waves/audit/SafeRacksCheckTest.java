@@ -87,6 +87,13 @@ class SafeRacksCheckTest {
     assertThat(verdict(night.add(new Event.Receiving(40, "web", "a1")))).isEqualTo(BROKEN);
   }
 
+  @Test
+  void norDoesOneOnAHostThatWasCalledOff() {
+    History night = split().ask(25, Action.HOST_OFF, 0, "a1").racks(30, "a1");
+    assertThat(verdict(night)).isEqualTo(HELD);
+    assertThat(verdict(night.add(new Event.Receiving(40, "web", "a1")))).isEqualTo(BROKEN);
+  }
+
   /** Only web crosses, at 20 s. */
   private static History split() {
     return new History().move("web", "a1", "b1", 20, 0.05);
