@@ -53,6 +53,9 @@ At 830d7bb none failed, but only because the seeds had moved. A set just before 
 | 6463, 7825, 7773 | the audit's | A request to empty a host was held against a guest from its acknowledgement, though the guest was booted there only later. It now binds from the boot. |
 | 6493 | the simulator's | It waited 0.1 s for its last read of status, and the answer took 0.102 s. It now waits for the answer. |
 
+At 8f7d040 no promise broke in the 10,000, and **2842 still leaves `affinity` unknown**, so `bench/faults` exits with 1. A tenant boots one member of a group in the other hall, and the halls are swapped 2 s later. The audit takes the end of that
+evacuation for the end of the records, with the group still split. It was left as it is. Five of the 81,913 pauses are off, three too short and two too long; those five were not traced.
+
 ## The whole hall
 
 `kestrel-real`, `--shrink 5 --scale 128`, on 990 agents over eight 8-core virtual machines, and three schedulers with 4 cores each. The machines were about 2 ms apart, through tunnels that use their cores, and can differ in speed by a
