@@ -17,8 +17,8 @@ import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
 import waves.control.proto.ToScheduler;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.LinkReading;
 
 /**
@@ -27,14 +27,14 @@ import waves.planner.LinkReading;
  */
 public final class SchedulerCore {
   private final Tuning tuning;
-  private final Function<Estate, Dispatcher> dispatchers;
+  private final Function<ClusterView, Dispatcher> dispatchers;
   private final SchedulerEffects effects;
   private final Set<String> connected = new LinkedHashSet<>();
   private Ledger ledger = new Ledger();
   private @Nullable Leader leader;
 
   public SchedulerCore(
-      Tuning tuning, Function<Estate, Dispatcher> dispatchers, SchedulerEffects effects) {
+      Tuning tuning, Function<ClusterView, Dispatcher> dispatchers, SchedulerEffects effects) {
     this.tuning = tuning;
     this.dispatchers = dispatchers;
     this.effects = effects;

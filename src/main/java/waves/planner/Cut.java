@@ -56,8 +56,8 @@ public final class Cut {
   }
 
   /** The VM has a new owner. */
-  public void follow(Vm vm, Estate estate) {
-    if (estate.host(vm.host()).hall().equals(estate.inventory().evacuation().from())) {
+  public void follow(Vm vm, ClusterView cluster) {
+    if (cluster.host(vm.host()).hall().equals(cluster.inventory().evacuation().from())) {
       put(vm.name(), true);
     } else {
       cross(vm.name());

@@ -18,8 +18,8 @@ import waves.net.Address;
 import waves.net.Connection;
 import waves.net.ProcessClock;
 import waves.net.Role;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.scheduler.counters.CounterPoller;
 import waves.scheduler.counters.CounterSource;
 import waves.scheduler.http.ApiServer;
@@ -36,7 +36,7 @@ public final class Scheduler implements AutoCloseable {
       Address agents,
       Address api,
       Tuning tuning,
-      Function<Estate, Dispatcher> dispatchers,
+      Function<ClusterView, Dispatcher> dispatchers,
       ProcessClock clock,
       List<CounterSource> counters) {}
 

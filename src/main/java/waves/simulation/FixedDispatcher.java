@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Destinations;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Obstacle;
@@ -48,7 +48,7 @@ final class FixedDispatcher implements Dispatcher {
   private static final int MOST_GIVING_UP = 2;
   private static final String GAVE_UP = "its copy did not converge in time";
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final int concurrency;
   private final Order order;
   private final Set<String> queue = new LinkedHashSet<>();
@@ -59,11 +59,11 @@ final class FixedDispatcher implements Dispatcher {
   private @Nullable Destinations destinations;
   private long plannedRevision = -1;
 
-  FixedDispatcher(Estate estate, int concurrency, Order order) {
-    this.estate = estate;
+  FixedDispatcher(ClusterView cluster, int concurrency, Order order) {
+    this.cluster = cluster;
     this.concurrency = concurrency;
     this.order = order;
-    rooms = new Rooms(estate);
+    rooms = new Rooms(cluster);
   }
 
   @Override
@@ -82,10 +82,10 @@ final class FixedDispatcher implements Dispatcher {
   @Override
   public Directives steer(
       Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
-    if (plannedRevision != estate.revision()) {
-      plannedRevision = estate.revision();
-      Backlog backlog = estate.backlog().get();
-      estate.background(() -> Planner.plan(backlog, Map.of(), Map.of()), this::adopt);
+    if (plannedRevision != cluster.revision()) {
+      plannedRevision = cluster.revision();
+      Backlog backlog = cluster.backlog().get();
+      cluster.background(() -> Planner.plan(backlog, Map.of(), Map.of()), this::adopt);
     }
     Map<String, Integer> perHost = new HashMap<>();
     for (Move move : moves) {
@@ -94,7 +94,7 @@ final class FixedDispatcher implements Dispatcher {
     }
     var directives = new Directives();
     share(moves, perHost, usableBytesPerS, nowS, directives);
-    if (mayAdmit && destinations != null && !estate.controls().holds(estate.epochMs())) {
+    if (mayAdmit && destinations != null && !cluster.controls().holds(cluster.epochMs())) {
       admit(concurrency - moves.size(), destinations, perHost, directives);
     }
     return directives;
@@ -119,16 +119,16 @@ final class FixedDispatcher implements Dispatcher {
       if (directives.admissions.size() >= slots) {
         return;
       }
-      Vm vm = estate.vm(name);
+      Vm vm = cluster.vm(name);
       if (vm == null
           || perHost.getOrDefault(vm.host(), 0) >= MOST_FROM_A_HOST
-          || !estate.mayStart(name)) {
+          || !cluster.mayStart(name)) {
         continue;
       }
       Host to = book.hostOf(name);
-      if (to == null || !estate.fits(name, to.name())) {
+      if (to == null || !cluster.fits(name, to.name())) {
         book.unpin(name);
-        to = book.placeAgain(name, host -> estate.fits(name, host.name()));
+        to = book.placeAgain(name, host -> cluster.fits(name, host.name()));
       }
       if (to != null) {
         book.pin(name, to.name());
@@ -172,7 +172,7 @@ final class FixedDispatcher implements Dispatcher {
   }
 
   private double mostBytesPerS(Move move, Map<String, Integer> perHost) {
-    double most = estate.inventory().limits().streamBytesPerS();
+    double most = cluster.inventory().limits().streamBytesPerS();
     if (move.mayCompress() && move.compression() instanceof Compression measured) {
       double cores =
           Math.min(
@@ -196,7 +196,7 @@ final class FixedDispatcher implements Dispatcher {
     queue.remove(vm);
     if (reason.equals(GAVE_UP) && givenUp.merge(vm, 1, Integer::sum) >= MOST_GIVING_UP) {
       blocked.put(vm, new Obstacle(GAVE_UP, null));
-    } else if (estate.goal(vm) != null) {
+    } else if (cluster.goal(vm) != null) {
       queue.add(vm);
     }
   }

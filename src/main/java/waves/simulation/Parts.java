@@ -2,13 +2,13 @@ package waves.simulation;
 
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 
 /** The deciding parts of a simulated cluster, and what they act through. */
 @FunctionalInterface
 public interface Parts {
-  Dispatcher dispatcher(Estate estate);
+  Dispatcher dispatcher(ClusterView cluster);
 
   /** The effects that a scheduler is given at each start. */
   default SchedulerEffects scheduler(String name, SchedulerEffects effects) {

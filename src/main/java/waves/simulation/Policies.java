@@ -7,11 +7,11 @@ public final class Policies {
   private Policies() {}
 
   public static Parts waves(Order order) {
-    return estate -> new WaveDispatcher(estate, order::rearrange);
+    return cluster -> new WaveDispatcher(cluster, order::rearrange);
   }
 
   /** It commits each VM alone, so its site must allow staging. */
   public static Parts fixed(int concurrency, Order order) {
-    return estate -> new FixedDispatcher(estate, concurrency, order);
+    return cluster -> new FixedDispatcher(cluster, concurrency, order);
   }
 }

@@ -22,8 +22,8 @@ import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.ProcessClock;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.raft.ReplicaConfig;
 import waves.site.Json;
@@ -83,14 +83,14 @@ public final class LocalCluster implements AutoCloseable {
     MoreFiles.deleteRecursively(folder.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  public LocalCluster startAll(Function<Estate, Dispatcher> dispatchers) throws IOException {
+  public LocalCluster startAll(Function<ClusterView, Dispatcher> dispatchers) throws IOException {
     for (ClusterFile.Scheduler one : file.schedulers()) {
       start(one.id(), dispatchers);
     }
     return this;
   }
 
-  public void start(String id, Function<Estate, Dispatcher> dispatchers) throws IOException {
+  public void start(String id, Function<ClusterView, Dispatcher> dispatchers) throws IOException {
     ClusterFile.Scheduler own = file.scheduler(id);
     var replica =
         new ReplicaConfig(

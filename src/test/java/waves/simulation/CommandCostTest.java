@@ -87,8 +87,8 @@ class CommandCostTest {
     var drill =
         new Drill(
             world,
-            estate -> {
-              made.add(new WaveDispatcher(estate));
+            cluster -> {
+              made.add(new WaveDispatcher(cluster));
               return made.getLast();
             });
     drill.evacuate().until(() -> !made.isEmpty() && made.getLast().outlook(0).waves() > 0).pass(2);

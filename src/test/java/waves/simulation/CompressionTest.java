@@ -20,8 +20,8 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.VmState;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.site.CompressionPolicy;
@@ -171,8 +171,8 @@ class CompressionTest {
   private static Parts baseline(Function<String, UnaryOperator<HostEffects>> agents) {
     return new Parts() {
       @Override
-      public Dispatcher dispatcher(Estate estate) {
-        return BASELINE.dispatcher(estate);
+      public Dispatcher dispatcher(ClusterView cluster) {
+        return BASELINE.dispatcher(cluster);
       }
 
       @Override

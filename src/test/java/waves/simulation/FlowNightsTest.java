@@ -89,9 +89,9 @@ class FlowNightsTest {
   private static int plans(World world) {
     Set<Plan> plans = Collections.newSetFromMap(new IdentityHashMap<>());
     Parts counting =
-        estate ->
+        cluster ->
             new WaveDispatcher(
-                estate,
+                cluster,
                 plan -> {
                   plans.add(plan);
                   return plan;

@@ -16,8 +16,8 @@ import waves.control.ledger.Snapshots;
 import waves.control.proto.ToScheduler;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.Headers;
 import waves.planner.dispatch.WaveDispatcher;
 import waves.site.Evacuation;
@@ -81,8 +81,8 @@ class HeadersTest {
             world,
             new Parts() {
               @Override
-              public Dispatcher dispatcher(Estate estate) {
-                made.add(new WaveDispatcher(estate));
+              public Dispatcher dispatcher(ClusterView cluster) {
+                made.add(new WaveDispatcher(cluster));
                 return made.getLast();
               }
 

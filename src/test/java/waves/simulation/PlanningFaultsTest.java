@@ -12,8 +12,8 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.Move;
 import waves.world.Fault.Step;
 
@@ -67,7 +67,7 @@ class PlanningFaultsTest implements Parts {
   }
 
   @Override
-  public Dispatcher dispatcher(Estate estate) {
+  public Dispatcher dispatcher(ClusterView cluster) {
     Supplier<Object> broken =
         () -> {
           throw new StackOverflowError();
@@ -81,7 +81,7 @@ class PlanningFaultsTest implements Parts {
         };
     return Tap.on(
         Dispatcher.class,
-        Policies.waves(Order.GRAPH).dispatcher(Tap.on(Estate.class, estate, plans)),
+        Policies.waves(Order.GRAPH).dispatcher(Tap.on(ClusterView.class, cluster, plans)),
         (method, args, passOn) -> {
           if (method.equals("steer")) {
             steered((Iterable<?>) args.getFirst());

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 import waves.control.host.HostEffects;
 import waves.control.proto.EventRecord;
 import waves.control.proto.GuestState;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.scheduler.api.Status;
 import waves.world.Fault;
 
@@ -21,8 +21,8 @@ class ResumeProgramsTest implements Parts {
   private final Drill drill = new Drill(Drill.hall(1), this);
 
   @Override
-  public Dispatcher dispatcher(Estate estate) {
-    return Policies.waves(Order.GRAPH).dispatcher(estate);
+  public Dispatcher dispatcher(ClusterView cluster) {
+    return Policies.waves(Order.GRAPH).dispatcher(cluster);
   }
 
   @Override

@@ -4,8 +4,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 
 /** The production parts, with a tap on each dispatcher, scheduler or agent that is made. */
 record Spoilt(
@@ -26,9 +26,9 @@ record Spoilt(
   }
 
   @Override
-  public Dispatcher dispatcher(Estate estate) {
+  public Dispatcher dispatcher(ClusterView cluster) {
     return Tap.on(
-        Dispatcher.class, Policies.waves(Order.GRAPH).dispatcher(estate), dispatchers.get());
+        Dispatcher.class, Policies.waves(Order.GRAPH).dispatcher(cluster), dispatchers.get());
   }
 
   @Override

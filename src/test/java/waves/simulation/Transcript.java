@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.planner.ClusterView;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.Move;
 import waves.planner.Pace;
 import waves.planner.Waits;
@@ -56,15 +56,15 @@ final class Transcript implements Parts {
   }
 
   @Override
-  public Dispatcher dispatcher(Estate estate) {
-    Dispatcher dispatcher = parts.dispatcher(estate);
+  public Dispatcher dispatcher(ClusterView cluster) {
+    Dispatcher dispatcher = parts.dispatcher(cluster);
     return Tap.on(
         Dispatcher.class,
         dispatcher,
         (method, args, passOn) -> {
           Object result = passOn.get();
           if (result instanceof Directives) {
-            noteWhyEachWaits(estate, dispatcher, (Double) args.getLast());
+            noteWhyEachWaits(cluster, dispatcher, (Double) args.getLast());
           }
           if (result instanceof Directives directives && !directives.paces.isEmpty()) {
             List<?> moves =
@@ -76,10 +76,10 @@ final class Transcript implements Parts {
         });
   }
 
-  private void noteWhyEachWaits(Estate estate, Dispatcher dispatcher, double nowS) {
+  private void noteWhyEachWaits(ClusterView cluster, Dispatcher dispatcher, double nowS) {
     Waits waits = dispatcher.waits(nowS);
-    for (Vm vm : estate.inventory().vms()) {
-      if (estate.goal(vm.name()) != null && estate.mayStart(vm.name())) {
+    for (Vm vm : cluster.inventory().vms()) {
+      if (cluster.goal(vm.name()) != null && cluster.mayStart(vm.name())) {
         String why = waits.of(vm.name());
         if (!why.equals(whys.put(vm.name(), why))) {
           note(vm.name(), "why", List.of(why));

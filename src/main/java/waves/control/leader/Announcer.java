@@ -37,7 +37,7 @@ final class Announcer {
 
   private final Ledger ledger;
   private final Outbox outbox;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final double electedAtS;
   private final Set<String> racksToJudge = new TreeSet<>();
   private final Map<String, Double> unblockedSinceS = new HashMap<>();
@@ -46,10 +46,10 @@ final class Announcer {
   private double dueAtS;
   private boolean submitted;
 
-  Announcer(Ledger ledger, Outbox outbox, Roll roll, double nowS) {
+  Announcer(Ledger ledger, Outbox outbox, AgentRegistry registry, double nowS) {
     this.ledger = ledger;
     this.outbox = outbox;
-    this.roll = roll;
+    this.registry = registry;
     electedAtS = nowS;
     dueAtS = nowS;
   }
@@ -81,7 +81,7 @@ final class Announcer {
       judgedInbound = racks.inbound();
       racksToJudge.addAll(fleet.racksToEmpty().keySet());
     }
-    for (String name : roll.takeChangedForRacks()) {
+    for (String name : registry.takeChangedForRacks()) {
       if (fleet.findHost(name) instanceof Host host && host.hall().equals(hall)) {
         racksToJudge.add(host.rack());
       }
@@ -107,13 +107,17 @@ final class Announcer {
 
   private PowerOff.Sight sight(String host) {
     return PowerOff.Sight.of(
-        ledger.agent(host), roll.reachable(host), roll.awaits(host), roll.currentListing(host), "");
+        ledger.agent(host),
+        registry.reachable(host),
+        registry.awaits(host),
+        registry.currentListing(host),
+        "");
   }
 
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */
   private Map<String, Obstacle> blocked(Dispatcher dispatcher, double nowS) {
     Map<String, Obstacle> blocked = new TreeMap<>(dispatcher.outlook(nowS).blocked());
-    Impediments impediments = roll.impediments.current();
+    Impediments impediments = registry.impediments.current();
     for (String vm : impediments.guests().keySet()) {
       if (impediments.holding(vm) instanceof Obstacle own
           && ledger.attempts().ofVm(vm).stream()

@@ -37,7 +37,7 @@ final class Flights {
   private final Ledger ledger;
   private final Outbox outbox;
   private final Leases leases;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final SchedulerEffects effects;
   private final StopGate gate;
   private final RightOfWay rightOfWay;
@@ -51,7 +51,7 @@ final class Flights {
       Ledger ledger,
       Outbox outbox,
       Leases leases,
-      Roll roll,
+      AgentRegistry registry,
       LogSpeed speed,
       Set<Session> toGrant,
       SchedulerEffects effects) {
@@ -61,7 +61,7 @@ final class Flights {
     this.ledger = ledger;
     this.outbox = outbox;
     this.leases = leases;
-    this.roll = roll;
+    this.registry = registry;
     this.effects = effects;
   }
 
@@ -97,7 +97,7 @@ final class Flights {
     if (!flight.undecided() && undecided.remove(flight)) {
       leases.changed();
       if (before == Outcome.UNDECIDED) {
-        roll.impediments.decided(flight, undecided, nowS);
+        registry.impediments.decided(flight, undecided, nowS);
       }
     }
     if (attempt.getSourceSettled() && attempt.getDestinationSettled()) {
@@ -105,8 +105,8 @@ final class Flights {
       flight.sender.metered.remove(flight);
     }
     if (before != attempt.getOutcome()) {
-      roll.check(flight.sender);
-      roll.check(flight.receiver);
+      registry.check(flight.sender);
+      registry.check(flight.receiver);
     }
     return before;
   }
@@ -119,8 +119,8 @@ final class Flights {
             fleet.get(attempt.getVm()).vm(),
             fleet.host(attempt.getSource()),
             fleet.host(attempt.getDestination()),
-            roll.session(attempt.getSource()),
-            roll.session(attempt.getDestination()),
+            registry.session(attempt.getSource()),
+            registry.session(attempt.getDestination()),
             nowS);
     flight.follow(fleet);
     all.put(attempt.getId(), flight);
@@ -152,7 +152,8 @@ final class Flights {
     }
     if (settle.getAttemptsCount() > 0) {
       settle.setHost(session.host).setIncarnation(session.incarnation);
-      outbox.submit(Entry.newBuilder().setSettle(settle.build()), (_, _) -> roll.check(session));
+      outbox.submit(
+          Entry.newBuilder().setSettle(settle.build()), (_, _) -> registry.check(session));
     }
     return urgency;
   }

@@ -29,11 +29,11 @@ import waves.control.proto.Reply;
 import waves.control.proto.Report;
 import waves.control.proto.Sampled;
 import waves.control.proto.ToScheduler;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.Dispatcher.Ending;
-import waves.planner.Estate;
 import waves.planner.LinkReading;
 import waves.planner.Pace;
 
@@ -72,7 +72,7 @@ public final class Leader {
   private final ClockCheck clock = new ClockCheck();
   private final Outbox outbox;
   private final Leases leases;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final Flights flights;
   private final Prover prover;
   private final Granter granter;
@@ -100,7 +100,7 @@ public final class Leader {
       long term,
       Ledger ledger,
       Tuning tuning,
-      Function<Estate, Dispatcher> dispatchers,
+      Function<ClusterView, Dispatcher> dispatchers,
       SchedulerEffects effects,
       Collection<String> connected,
       double nowS) {
@@ -108,26 +108,26 @@ public final class Leader {
     this.effects = effects;
     outbox = new Outbox(term, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
-    roll = new Roll(ledger, outbox, effects, toGrant, nowS);
+    registry = new AgentRegistry(ledger, outbox, effects, toGrant, nowS);
     var speed = new LogSpeed();
-    flights = new Flights(term, ledger, outbox, leases, roll, speed, toGrant, effects);
+    flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     granter = new Granter(term, ledger, leases, effects);
     gate = flights.gate();
     rightOfWay = flights.rightOfWay();
     switchovers =
         new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
-    steering = new Steering(ledger, outbox, roll, flights, switchovers, toGrant, effects);
-    resolutions = new Resolutions(roll, flights, nowS);
+    steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
+    resolutions = new Resolutions(registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
-    announcer = new Announcer(ledger, outbox, roll, nowS);
+    announcer = new Announcer(ledger, outbox, registry, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
     steers = new Chore(effects::epochMs);
     reads = new Chore(effects::epochMs);
     tickAtS = nowS;
     nextRoundAtS = nowS;
     nextSteerAtS = nowS;
-    connected.forEach(roll::connected);
+    connected.forEach(registry::connected);
     followRevision();
     ledger.attempts().all().forEach(attempt -> flights.follow(attempt, nowS));
     roundSoon(Urgency.STEER);
@@ -145,17 +145,17 @@ public final class Leader {
     if (entry.hasJoined() || entry.getCommand().hasResolveHostOff()) {
       String host =
           entry.hasJoined() ? entry.getJoined().getHost() : entry.getCommand().getResolveHostOff();
-      roll.changed(host);
-      Session session = roll.find(host);
-      if (session != null && roll.refresh(session)) {
+      registry.changed(host);
+      Session session = registry.find(host);
+      if (session != null && registry.refresh(session)) {
         flights.restarted(session);
       }
     } else if (entry.hasSettle()) {
-      roll.changed(entry.getSettle().getHost());
+      registry.changed(entry.getSettle().getHost());
     }
     if (entry.hasJoined()
         || (applied.reply() instanceof Reply reply && reply.getResult() == Reply.Result.ACCEPTED)) {
-      roll.applied(entry, nowS);
+      registry.applied(entry, nowS);
     }
     Outbox.Then then = outbox.take(term, entry);
     if (then != null) {
@@ -176,12 +176,12 @@ public final class Leader {
     Fleet fleet = ledger.fleet();
     leases.configure(fleet, ledger.controls());
     flights.undecided().forEach(flight -> flight.follow(fleet));
-    roll.checkAll();
+    registry.checkAll();
     planner.start();
   }
 
-  private Estate newEstate() {
-    return new LiveEstate(ledger, roll, leases, effects, planner, this::planArrived);
+  private ClusterView newEstate() {
+    return new LiveClusterView(ledger, registry, leases, effects, planner, this::planArrived);
   }
 
   private void planArrived() {
@@ -225,22 +225,22 @@ public final class Leader {
   }
 
   public void connected(String host) {
-    roll.connected(host);
+    registry.connected(host);
     roundSoon(Urgency.FOLLOW_UP);
   }
 
   public void disconnected(String host) {
-    roll.disconnected(host);
+    registry.disconnected(host);
   }
 
   public void received(String host, ToScheduler message, double nowS) {
     switch (message.getBodyCase()) {
-      case JOIN -> roll.join(host, message.getJoin());
-      case REPORT -> reported(roll.session(host), message.getReport(), nowS);
-      case LISTING -> roll.listed(host, message.getListing());
+      case JOIN -> registry.join(host, message.getJoin());
+      case REPORT -> reported(registry.session(host), message.getReport(), nowS);
+      case LISTING -> registry.listed(host, message.getListing());
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
-      case FLOWS -> roll.flows.received(host, message.getFlows(), nowS);
+      case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
       case BODY_NOT_SET -> {}
     }
   }
@@ -329,7 +329,7 @@ public final class Leader {
     DoubleConsumer answer =
         atS -> {
           unanswered.remove(giveUp);
-          var view = new LeaderView(ledger, roll, flights, leases, planner.dispatcher(), atS);
+          var view = new LeaderView(ledger, registry, flights, leases, planner.dispatcher(), atS);
           reads.run(() -> reader.accept(Optional.of(view)), atS);
         };
     prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
@@ -413,7 +413,7 @@ public final class Leader {
     if (nowS < leases.opensAtS()) {
       tickAtS = Math.min(tickAtS, leases.opensAtS());
     }
-    roll.tick(nowS);
+    registry.tick(nowS);
     resolutions.tick(nowS);
     flights.remind(nowS);
     prover.tick(nowS);

@@ -18,7 +18,7 @@ import waves.planner.Move;
 /** What a read may see. It is live, so copy what is needed before the callback returns. */
 public final class LeaderView {
   private final Ledger ledger;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final Flights flights;
   private final Leases leases;
   private final @Nullable Dispatcher dispatcher;
@@ -43,13 +43,13 @@ public final class LeaderView {
 
   LeaderView(
       Ledger ledger,
-      Roll roll,
+      AgentRegistry registry,
       Flights flights,
       Leases leases,
       @Nullable Dispatcher dispatcher,
       double nowS) {
     this.ledger = ledger;
-    this.roll = roll;
+    this.registry = registry;
     this.flights = flights;
     this.leases = leases;
     this.dispatcher = dispatcher;
@@ -66,17 +66,17 @@ public final class LeaderView {
   }
 
   public Impediments impediments() {
-    return roll.impediments.current();
+    return registry.impediments.current();
   }
 
   /** How many hosts have yet to check their guests for the latest survey. */
   public int relisting() {
-    return roll.relisting();
+    return registry.relisting();
   }
 
   /** From every flow summary that has come. The ledger must have an inventory. */
   public TrafficEstimate traffic() {
-    return roll.flows.latest(ledger.fleet().site());
+    return registry.flows.latest(ledger.fleet().site());
   }
 
   public Habits habits() {
@@ -118,17 +118,17 @@ public final class LeaderView {
 
   /** Whether the host's agent has joined, is connected, and has answered this leader. */
   public boolean reachable(String host) {
-    return roll.reachable(host);
+    return registry.reachable(host);
   }
 
   /** Whether the host's listing is due, and not yet overdue. */
   public boolean awaits(String host) {
-    return roll.awaits(host);
+    return registry.awaits(host);
   }
 
   /** What the host's hypervisor holds, or null if that is unknown or a move has outdated it. */
   public @Nullable Listing listing(String host) {
-    return roll.currentListing(host);
+    return registry.currentListing(host);
   }
 
   /**
@@ -136,7 +136,7 @@ public final class LeaderView {
    * since this was last called in the term.
    */
   public Set<String> takeChangedHosts() {
-    return roll.takeChanged();
+    return registry.takeChanged();
   }
 
   /** By host, the rate of those that carry less than the inventory says. */

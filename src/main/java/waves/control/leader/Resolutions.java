@@ -11,15 +11,15 @@ import waves.control.proto.Step;
 final class Resolutions {
   private record Held(Command command, DoubleConsumer submit) {}
 
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final Flights flights;
   private final double rollCallEndsAtS;
   private final List<Held> held = new ArrayList<>();
 
-  Resolutions(Roll roll, Flights flights, double electedAtS) {
-    this.roll = roll;
+  Resolutions(AgentRegistry registry, Flights flights, double electedAtS) {
+    this.registry = registry;
     this.flights = flights;
-    rollCallEndsAtS = electedAtS + Roll.ROLL_CALL_S;
+    rollCallEndsAtS = electedAtS + AgentRegistry.ROLL_CALL_S;
   }
 
   /** Submits at once, unless a new leader cannot yet tell a dead host from one it has not heard. */
@@ -46,7 +46,7 @@ final class Resolutions {
           "the destination of %s has not reported it gone; if that host is off, resolve the host"
               .formatted(command.getResolveVm()));
     }
-    if (command.hasResolveHostOff() && roll.reachable(command.getResolveHostOff())) {
+    if (command.hasResolveHostOff() && registry.reachable(command.getResolveHostOff())) {
       return Optional.of(
           "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
               .formatted(command.getResolveHostOff()));
@@ -57,7 +57,7 @@ final class Resolutions {
   private boolean isKnown(Command command, double nowS) {
     return !command.hasResolveHostOff()
         || nowS >= rollCallEndsAtS
-        || roll.reachable(command.getResolveHostOff());
+        || registry.reachable(command.getResolveHostOff());
   }
 
   private boolean isInDoubt(String vm) {

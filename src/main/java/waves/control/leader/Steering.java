@@ -19,7 +19,7 @@ import waves.planner.Pace;
 final class Steering {
   private final Ledger ledger;
   private final Outbox outbox;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final Flights flights;
   private final Switchovers switchovers;
   private final Set<Session> toGrant;
@@ -30,14 +30,14 @@ final class Steering {
   Steering(
       Ledger ledger,
       Outbox outbox,
-      Roll roll,
+      AgentRegistry registry,
       Flights flights,
       Switchovers switchovers,
       Set<Session> toGrant,
       SchedulerEffects effects) {
     this.ledger = ledger;
     this.outbox = outbox;
-    this.roll = roll;
+    this.registry = registry;
     this.flights = flights;
     this.switchovers = switchovers;
     this.toGrant = toGrant;
@@ -74,11 +74,11 @@ final class Steering {
 
   /** Ends the attempts of a group once one of its members is known to be unable to follow. */
   private void abortHeldBack() {
-    if (roll.impediments.current().guests().isEmpty()) {
+    if (registry.impediments.current().guests().isEmpty()) {
       return;
     }
     for (Flight flight : flights.undecided()) {
-      String holder = roll.impediments.holder(ledger.fleet().get(flight.vm.name()));
+      String holder = registry.impediments.holder(ledger.fleet().get(flight.vm.name()));
       if (holder != null && !flight.isSwitching()) {
         switchovers.abort(List.of(flight), holder + " cannot move live");
       }
@@ -108,7 +108,7 @@ final class Steering {
     for (Directives.Admission admission : admissions) {
       Tracked tracked = ledger.fleet().find(admission.vm());
       if (tracked != null && (!holding || ledger.fleet().isSplit(tracked.group()))) {
-        long bootBytes = roll.session(tracked.host().name()).bootBytes(tracked.name());
+        long bootBytes = registry.session(tracked.host().name()).bootBytes(tracked.name());
         admit.addMoves(
             Admitted.newBuilder()
                 .setVm(admission.vm())

@@ -159,7 +159,8 @@ final class Commands {
       case EXCLUDE -> {
         return exclude(command);
       }
-      case SURVEY -> new Stocktaking(ledger, Objects.requireNonNull(intake)).apply(hosts, epochMs);
+      case SURVEY ->
+          new InventoryChange(ledger, Objects.requireNonNull(intake)).apply(hosts, epochMs);
       case SET_PAUSED -> ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());

@@ -30,7 +30,7 @@ final class Evacuations {
     if (request.getBack()) {
       return goBack(request);
     }
-    Stocktaking stock = intake == null ? null : new Stocktaking(ledger, intake);
+    InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake);
     Fleet next = stock == null ? ledger.fleet() : stock.next();
     Set<String> scope = scope(next, request);
     boolean goesOn = ledger.hasInventory() && (stock == null || stock.keepsHalls());
@@ -97,7 +97,7 @@ final class Evacuations {
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs);
-    var stock = new Stocktaking(ledger, new Intake(way.inventory()));
+    var stock = new InventoryChange(ledger, new Intake(way.inventory()));
     if (way.moving().isEmpty()) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"

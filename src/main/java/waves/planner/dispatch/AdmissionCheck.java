@@ -3,8 +3,8 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.Destinations;
-import waves.planner.Estate;
 import waves.planner.Feasibility;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Obstacle;
@@ -24,7 +24,7 @@ final class AdmissionCheck {
   /** The members that can start, each with its destination. */
   record Start(List<Member> members, boolean staged) {}
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final MoveQueue queue;
   private final CommitGroups groups;
@@ -33,7 +33,7 @@ final class AdmissionCheck {
   private final Bandwidth bandwidth;
 
   AdmissionCheck(
-      Estate estate,
+      ClusterView cluster,
       Sampler sampler,
       MoveQueue queue,
       CommitGroups groups,
@@ -42,7 +42,7 @@ final class AdmissionCheck {
       Bandwidth bandwidth) {
     this.windows = windows;
     this.bandwidth = bandwidth;
-    this.estate = estate;
+    this.cluster = cluster;
     this.sampler = sampler;
     this.queue = queue;
     this.groups = groups;
@@ -66,17 +66,17 @@ final class AdmissionCheck {
     List<Member> members = new ArrayList<>();
     String obstacle = null;
     for (Vm planned : entry.unit.vms()) {
-      Vm vm = estate.vm(planned.name());
-      if (vm == null || estate.goal(vm.name()) == null) {
+      Vm vm = cluster.vm(planned.name());
+      if (vm == null || cluster.goal(vm.name()) == null) {
         continue;
       }
       Migration migration = groups.of(vm.name());
       Host to =
-          migration == null && estate.mayStart(vm.name())
+          migration == null && cluster.mayStart(vm.name())
               ? destination(entry, vm, book, nowS)
               : null;
       if (to != null) {
-        members.add(sampler.of(vm).member(vm, estate.host(vm.host()), to));
+        members.add(sampler.of(vm).member(vm, cluster.host(vm.host()), to));
       } else if (migration == null || migration.group().abandoned() != null) {
         obstacle = obstacle(entry, vm, book, nowS);
       }
@@ -104,7 +104,7 @@ final class AdmissionCheck {
       // A unit that stays blocked must not take the fast hosts from those that can move.
       members =
           book.tryOut(
-              () -> DestinationPicker.faster(planned, together, book, estate, room),
+              () -> DestinationPicker.faster(planned, together, book, cluster, room),
               moved -> feasibility(moved, split, room).obstacle() == null);
       feasibility = feasibility(members, split, room);
     }
@@ -141,7 +141,7 @@ final class AdmissionCheck {
 
   private Feasibility feasibility(List<Member> members, boolean split, WireRate room) {
     return Feasibility.of(
-        members, split, estate.inventory(), estate.controls(), bandwidth.costs(), room);
+        members, split, cluster.inventory(), cluster.controls(), bandwidth.costs(), room);
   }
 
   /** 2 for a unit that is blocked, and 1 for a whole group that would have to be split. */
@@ -150,7 +150,7 @@ final class AdmissionCheck {
   }
 
   private @Nullable Host destination(QueueEntry entry, Vm vm, Destinations book, double nowS) {
-    Host host = DestinationPicker.planned(vm.name(), book, estate);
+    Host host = DestinationPicker.planned(vm.name(), book, cluster);
     if (host != null && !(entry.retries.failures() > 1 && host.name().equals(entry.failedOn))) {
       return host;
     }
@@ -161,17 +161,17 @@ final class AdmissionCheck {
       return null;
     }
     Host other =
-        DestinationPicker.other(vm.name(), h -> !h.name().equals(entry.failedOn), book, estate);
+        DestinationPicker.other(vm.name(), h -> !h.name().equals(entry.failedOn), book, cluster);
     return other != null ? other : host;
   }
 
   private String obstacle(QueueEntry entry, Vm vm, Destinations book, double nowS) {
     Host to = book.hostOf(vm.name());
-    if (!estate.reachable(vm.host())) {
+    if (!cluster.reachable(vm.host())) {
       return "the agent of %s, the host of %s, is not connected".formatted(vm.host(), vm.name());
-    } else if (!estate.mayStart(vm.name()) || groups.of(vm.name()) != null) {
+    } else if (!cluster.mayStart(vm.name()) || groups.of(vm.name()) != null) {
       return "the last attempt of %s has yet to be cleared away".formatted(vm.name());
-    } else if (to != null && !estate.reachable(to.name())) {
+    } else if (to != null && !cluster.reachable(to.name())) {
       entry.unheard = nowS - entry.homelessSinceS >= HOMELESS_S ? to.name() : null;
       return "the agent of %s, the destination of %s, is not connected, and no other host has room"
           .formatted(to.name(), vm.name());

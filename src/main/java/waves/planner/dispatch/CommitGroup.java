@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Estate;
+import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
 
 /**
@@ -27,11 +27,12 @@ final class CommitGroup {
    *
    * @param unit the queue's unit that it came from, which the VMs of a staged group share
    */
-  CommitGroup(String unit, boolean staged, Estate estate, Sampler sampler, Bandwidth bandwidth) {
+  CommitGroup(
+      String unit, boolean staged, ClusterView cluster, Sampler sampler, Bandwidth bandwidth) {
     this.unit = unit;
     this.staged = staged;
     schedule = new GroupSchedule(this, members, bandwidth);
-    convergence = new Convergence(this, estate, sampler, bandwidth);
+    convergence = new Convergence(this, cluster, sampler, bandwidth);
   }
 
   String unit() {

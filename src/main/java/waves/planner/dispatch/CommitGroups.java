@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.Destinations;
-import waves.planner.Estate;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Move;
@@ -17,7 +17,7 @@ import waves.site.Vm;
 
 /** The groups that are on their way. After a failover they are rebuilt from the moves. */
 final class CommitGroups {
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final Bandwidth bandwidth;
   private final List<CommitGroup> all = new ArrayList<>();
@@ -26,8 +26,8 @@ final class CommitGroups {
   /** In the order of the moves as last seen, which spares looking each up in every round. */
   private final List<Migration> followed = new ArrayList<>();
 
-  CommitGroups(Estate estate, Sampler sampler, Bandwidth bandwidth) {
-    this.estate = estate;
+  CommitGroups(ClusterView cluster, Sampler sampler, Bandwidth bandwidth) {
+    this.cluster = cluster;
     this.sampler = sampler;
     this.bandwidth = bandwidth;
   }
@@ -63,7 +63,7 @@ final class CommitGroups {
       changed |= followed.get(place++).follow(move, nowS);
     }
     followed.subList(place, followed.size()).clear();
-    if (bandwidth.slow(estate.slowHosts())) {
+    if (bandwidth.slow(cluster.slowHosts())) {
       all.forEach(
           group -> group.members().forEach(member -> member.route(member.vm(), member.to())));
       return true;
@@ -88,11 +88,11 @@ final class CommitGroups {
     CommitGroup group = open(declared.isEmpty() ? vm.name() : declared, move.staged());
     Migration first = join(group, vm, move.source());
     if (!declared.isEmpty() && !move.staged()) {
-      for (String name : estate.members(declared)) {
-        Vm mate = estate.vm(name);
-        Goal goal = estate.goal(name);
+      for (String name : cluster.members(declared)) {
+        Vm mate = cluster.vm(name);
+        Goal goal = cluster.goal(name);
         if (mate != null && goal != null && !byVm.containsKey(name)) {
-          join(group, mate, estate.host(mate.host()));
+          join(group, mate, cluster.host(mate.host()));
         }
       }
     }
@@ -113,7 +113,7 @@ final class CommitGroups {
   }
 
   private CommitGroup open(String unit, boolean staged) {
-    var group = new CommitGroup(unit, staged, estate, sampler, bandwidth);
+    var group = new CommitGroup(unit, staged, cluster, sampler, bandwidth);
     all.add(group);
     return group;
   }
@@ -129,11 +129,11 @@ final class CommitGroups {
   void adopt(Destinations book) {
     for (Migration migration : all.stream().flatMap(group -> group.members().stream()).toList()) {
       String name = migration.vm().name();
-      Vm vm = estate.vm(name);
+      Vm vm = cluster.vm(name);
       Move move = migration.move();
       if (move != null) {
         migration.route(move.vm(), move.destination());
-      } else if (vm == null || estate.goal(name) == null || !migration.group().isAdmitted()) {
+      } else if (vm == null || cluster.goal(name) == null || !migration.group().isAdmitted()) {
         remove(migration);
         continue;
       } else {

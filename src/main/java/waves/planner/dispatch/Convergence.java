@@ -2,9 +2,9 @@ package waves.planner.dispatch;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.CostModel;
 import waves.planner.EarlyThrottle;
-import waves.planner.Estate;
 import waves.planner.Feasibility;
 import waves.planner.FinalCopy;
 import waves.planner.JointConvergence.Member;
@@ -86,7 +86,7 @@ final class Convergence {
   }
 
   private final CommitGroup group;
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final Bandwidth bandwidth;
   private final Headway headway = new Headway();
@@ -122,9 +122,9 @@ final class Convergence {
   private int rests;
   private double restsUntilS = Double.NEGATIVE_INFINITY;
 
-  Convergence(CommitGroup group, Estate estate, Sampler sampler, Bandwidth bandwidth) {
+  Convergence(CommitGroup group, ClusterView cluster, Sampler sampler, Bandwidth bandwidth) {
     this.group = group;
-    this.estate = estate;
+    this.cluster = cluster;
     this.sampler = sampler;
     this.bandwidth = bandwidth;
   }
@@ -367,7 +367,8 @@ final class Convergence {
     boolean startAgain =
         waitedS >= againS
             && (blocked == null
-                || feasibility(DestinationPicker.onFastestHosts(members, estate), bandwidth.usual())
+                || feasibility(
+                            DestinationPicker.onFastestHosts(members, cluster), bandwidth.usual())
                         .obstacle()
                     == null);
     return startAgain ? new Failure(tooFast, false) : null;
@@ -393,7 +394,7 @@ final class Convergence {
 
   private Feasibility feasibility(List<Member> members, WireRate room) {
     return Feasibility.of(
-        members, false, estate.inventory(), estate.controls(), bandwidth.costs(), room);
+        members, false, cluster.inventory(), cluster.controls(), bandwidth.costs(), room);
   }
 
   /**

@@ -7,9 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.Copy;
 import waves.planner.CostModel;
-import waves.planner.Estate;
 import waves.planner.Load;
 import waves.planner.Lookahead;
 import waves.planner.MemoryBytes;
@@ -75,7 +75,7 @@ final class CriticalPath {
     double hostS;
   }
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Bandwidth bandwidth;
   private final Backlogs backlogs;
   private final MoveQueue queue;
@@ -107,9 +107,9 @@ final class CriticalPath {
 
   private double leftS = Double.POSITIVE_INFINITY;
 
-  CriticalPath(Estate estate, Bandwidth bandwidth, MoveQueue queue, Sampler sampler) {
+  CriticalPath(ClusterView cluster, Bandwidth bandwidth, MoveQueue queue, Sampler sampler) {
     this.sampler = sampler;
-    this.estate = estate;
+    this.cluster = cluster;
     this.bandwidth = bandwidth;
     this.queue = queue;
     backlogs = bandwidth.backlogs();
@@ -208,8 +208,8 @@ final class CriticalPath {
     }
     CostModel costs = bandwidth.costs();
     double longestS = 0;
-    boolean allWait = entry.waitingAt == estate.revision();
-    entry.waitingAt = estate.revision();
+    boolean allWait = entry.waitingAt == cluster.revision();
+    entry.waitingAt = cluster.revision();
     for (int i = 0; i < entry.ports.size(); i++) {
       Needs path = entry.ports.get(i);
       if (!allWait && !waits(entry.unit.vms().get(i).name())) {
@@ -255,7 +255,7 @@ final class CriticalPath {
   }
 
   private boolean waits(String vm) {
-    return !underWay.contains(vm) && estate.goal(vm) != null;
+    return !underWay.contains(vm) && cluster.goal(vm) != null;
   }
 
   /** The VM has an attempt, or has had one, so the next count must look at it again. */

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.CostModel;
 import waves.planner.Destinations;
 import waves.planner.Directives.Admission;
-import waves.planner.Estate;
 import waves.planner.JointConvergence;
 import waves.planner.JointConvergence.Member;
 import waves.planner.MemoryRate;
@@ -26,15 +26,16 @@ final class DestinationPicker {
   private DestinationPicker() {}
 
   /** The VM's planned host if it can take it now, else null. */
-  static @Nullable Host planned(String vm, Destinations book, Estate estate) {
+  static @Nullable Host planned(String vm, Destinations book, ClusterView cluster) {
     Host host = book.hostOf(vm);
-    return host != null && estate.fits(vm, host.name()) ? host : null;
+    return host != null && cluster.fits(vm, host.name()) ? host : null;
   }
 
   /** Another host that can take the VM now, or null. */
-  static @Nullable Host other(String vm, Predicate<Host> suits, Destinations book, Estate estate) {
+  static @Nullable Host other(
+      String vm, Predicate<Host> suits, Destinations book, ClusterView cluster) {
     book.unpin(vm);
-    return book.placeAgain(vm, host -> suits.test(host) && estate.fits(vm, host.name()));
+    return book.placeAgain(vm, host -> suits.test(host) && cluster.fits(vm, host.name()));
   }
 
   /**
@@ -45,8 +46,12 @@ final class DestinationPicker {
    *     on the hosts that they prefer then stay there
    */
   static List<Member> faster(
-      List<Member> members, boolean together, Destinations book, Estate estate, WireRate room) {
-    CostModel costs = estate.costs();
+      List<Member> members,
+      boolean together,
+      Destinations book,
+      ClusterView cluster,
+      WireRate room) {
+    CostModel costs = cluster.costs();
     Limits limits = costs.limits();
     Map<String, Double> throttles = together ? throttlesOnAnyHost(members, costs, room) : Map.of();
     Map<String, Double> taken = new HashMap<>();
@@ -65,8 +70,8 @@ final class DestinationPicker {
                   || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
       Host to = book.hostOf(vm);
       if (to == null || !(suits.test(to) || (together && book.isAsPreferred(vm)))) {
-        Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, estate);
-        other = other != null ? other : other(vm, suits, book, estate);
+        Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, cluster);
+        other = other != null ? other : other(vm, suits, book, cluster);
         to = other != null ? other : to;
       }
       if (to != null) {
@@ -79,15 +84,15 @@ final class DestinationPicker {
   }
 
   /** The members, each on the fastest host that is its own or could take it. Nothing is booked. */
-  static List<Member> onFastestHosts(List<Member> members, Estate estate) {
+  static List<Member> onFastestHosts(List<Member> members, ClusterView cluster) {
     List<Member> moved = new ArrayList<>();
     for (Member member : members) {
       Host best = member.to();
-      for (Host host : estate.inventory().hosts()) {
+      for (Host host : cluster.inventory().hosts()) {
         if (best != null
             && host.migrationBytesPerS() > best.migrationBytesPerS()
             && host.hall().equals(best.hall())
-            && estate.fits(member.vm().name(), host.name())) {
+            && cluster.fits(member.vm().name(), host.name())) {
           best = host;
         }
       }
@@ -117,13 +122,14 @@ final class DestinationPicker {
   }
 
   /** Asks for the admission of the members that are due. */
-  static List<Admission> admit(CommitGroups groups, Destinations book, Estate estate, double nowS) {
+  static List<Admission> admit(
+      CommitGroups groups, Destinations book, ClusterView cluster, double nowS) {
     List<Admission> admissions = new ArrayList<>();
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
-          Host to = estate.mayStart(vm) ? destination(migration, book, estate) : null;
+          Host to = cluster.mayStart(vm) ? destination(migration, book, cluster) : null;
           if (to != null) {
             book.pin(vm, to.name());
             migration.route(migration.vm(), to);
@@ -135,12 +141,13 @@ final class DestinationPicker {
     return admissions;
   }
 
-  private static @Nullable Host destination(Migration migration, Destinations book, Estate estate) {
-    Host planned = planned(migration.vm().name(), book, estate);
+  private static @Nullable Host destination(
+      Migration migration, Destinations book, ClusterView cluster) {
+    Host planned = planned(migration.vm().name(), book, cluster);
     if (planned != null && migration.failures() <= 1) {
       return planned;
     }
-    Host other = other(migration.vm().name(), host -> !host.equals(migration.to()), book, estate);
+    Host other = other(migration.vm().name(), host -> !host.equals(migration.to()), book, cluster);
     return other != null ? other : planned;
   }
 }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Blocked;
-import waves.planner.Estate;
+import waves.planner.ClusterView;
 import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Waits;
@@ -19,7 +19,7 @@ import waves.planner.room.Rooms;
 
 /** What the dispatcher tells the operator: the rest of the night, and what each VM waits for. */
 final class Explainer {
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Replanner replanner;
   private final MoveQueue queue;
   private final CommitGroups groups;
@@ -27,14 +27,14 @@ final class Explainer {
   private final ChatterGuard chatter;
 
   Explainer(
-      Estate estate,
+      ClusterView cluster,
       Replanner replanner,
       MoveQueue queue,
       CommitGroups groups,
       Rooms rooms,
       ChatterGuard chatter) {
     this.chatter = chatter;
-    this.estate = estate;
+    this.cluster = cluster;
     this.replanner = replanner;
     this.queue = queue;
     this.groups = groups;
@@ -54,7 +54,7 @@ final class Explainer {
       queue.ready().forEach(e -> e.unit.vms().forEach(vm -> blocked.put(vm.name(), stopped)));
     }
     List<String> troubles = rooms.warnings(chatter.bytesPerS(), nowS);
-    if (bandwidth.isShut(nowS) && !estate.controls().holds(estate.epochMs())) {
+    if (bandwidth.isShut(nowS) && !cluster.controls().holds(cluster.epochMs())) {
       String why = troubles.isEmpty() ? "" : ": " + troubles.getFirst();
       var shut = new Obstacle("the links have had no room for over 5 minutes" + why, null);
       Stream.concat(
@@ -68,7 +68,7 @@ final class Explainer {
     for (Blocked late : current == null ? List.<Blocked>of() : current.plan().blocked()) {
       if (late.cause() == Blocked.Cause.WINDOW
           && !blocked.containsKey(late.vm())
-          && estate.goal(late.vm()) != null) {
+          && cluster.goal(late.vm()) != null) {
         warnings.add(
             "%s is forecast to be late, and `waves plan` names any others: %s"
                 .formatted(late.vm(), late.reason()));
@@ -90,9 +90,10 @@ final class Explainer {
 
   /** The members that have turned back cannot set out again while one of their group is stuck. */
   private void blockMatesOfRetreats(Map<String, Obstacle> blocked) {
-    for (Estate.Split split : blocked.isEmpty() ? List.<Estate.Split>of() : estate.splits()) {
+    for (ClusterView.Split split :
+        blocked.isEmpty() ? List.<ClusterView.Split>of() : cluster.splits()) {
       if (split.retreating()) {
-        List<String> members = estate.members(split.group());
+        List<String> members = cluster.members(split.group());
         members.stream()
             .map(blocked::get)
             .filter(Objects::nonNull)
@@ -105,11 +106,11 @@ final class Explainer {
   Waits waits(Bandwidth bandwidth, double nowS) {
     Map<String, String> byVm = new HashMap<>();
     String held =
-        estate.controls().paused()
+        cluster.controls().paused()
             ? "the evacuation is paused: waves resume"
             : "the evacuation's start time has not come";
     String full = bandwidth.usableBytesPerS() <= 0 ? "the links have no room" : null;
-    boolean holding = estate.controls().holds(estate.epochMs());
+    boolean holding = cluster.controls().holds(cluster.epochMs());
     for (QueueEntry entry : queue.aside()) {
       String why = entry.blocked != null ? entry.blocked.words() : entry.waitingFor;
       entry.unit.vms().forEach(vm -> byVm.put(vm.name(), why));

@@ -3,7 +3,7 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import waves.planner.Estate;
+import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Lookahead;
 import waves.planner.Needs;
@@ -31,7 +31,7 @@ final class Launcher {
   private static final double FRESH_S = 30;
   private static final double STAGED_LOOK_AGAIN_S = 1;
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final MoveQueue queue;
   private final CommitGroups groups;
@@ -50,7 +50,7 @@ final class Launcher {
   private int wave;
 
   Launcher(
-      Estate estate,
+      ClusterView cluster,
       Sampler sampler,
       MoveQueue queue,
       CommitGroups groups,
@@ -61,7 +61,7 @@ final class Launcher {
       CriticalPath criticalPath,
       ChatterGuard chatter) {
     this.chatter = chatter;
-    this.estate = estate;
+    this.cluster = cluster;
     this.sampler = sampler;
     this.queue = queue;
     this.groups = groups;
@@ -69,7 +69,8 @@ final class Launcher {
     this.windows = windows;
     this.quietSpells = quietSpells;
     this.criticalPath = criticalPath;
-    admissionCheck = new AdmissionCheck(estate, sampler, queue, groups, splits, windows, bandwidth);
+    admissionCheck =
+        new AdmissionCheck(cluster, sampler, queue, groups, splits, windows, bandwidth);
   }
 
   /** The wave of the latest unit to start in its turn. */
@@ -124,8 +125,8 @@ final class Launcher {
   }
 
   private void launchSplitGroups(Current plan, double nowS) {
-    for (Estate.Split split : estate.splits()) {
-      for (String vm : estate.members(split.group())) {
+    for (ClusterView.Split split : cluster.splits()) {
+      for (String vm : cluster.members(split.group())) {
         QueueEntry entry = queue.of(vm);
         if (entry != null && queue.ready().contains(entry)) {
           start(entry, plan, nowS);

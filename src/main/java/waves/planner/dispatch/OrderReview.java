@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Cut;
-import waves.planner.Estate;
 import waves.planner.Plan;
 import waves.planner.SampledTraffic;
 import waves.planner.Unit;
@@ -32,7 +32,7 @@ final class OrderReview {
 
   private record Verdict(boolean outdated, Cut measured) {}
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final ChatterGuard chatter;
   private final List<Vm> overtaken = new ArrayList<>();
   private @Nullable SampledTraffic reviewed;
@@ -40,8 +40,8 @@ final class OrderReview {
   private @Nullable Plan outdated;
   private boolean running;
 
-  OrderReview(Estate estate, ChatterGuard chatter) {
-    this.estate = estate;
+  OrderReview(ClusterView cluster, ChatterGuard chatter) {
+    this.cluster = cluster;
     this.chatter = chatter;
   }
 
@@ -52,12 +52,12 @@ final class OrderReview {
       return true;
     }
     outdated = null;
-    SampledTraffic traffic = estate.sampledTraffic();
+    SampledTraffic traffic = cluster.sampledTraffic();
     if (!running && traffic != null && !traffic.equals(reviewed)) {
       running = true;
       reviewed = traffic;
-      Supplier<Backlog> backlog = chatter.corrected(estate.backlog());
-      estate.background(
+      Supplier<Backlog> backlog = chatter.corrected(cluster.backlog());
+      cluster.background(
           () -> judge(plan, backlog.get(), traffic),
           verdict -> {
             running = false;
@@ -116,7 +116,7 @@ final class OrderReview {
       overtaken.add(vm);
     }
     if (measured != null) {
-      measured.follow(vm, estate);
+      measured.follow(vm, cluster);
     }
   }
 

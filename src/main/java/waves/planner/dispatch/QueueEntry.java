@@ -20,7 +20,7 @@ final class QueueEntry {
   /** Each VM's memory, at hand for counting the queue. */
   final double[] memories;
 
-  /** The estate's revision at which all its VMs were found to be waiting, or -1. */
+  /** The revision of the cluster view at which all its VMs were found to be waiting, or -1. */
   long waitingAt = -1;
 
   /** Its predicted bytes over those of round one. */

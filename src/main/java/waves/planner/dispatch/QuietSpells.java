@@ -2,10 +2,10 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.List;
+import waves.planner.ClusterView;
 import waves.planner.Copy;
 import waves.planner.CostModel;
 import waves.planner.Cut;
-import waves.planner.Estate;
 import waves.planner.JointConvergence;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Needs;
@@ -46,16 +46,20 @@ final class QuietSpells {
    */
   record Tie(double bytesPerS, double leavesS) {}
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final MoveQueue queue;
   private final CriticalPath criticalPath;
   private final Rooms rooms;
 
   QuietSpells(
-      Estate estate, Sampler sampler, MoveQueue queue, CriticalPath criticalPath, Rooms rooms) {
+      ClusterView cluster,
+      Sampler sampler,
+      MoveQueue queue,
+      CriticalPath criticalPath,
+      Rooms rooms) {
     this.rooms = rooms;
-    this.estate = estate;
+    this.cluster = cluster;
     this.sampler = sampler;
     this.queue = queue;
     this.criticalPath = criticalPath;
@@ -154,7 +158,7 @@ final class QuietSpells {
     List<Member> then = new ArrayList<>();
     for (int i = 0; i < estimators.size(); i++) {
       Vm vm = entry.unit.vms().get(i);
-      Host host = estate.host(vm.host());
+      Host host = cluster.host(vm.host());
       DirtyRateEstimator estimator = estimators.get(i);
       Member member = estimator.member(vm, host, null);
       Writes quiet = estimator.isNoisy() ? estimator.quiet() : estimator.writes;
@@ -165,7 +169,7 @@ final class QuietSpells {
   }
 
   private double cost(List<Member> members, double room) {
-    CostModel costs = estate.costs();
+    CostModel costs = cluster.costs();
     JointConvergence.Verdict verdict = costs.judge(members, new WireRate(room));
     double bytes = 0;
     for (int i = 0; i < members.size(); i++) {

@@ -7,10 +7,10 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Cut;
 import waves.planner.Destinations;
-import waves.planner.Estate;
 import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
@@ -39,7 +39,7 @@ final class Replanner {
    */
   record Current(Plan plan, Destinations book, Cut cut, PlannedQueue draft, boolean revised) {}
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Sampler sampler;
   private final Rooms rooms;
   private final ChatterGuard chatter;
@@ -64,18 +64,18 @@ final class Replanner {
   private int plannedCompressible;
 
   Replanner(
-      Estate estate,
+      ClusterView cluster,
       Sampler sampler,
       Rooms rooms,
       ChatterGuard chatter,
       MoveQueue queue,
       UnaryOperator<Plan> rearrange) {
     this.rearrange = rearrange;
-    this.estate = estate;
+    this.cluster = cluster;
     this.sampler = sampler;
     this.rooms = rooms;
     this.chatter = chatter;
-    order = new OrderReview(estate, chatter);
+    order = new OrderReview(cluster, chatter);
     this.queue = queue;
   }
 
@@ -85,7 +85,7 @@ final class Replanner {
 
   /** Whether the plan knows the present inventory, goals and settings. */
   boolean isCurrent() {
-    return current != null && revision == estate.revision() && !(running && changed);
+    return current != null && revision == cluster.revision() && !(running && changed);
   }
 
   double ageS(double nowS) {
@@ -128,17 +128,17 @@ final class Replanner {
    * turn. But any command gives what is blocked another try at once.
    */
   private boolean isOutdated(double nowS) {
-    if (revision == estate.revision()) {
+    if (revision == cluster.revision()) {
       return false;
     } else if (current == null
-        || workRevision != estate.workRevision()
+        || workRevision != cluster.workRevision()
         || !queue.blocked().isEmpty()) {
       return true;
-    } else if (current.plan.backlog().controls().plansLike(estate.controls())) {
-      revision = estate.revision();
+    } else if (current.plan.backlog().controls().plansLike(cluster.controls())) {
+      revision = cluster.revision();
       return false;
     }
-    int vms = estate.inventory().vms().size();
+    int vms = cluster.inventory().vms().size();
     return vms < VERY_LARGE_VMS || ageS(nowS) >= REST_S_PER_VM * vms;
   }
 
@@ -163,14 +163,14 @@ final class Replanner {
   private void start(double nowS) {
     plannedCompressible = Math.max(plannedCompressible, sampler.compressible(nowS));
     boolean learned = measured || hasLearned(nowS);
-    changed = revision != estate.revision();
-    revision = estate.revision();
-    workRevision = estate.workRevision();
+    changed = revision != cluster.revision();
+    revision = cluster.revision();
+    workRevision = cluster.workRevision();
     running = true;
     asked = false;
     startedS = nowS;
-    SampledTraffic sampled = estate.sampledTraffic();
-    Supplier<Backlog> backlog = chatter.corrected(estate.backlog());
+    SampledTraffic sampled = cluster.sampledTraffic();
+    Supplier<Backlog> backlog = chatter.corrected(cluster.backlog());
     if (changed) {
       sampler.watch();
       sorting = true;
@@ -182,7 +182,7 @@ final class Replanner {
     boolean revised = changed;
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
-    estate.background(
+    cluster.background(
         () ->
             prepare(
                 rearrange.apply(
@@ -210,7 +210,7 @@ final class Replanner {
     }
     if (current != null) {
       current.book.pin(vm.name(), vm.host());
-      current.cut.follow(vm, estate);
+      current.cut.follow(vm, cluster);
     }
     order.landed(vm);
   }

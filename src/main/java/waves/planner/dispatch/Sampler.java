@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Directives.Sampling;
-import waves.planner.Estate;
 import waves.planner.Unit;
 import waves.planner.Writes;
 import waves.site.Vm;
@@ -48,7 +48,7 @@ final class Sampler {
 
   final EmptyPages emptyPages = new EmptyPages();
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Map<String, DirtyRateEstimator> estimators = new HashMap<>();
   private final List<DirtyRateEstimator> everyone = new ArrayList<>();
   private Iterator<String> unsorted = Collections.emptyIterator();
@@ -69,8 +69,8 @@ final class Sampler {
 
   private double tickedAtS = Double.NEGATIVE_INFINITY;
 
-  Sampler(Estate estate) {
-    this.estate = estate;
+  Sampler(ClusterView cluster) {
+    this.cluster = cluster;
   }
 
   DirtyRateEstimator of(Vm vm) {
@@ -104,12 +104,12 @@ final class Sampler {
   private void sortSome() {
     if (outdated && !unsorted.hasNext()) {
       outdated = false;
-      unsorted = estate.names();
+      unsorted = cluster.names();
     }
     for (int i = 0; i < MOST_SORTED && unsorted.hasNext(); i++) {
       String name = unsorted.next();
       DirtyRateEstimator known = estimators.get(name);
-      Vm vm = known != null && known.watched ? null : estate.vm(name);
+      Vm vm = known != null && known.watched ? null : cluster.vm(name);
       if (vm != null && isWatched(vm)) {
         DirtyRateEstimator estimator = of(vm);
         estimator.watched = true;
@@ -149,8 +149,8 @@ final class Sampler {
   private void askCompression(DirtyRateEstimator estimator, double nowS) {
     double freshS = estimator.compression == null ? LOST_S : COMPRESSION_FRESH_S;
     if (nowS - estimator.compressionAskedAtS > freshS
-        && estate.inventory().limits().compression()
-        && estate.vm(estimator.vm) instanceof Vm vm
+        && cluster.inventory().limits().compression()
+        && cluster.vm(estimator.vm) instanceof Vm vm
         && vm.compression().allowed()) {
       estimator.compressionAskedAtS = nowS;
       compressionOrders.add(estimator.vm);
@@ -206,7 +206,7 @@ final class Sampler {
       credit = Math.min(credit + spanS * round.size() / roundS, round.size());
       for (; credit >= 1; credit--) {
         DirtyRateEstimator estimator = round.removeFirst();
-        Vm vm = estate.vm(estimator.vm);
+        Vm vm = cluster.vm(estimator.vm);
         estimator.watched = vm != null && isWatched(vm);
         if (estimator.watched) {
           refresh(estimator, roundS / 2, nowS);
@@ -229,12 +229,12 @@ final class Sampler {
   private void meet(int most, double nowS) {
     for (int i = Math.min(most, strangers.size()); i > 0; i--) {
       DirtyRateEstimator estimator = strangers.removeFirst();
-      Vm vm = estate.vm(estimator.vm);
+      Vm vm = cluster.vm(estimator.vm);
       if (estimator.measured || vm == null || !isWatched(vm)) {
         round.addLast(estimator);
         continue;
       }
-      if (estate.reachable(vm.host())) {
+      if (cluster.reachable(vm.host())) {
         ask(estimator, estimator.shortWindowS(), nowS);
       }
       strangers.addLast(estimator);
@@ -242,8 +242,8 @@ final class Sampler {
   }
 
   private boolean isWatched(Vm vm) {
-    return estate.goal(vm.name()) != null
-        || estate.host(vm.host()).hall().equals(estate.inventory().evacuation().from());
+    return cluster.goal(vm.name()) != null
+        || cluster.host(vm.host()).hall().equals(cluster.inventory().evacuation().from());
   }
 
   /** The guests that have had their first samples by now, for another thread to gather. */

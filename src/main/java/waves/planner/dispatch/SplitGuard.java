@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
+import waves.planner.ClusterView.Split;
 import waves.planner.CrossingTime;
-import waves.planner.Estate;
-import waves.planner.Estate.Split;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Unit;
@@ -40,23 +40,23 @@ final class SplitGuard {
     }
   }
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final CommitGroups groups;
   private final Sampler sampler;
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
-  SplitGuard(Estate estate, CommitGroups groups, Sampler sampler) {
+  SplitGuard(ClusterView cluster, CommitGroups groups, Sampler sampler) {
     this.sampler = sampler;
-    this.estate = estate;
+    this.cluster = cluster;
     this.groups = groups;
   }
 
   /** Notes which groups are split, and gives their moves first call on the links. */
   void follow(boolean holding) {
     split.clear();
-    estate.splits().forEach(each -> split.add(each.group()));
+    cluster.splits().forEach(each -> split.add(each.group()));
     for (CommitGroup group : groups.all()) {
       boolean apart = !split.isEmpty() && split.contains(group.first().vm().affinityGroup());
       group.follow(apart, holding);
@@ -74,12 +74,12 @@ final class SplitGuard {
   /** A group that has turned back has no moves until it has been planned for, and counts too. */
   boolean isStagingAny() {
     return groups.all().stream().anyMatch(group -> group.isStaged())
-        || estate.splits().stream().anyMatch(each -> each.retreating() && leftS(each) > 0);
+        || cluster.splits().stream().anyMatch(each -> each.retreating() && leftS(each) > 0);
   }
 
   private double leftS(Split each) {
-    double limitS = estate.inventory().limits().maxSplitS();
-    return limitS - (double) (estate.epochMs() - each.sinceEpochMs()) / 1e3;
+    double limitS = cluster.inventory().limits().maxSplitS();
+    return limitS - (double) (cluster.epochMs() - each.sinceEpochMs()) / 1e3;
   }
 
   /** When a group that has turned back may be staged again. */
@@ -92,7 +92,7 @@ final class SplitGuard {
   List<String> retreats(WireRate room, double nowS) {
     stalledSinceS.keySet().retainAll(split);
     List<String> retreats = new ArrayList<>();
-    for (Split each : split.isEmpty() ? List.<Split>of() : estate.splits()) {
+    for (Split each : split.isEmpty() ? List.<Split>of() : cluster.splits()) {
       if (each.retreating()) {
         setbacks.compute(each.group(), (_, last) -> Setback.of(each, last, nowS));
       } else if (mustRetreat(each, room, nowS)) {
@@ -103,35 +103,35 @@ final class SplitGuard {
   }
 
   private boolean mustRetreat(Split each, WireRate room, double nowS) {
-    var on = new CrossingTime(estate.costs(), room);
-    var back = new CrossingTime(estate.costs(), room);
+    var on = new CrossingTime(cluster.costs(), room);
+    var back = new CrossingTime(cluster.costs(), room);
     String hall = dueIn(each.group());
     boolean stalled = false;
     boolean welcome = true;
-    for (String name : estate.members(each.group())) {
-      Vm vm = estate.vm(name);
+    for (String name : cluster.members(each.group())) {
+      Vm vm = cluster.vm(name);
       Migration migration = groups.of(name);
       if (vm == null) {
         continue;
       }
-      if (estate.goal(name) != null) {
+      if (cluster.goal(name) != null) {
         stalled |= migration == null || isStalled(migration, nowS);
         on.add(
             migration == null ? member(vm, "") : migration.member(),
             migration == null ? (double) vm.memoryBytes() : migration.left().bytes());
-      } else if (estate.host(vm.host()).hall().equals(hall)) {
-        boolean outward = hall.equals(estate.inventory().evacuation().to());
-        String home = estate.cameFrom(name);
-        if ((outward && vm.host().equals(home)) || !estate.reachable(vm.host())) {
+      } else if (cluster.host(vm.host()).hall().equals(hall)) {
+        boolean outward = hall.equals(cluster.inventory().evacuation().to());
+        String home = cluster.cameFrom(name);
+        if ((outward && vm.host().equals(home)) || !cluster.reachable(vm.host())) {
           return false; // It was there before the evacuation, or cannot leave.
         }
         boolean listed = outward && isListed(home);
         welcome &=
-            !outward || (listed && estate.reachable(home) && estate.controls().takesVms(home));
+            !outward || (listed && cluster.reachable(home) && cluster.controls().takesVms(home));
         back.add(member(vm, listed ? home : ""), (double) vm.memoryBytes());
       }
     }
-    double limitS = estate.inventory().limits().maxSplitS();
+    double limitS = cluster.inventory().limits().maxSplitS();
     double leftS = leftS(each);
     double backS = back.timeS();
     double onS = on.timeS();
@@ -149,13 +149,13 @@ final class SplitGuard {
 
   /** Later files may leave out a host that a member has left. */
   private boolean isListed(String host) {
-    return estate.inventory().hosts().stream().anyMatch(one -> one.name().equals(host));
+    return cluster.inventory().hosts().stream().anyMatch(one -> one.name().equals(host));
   }
 
   /** The hall that the group's remaining members are due in, or empty. */
   private String dueIn(String name) {
-    for (String vm : estate.members(name)) {
-      Goal goal = estate.goal(vm);
+    for (String vm : cluster.members(name)) {
+      Goal goal = cluster.goal(vm);
       if (goal != null) {
         return goal.hall();
       }
@@ -172,7 +172,7 @@ final class SplitGuard {
 
   /** The destination is a host's name, or empty if it is not known. */
   private Member member(Vm vm, String destination) {
-    Host to = destination.isEmpty() ? null : estate.host(destination);
-    return sampler.of(vm).member(vm, estate.host(vm.host()), to);
+    Host to = destination.isEmpty() ? null : cluster.host(destination);
+    return sampler.of(vm).member(vm, cluster.host(vm.host()), to);
   }
 }

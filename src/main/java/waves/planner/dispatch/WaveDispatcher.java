@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import waves.planner.Blocked;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
-import waves.planner.Estate;
 import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Outlook;
@@ -47,7 +47,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   private static final double STUCK_S = 0.5;
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Rooms rooms;
   private final ChatterGuard chatter;
   private final Sampler sampler;
@@ -69,31 +69,31 @@ public final class WaveDispatcher implements Dispatcher {
   private boolean admissionsDue;
   private double reviewAtS = Double.NEGATIVE_INFINITY;
 
-  public WaveDispatcher(Estate estate) {
-    this(estate, UnaryOperator.identity());
+  public WaveDispatcher(ClusterView cluster) {
+    this(cluster, UnaryOperator.identity());
   }
 
   /** One that follows each plan as it has been rearranged, to measure what the order is worth. */
-  public WaveDispatcher(Estate estate, UnaryOperator<Plan> rearrange) {
-    this.estate = estate;
-    bandwidth = new Bandwidth(estate.costs());
-    rooms = new Rooms(estate);
-    sampler = new Sampler(estate);
-    groups = new CommitGroups(estate, sampler, bandwidth);
+  public WaveDispatcher(ClusterView cluster, UnaryOperator<Plan> rearrange) {
+    this.cluster = cluster;
+    bandwidth = new Bandwidth(cluster.costs());
+    rooms = new Rooms(cluster);
+    sampler = new Sampler(cluster);
+    groups = new CommitGroups(cluster, sampler, bandwidth);
     chatter =
         new ChatterGuard(
-            estate,
+            cluster,
             rooms,
             () ->
                 groups.all().stream().flatMap(g -> g.members().stream()).map(m -> m.vm()).toList());
-    windows = new Windows(estate, queue);
-    splits = new SplitGuard(estate, groups, sampler);
-    criticalPath = new CriticalPath(estate, bandwidth, queue, sampler);
+    windows = new Windows(cluster, queue);
+    splits = new SplitGuard(cluster, groups, sampler);
+    criticalPath = new CriticalPath(cluster, bandwidth, queue, sampler);
     rates = new RateScheduler(bandwidth, criticalPath);
-    var quietSpells = new QuietSpells(estate, sampler, queue, criticalPath, rooms);
+    var quietSpells = new QuietSpells(cluster, sampler, queue, criticalPath, rooms);
     launcher =
         new Launcher(
-            estate,
+            cluster,
             sampler,
             queue,
             groups,
@@ -104,8 +104,8 @@ public final class WaveDispatcher implements Dispatcher {
             criticalPath,
             chatter);
 
-    replanner = new Replanner(estate, sampler, rooms, chatter, queue, rearrange);
-    explainer = new Explainer(estate, replanner, queue, groups, rooms, chatter);
+    replanner = new Replanner(cluster, sampler, rooms, chatter, queue, rearrange);
+    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter);
   }
 
   @Override
@@ -148,7 +148,7 @@ public final class WaveDispatcher implements Dispatcher {
     Replanner.Current current = replanner.current();
     if (mayAdmit && admissionsDue && current != null) {
       admissionsDue = false;
-      directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), estate, nowS));
+      directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), cluster, nowS));
     }
     sampler.tick(directives.samples, nowS);
     sampler.drainCompressionOrders(directives.compressionSamples);
@@ -186,14 +186,14 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   private void review(WireRate room, Directives directives, double nowS) {
-    boolean holding = estate.controls().holds(estate.epochMs());
-    bandwidth.offer(room, estate.costs(), nowS);
+    boolean holding = cluster.controls().holds(cluster.epochMs());
+    bandwidth.offer(room, cluster.costs(), nowS);
     bandwidth.budget(budget());
     splits.follow(holding);
     if (chatter.review(groups.underWay(), nowS)) {
       replanner.replan();
     }
-    if (hostRates.outdatedBy(estate.slowHosts(), replanner.ageS(nowS), criticalPath.leftS())) {
+    if (hostRates.outdatedBy(cluster.slowHosts(), replanner.ageS(nowS), criticalPath.leftS())) {
       replanner.replan();
     }
     int stuck = 0;
@@ -230,10 +230,10 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   private WireRate budget() {
-    Site site = estate.inventory();
+    Site site = cluster.inventory();
     return new WireRate(
         site.crossings().stream()
-            .mapToDouble(link -> estate.controls().budgetBytesPerS(site, link))
+            .mapToDouble(link -> cluster.controls().budgetBytesPerS(site, link))
             .sum());
   }
 
@@ -279,7 +279,7 @@ public final class WaveDispatcher implements Dispatcher {
     changed = true;
     criticalPath.stirred(name);
     Migration migration = groups.of(name);
-    Vm vm = estate.vm(name);
+    Vm vm = cluster.vm(name);
     if (ending != Ending.ABORTED && vm != null) {
       replanner.landed(vm);
       chatter.crossed(vm, nowS);
@@ -301,7 +301,7 @@ public final class WaveDispatcher implements Dispatcher {
       dismiss(migration);
     } else if (!group.isAdmitted()
         || migration.failures() > MOST_RESTARTS
-        || estate.goal(migration.vm().name()) == null) {
+        || cluster.goal(migration.vm().name()) == null) {
       abandon(group, reason, late, nowS);
     }
   }

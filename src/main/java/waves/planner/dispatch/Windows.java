@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Estate;
+import waves.planner.ClusterView;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
 import waves.planner.Unit;
@@ -27,7 +27,7 @@ final class Windows {
 
   private static final double BLOCKED_LOOK_AGAIN_S = 60;
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final MoveQueue queue;
   private final PriorityQueue<QueueEntry> calm =
       new PriorityQueue<>(Comparator.comparingDouble(entry -> pressingS(entry.unit)));
@@ -35,8 +35,8 @@ final class Windows {
   private long zeroEpochMs;
   private double lastEndS;
 
-  Windows(Estate estate, MoveQueue queue) {
-    this.estate = estate;
+  Windows(ClusterView cluster, MoveQueue queue) {
+    this.cluster = cluster;
     this.queue = queue;
   }
 
@@ -67,7 +67,7 @@ final class Windows {
   }
 
   private double planS() {
-    return (double) (estate.epochMs() - zeroEpochMs) / 1e3;
+    return (double) (cluster.epochMs() - zeroEpochMs) / 1e3;
   }
 
   /** The waiting units that go before all others, the first to close first. */
@@ -89,7 +89,8 @@ final class Windows {
       return false;
     }
     Obstacle miss = hopeless(unit, splitting);
-    double waitS = splitting ? unit.window().opensInS(estate.epochMs()) : unit.releaseS() - planS();
+    double waitS =
+        splitting ? unit.window().opensInS(cluster.epochMs()) : unit.releaseS() - planS();
     if (miss != null) {
       entry.blocked = miss;
       queue.setAside(entry, miss.words(), nowS + BLOCKED_LOOK_AGAIN_S);
@@ -102,17 +103,18 @@ final class Windows {
 
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
     double neededS = unit.staged() && !splitting ? 0 : LEAST_TIME_SHARE * unit.timeS();
-    return WindowMisses.hopeless(usable(unit, splitting), estate.epochMs(), neededS);
+    return WindowMisses.hopeless(usable(unit, splitting), cluster.epochMs(), neededS);
   }
 
   private SwitchWindow usable(Unit unit, boolean splitting) {
-    return splitting ? unit.window().forSplitting(estate.inventory().limits()) : unit.window();
+    return splitting ? unit.window().forSplitting(cluster.inventory().limits()) : unit.window();
   }
 
   /** Whether it is too late for a group under way to be stopped, by the present plan. */
   boolean hasClosed(CommitGroup group) {
     return queue.of(group.first().vm().name()) instanceof QueueEntry entry
-        && usable(entry.unit, group.isStaged() && !group.isSplit()).closesInS(estate.epochMs()) < 0;
+        && usable(entry.unit, group.isStaged() && !group.isSplit()).closesInS(cluster.epochMs())
+            < 0;
   }
 
   /** Until the last unit that waits for its window is to have moved. */

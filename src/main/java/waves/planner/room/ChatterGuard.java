@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Cut;
-import waves.planner.Estate;
 import waves.planner.Obstacle;
 import waves.planner.SampledTraffic;
 import waves.planner.Unit;
@@ -49,7 +49,7 @@ public final class ChatterGuard {
   /** Nor is it where they leave less than this share of the links. */
   private static final double LEAST_SPARE_SHARE = 0.1;
 
-  private final Estate estate;
+  private final ClusterView cluster;
   private final Rooms rooms;
   private final Supplier<List<Vm>> underWay;
   private final ChatterMeter meter;
@@ -71,19 +71,19 @@ public final class ChatterGuard {
   private long heldRevision;
 
   /** {@code underWay} gives the VMs whose moves have been started and have not ended. */
-  public ChatterGuard(Estate estate, Rooms rooms, Supplier<List<Vm>> underWay) {
+  public ChatterGuard(ClusterView cluster, Rooms rooms, Supplier<List<Vm>> underWay) {
     this.underWay = underWay;
-    this.estate = estate;
+    this.cluster = cluster;
     this.rooms = rooms;
-    meter = new ChatterMeter(estate.loggedChatterBytesPerS());
+    meter = new ChatterMeter(cluster.loggedChatterBytesPerS());
   }
 
   /** The backlog to plan from, with the flow samples, and without data that is refuted. */
   public Supplier<Backlog> corrected(Supplier<Backlog> backlog) {
-    List<Flow> flows = estate.inventory().traffic();
+    List<Flow> flows = cluster.inventory().traffic();
     refuted &= flows.equals(listed);
     listed = flows;
-    SampledTraffic sampled = estate.sampledTraffic();
+    SampledTraffic sampled = cluster.sampledTraffic();
     if (sampled == null) {
       return refuted ? () -> backlog.get().withTraffic(List.of()) : backlog;
     }
@@ -187,13 +187,13 @@ public final class ChatterGuard {
     if (mostSpare.value() > LEAST_SPARE_SHARE * rooms.capacityBytesPerS()) {
       heldSinceS = isHeld(nowS) ? Math.min(heldSinceS, nowS) : nowS;
       heldAtS = nowS;
-      heldRevision = estate.revision();
+      heldRevision = cluster.revision();
     }
   }
 
   /** No unit is judged while a surge leaves no room, so the last verdict stands through one. */
   private boolean isHeld(double nowS) {
-    return heldAtS > nowS - SURGE_S && heldRevision == estate.revision();
+    return heldAtS > nowS - SURGE_S && heldRevision == cluster.revision();
   }
 
   /**
@@ -220,12 +220,12 @@ public final class ChatterGuard {
   private boolean isOfBegunApp(Unit unit) {
     if (begunApps == null) {
       Set<String> apps = new HashSet<>();
-      String from = estate.inventory().evacuation().from();
-      estate
+      String from = cluster.inventory().evacuation().from();
+      cluster
           .names()
           .forEachRemaining(name -> {
-            Vm vm = estate.vm(name);
-            if (vm != null && !estate.host(vm.host()).hall().equals(from)) {
+            Vm vm = cluster.vm(name);
+            if (vm != null && !cluster.host(vm.host()).hall().equals(from)) {
               apps.add(vm.app());
             }
           });

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.Estate;
+import waves.planner.ClusterView;
 import waves.planner.LinkReading;
 import waves.planner.LinkState;
 import waves.planner.Outlook.LinkOutlook;
@@ -13,26 +13,26 @@ import waves.site.Site;
 
 /** The room on each link between the halls. Only the leader knows it, and failover forgets it. */
 public final class Rooms {
-  private final Estate estate;
+  private final ClusterView cluster;
   private Map<String, LinkRoom> links = new LinkedHashMap<>();
   private long revision = -1;
   private double askedAtS = Double.NEGATIVE_INFINITY;
 
-  public Rooms(Estate estate) {
-    this.estate = estate;
+  public Rooms(ClusterView cluster) {
+    this.cluster = cluster;
   }
 
   /** By name, as the inventory has them now. */
   Map<String, LinkRoom> links() {
-    if (revision != estate.revision()) {
-      revision = estate.revision();
-      Site site = estate.inventory();
+    if (revision != cluster.revision()) {
+      revision = cluster.revision();
+      Site site = cluster.inventory();
       Map<String, LinkRoom> next = new LinkedHashMap<>();
       for (Link link : site.crossings()) {
         LinkRoom room = links.get(link.name());
-        room = room != null ? room : new LinkRoom(link, estate.loggedState(link.name()));
+        room = room != null ? room : new LinkRoom(link, cluster.loggedState(link.name()));
         room.configure(
-            link, site.limits().migrationShare(), estate.controls().budgetBytesPerS(site, link));
+            link, site.limits().migrationShare(), cluster.controls().budgetBytesPerS(site, link));
         next.put(link.name(), room);
       }
       links = next;
@@ -44,7 +44,7 @@ public final class Rooms {
     LinkRoom link = links().get(reading.link());
     if (link != null && Double.isFinite(reading.capacityBytesPerS() + reading.totalBytesPerS())) {
       link.counted(reading, nowS);
-      link.follow(estate.carriedBytes(reading.link()), nowS);
+      link.follow(cluster.carriedBytes(reading.link()), nowS);
     }
   }
 
@@ -54,7 +54,7 @@ public final class Rooms {
     if (link == null) {
       return 0;
     }
-    link.follow(estate.carriedBytes(name), nowS);
+    link.follow(cluster.carriedBytes(name), nowS);
     return link.roomBytesPerS(nowS);
   }
 

@@ -61,8 +61,8 @@ final class Delivery {
   /** Waits for that election, and ends the leadership unless it was won in time. */
   synchronized void awaitElection(long patienceMs) throws InterruptedException {
     try {
-      for (long untilMs = Soundings.nowMs() + patienceMs;
-          terms.standing && !stopped && Soundings.nowMs() < untilMs; ) {
+      for (long untilMs = PeerHealth.nowMs() + patienceMs;
+          terms.standing && !stopped && PeerHealth.nowMs() < untilMs; ) {
         wait(Tenure.TICK_MS);
       }
     } finally {

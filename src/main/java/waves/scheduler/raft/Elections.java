@@ -13,21 +13,26 @@ final class Elections {
   private final String self;
   private final LocalRaft raft;
   private final Guard guard;
-  private final Soundings soundings;
+  private final PeerHealth peerHealth;
   private final Tenure tenure;
   private final Intake intake;
   private final Succession succession;
   private long termAtStart = -1;
 
   Elections(
-      String self, LocalRaft raft, Guard guard, Soundings soundings, Tenure tenure, Intake intake) {
+      String self,
+      LocalRaft raft,
+      Guard guard,
+      PeerHealth peerHealth,
+      Tenure tenure,
+      Intake intake) {
     this.intake = intake;
     this.tenure = tenure;
     this.self = self;
     this.raft = raft;
     this.guard = guard;
-    this.soundings = soundings;
-    succession = new Succession(self, soundings, raft::isMajorityWith);
+    this.peerHealth = peerHealth;
+    succession = new Succession(self, peerHealth, raft::isMajorityWith);
   }
 
   /** The answer to a poll, unless this replica cannot give a true one just now. */
@@ -55,7 +60,7 @@ final class Elections {
   }
 
   long votePatienceMs() {
-    return succession.votePatienceMs(Soundings.nowMs());
+    return succession.votePatienceMs(PeerHealth.nowMs());
   }
 
   /** Called at every tick, from one thread. */
@@ -72,13 +77,13 @@ final class Elections {
     Optional<String> awaited =
         leader.or(
             () -> term == termAtStart ? Optional.empty() : raft.vote().filter(this::isAnother));
-    long nowMs = Soundings.nowMs();
+    long nowMs = PeerHealth.nowMs();
     var follower =
         new Succession.Follower(
             awaited, leader.isPresent(), raft.silentMs(), mayStand(own.get()), own.get());
     if (succession.stands(follower, nowMs)) {
       long highest =
-          soundings.since(nowMs - soundings.patienceMs(nowMs)).values().stream()
+          peerHealth.since(nowMs - peerHealth.patienceMs(nowMs)).values().stream()
               .mapToLong(Report::getTerm)
               .reduce(own.get().getTerm(), Math::max);
       LOG.info("standing for term {}: a majority has no leader", highest + 1);

@@ -80,7 +80,7 @@ final class Intake {
 
   private <T> T inTurn(Step<T> step) throws IOException {
     try {
-      if (!turn.tryLock(Soundings.MOST_PATIENCE_MS, TimeUnit.MILLISECONDS)) {
+      if (!turn.tryLock(PeerHealth.MOST_PATIENCE_MS, TimeUnit.MILLISECONDS)) {
         throw new IOException("an earlier message is still being written");
       }
       try {

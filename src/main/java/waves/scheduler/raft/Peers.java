@@ -37,7 +37,7 @@ final class Peers implements AutoCloseable {
   private final ReplicaConfig config;
   private final Guard guard;
   private final Elections elections;
-  private final Soundings soundings;
+  private final PeerHealth peerHealth;
   private final Monitor pace = new Monitor();
   private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
@@ -47,9 +47,9 @@ final class Peers implements AutoCloseable {
   private boolean hurry;
   private boolean closed;
 
-  Peers(ReplicaConfig config, Guard guard, Elections elections, Soundings soundings) {
+  Peers(ReplicaConfig config, Guard guard, Elections elections, PeerHealth peerHealth) {
     this.elections = elections;
-    this.soundings = soundings;
+    this.peerHealth = peerHealth;
     this.config = config;
     config.cluster().schedulers().forEach(each -> known.put(each.id(), each));
     this.guard = guard;
@@ -152,10 +152,10 @@ final class Peers implements AutoCloseable {
     try {
       while (link.equals(links.get(id))) {
         boolean calm = false;
-        long askedMs = Soundings.nowMs();
+        long askedMs = PeerHealth.nowMs();
         try {
           Report report = link.poll(Poll.newBuilder().setRefusedTerm(guard.refusedTerm()).build());
-          soundings.answered(id, report, askedMs, Soundings.nowMs());
+          peerHealth.answered(id, report, askedMs, PeerHealth.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);
           if (!report.getApiAddress().isEmpty()) {
@@ -176,7 +176,7 @@ final class Peers implements AutoCloseable {
           heardNanos = System.nanoTime();
         } catch (StatusException e) {
           if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
-            soundings.refused(id, Soundings.nowMs());
+            peerHealth.refused(id, PeerHealth.nowMs());
           }
           guard.unreachable(id);
           if (!lost && System.nanoTime() - heardNanos > LONG_OUTAGE.toNanos()) {

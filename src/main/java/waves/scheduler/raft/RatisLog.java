@@ -38,7 +38,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Path folder;
   private final LocalRaft raft = new LocalRaft();
   private final Submitter submitter;
-  private final Soundings soundings = new Soundings();
+  private final PeerHealth peerHealth = new PeerHealth();
   private final Tenure tenure;
   private final Elections elections;
   private final MarkFile mark;
@@ -70,13 +70,13 @@ public final class RatisLog implements ReplicatedLog {
     this.listener = listener;
     delivery = new Delivery(listener, raft);
     submitter = new Submitter(raft, delivery);
-    tenure = new Tenure(raft, soundings, submitter, delivery);
+    tenure = new Tenure(raft, peerHealth, submitter, delivery);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
     machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
     var intake = new Intake(raft, snapshots, machine::installing);
-    elections = new Elections(id, raft, guard, soundings, tenure, intake);
-    peers = new Peers(config, guard, elections, soundings);
+    elections = new Elections(id, raft, guard, peerHealth, tenure, intake);
+    peers = new Peers(config, guard, elections, peerHealth);
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -87,7 +87,7 @@ public final class RatisLog implements ReplicatedLog {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) -> builder.addService(peers.service()).intercept(new Gate(id, guard)));
-    Transport.provide(parameters, new Canvass(raft, guard, peers, elections), peers, intake);
+    Transport.provide(parameters, new VoteRequests(raft, guard, peers, elections), peers, intake);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))

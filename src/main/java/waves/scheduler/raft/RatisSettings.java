@@ -30,7 +30,7 @@ final class RatisSettings {
   /**
    * The {@link Succession} acts long before. A replaced replica learns so by this timer's votes.
    */
-  private static final long ELECTION_TIMEOUT_MIN_MS = Soundings.MOST_PATIENCE_MS + 1_000;
+  private static final long ELECTION_TIMEOUT_MIN_MS = PeerHealth.MOST_PATIENCE_MS + 1_000;
 
   private static final long ELECTION_TIMEOUT_MAX_MS = ELECTION_TIMEOUT_MIN_MS + 1_000;
 

@@ -32,7 +32,7 @@ final class Succession {
       Optional<String> awaited, boolean elected, long silentMs, boolean admitted, Report own) {}
 
   private final String self;
-  private final Soundings soundings;
+  private final PeerHealth peerHealth;
   private final Predicate<Set<String>> isMajorityWith;
   private long tickedMs;
   private long quietMs;
@@ -41,11 +41,11 @@ final class Succession {
   private volatile boolean doubts;
   private volatile boolean leaderless;
 
-  Succession(String self, Soundings soundings, Predicate<Set<String>> isMajorityWith) {
+  Succession(String self, PeerHealth peerHealth, Predicate<Set<String>> isMajorityWith) {
     this.self = self;
-    this.soundings = soundings;
+    this.peerHealth = peerHealth;
     this.isMajorityWith = isMajorityWith;
-    tickedMs = Soundings.nowMs();
+    tickedMs = PeerHealth.nowMs();
   }
 
   /** Whether it wants fresh news of the others. */
@@ -59,8 +59,8 @@ final class Succession {
 
   /** How long a candidate waits for a vote. It doubles with each election that elects nobody. */
   long votePatienceMs(long nowMs) {
-    long patienceMs = soundings.patienceMs(nowMs) << Math.max(0, attempts - 1);
-    return Math.min(patienceMs, Soundings.MOST_PATIENCE_MS);
+    long patienceMs = peerHealth.patienceMs(nowMs) << Math.max(0, attempts - 1);
+    return Math.min(patienceMs, PeerHealth.MOST_PATIENCE_MS);
   }
 
   /** The tick of a leader or a candidate. */
@@ -78,11 +78,11 @@ final class Succession {
     long stepMs = Math.clamp(nowMs - tickedMs, 0, 2 * Tenure.TICK_MS);
     tickedMs = nowMs;
     quietMs = Math.min(quietMs + stepMs, now.silentMs());
-    long patienceMs = soundings.patienceMs(nowMs);
+    long patienceMs = peerHealth.patienceMs(nowMs);
     doubts = now.awaited().isEmpty() || quietMs >= DOUBT_MS;
     attempts = now.elected() && !doubts ? 0 : attempts;
     long sinceMs = nowMs - (now.awaited().isEmpty() ? patienceMs : Math.min(patienceMs, quietMs));
-    Map<String, Report> reports = soundings.since(sinceMs);
+    Map<String, Report> reports = peerHealth.since(sinceMs);
     leaderless =
         doubts
             && now.awaited()
@@ -108,9 +108,9 @@ final class Succession {
   private long graceMs(String id, Map<String, Report> reports, long sinceMs, long patienceMs) {
     Report report = reports.get(id);
     if (report == null) {
-      return soundings.refusedSince(id, sinceMs) ? 0 : patienceMs;
+      return peerHealth.refusedSince(id, sinceMs) ? 0 : patienceMs;
     }
-    return report.getLeadsOrStands() ? Soundings.MOST_PATIENCE_MS : 0;
+    return report.getLeadsOrStands() ? PeerHealth.MOST_PATIENCE_MS : 0;
   }
 
   private static Set<String> backers(Follower now, Map<String, Report> reports) {

@@ -16,7 +16,7 @@ final class Tenure {
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
   private final LocalRaft raft;
-  private final Soundings soundings;
+  private final PeerHealth peerHealth;
   private final Submitter submitter;
   private final Delivery delivery;
   private long term;
@@ -29,10 +29,10 @@ final class Tenure {
   private DiskLag lag = new DiskLag();
   private volatile long distrustedUntilMs = Long.MIN_VALUE;
 
-  Tenure(LocalRaft raft, Soundings soundings, Submitter submitter, Delivery delivery) {
+  Tenure(LocalRaft raft, PeerHealth peerHealth, Submitter submitter, Delivery delivery) {
     this.submitter = submitter;
     this.delivery = delivery;
-    this.soundings = soundings;
+    this.peerHealth = peerHealth;
     this.raft = raft;
   }
 
@@ -48,7 +48,7 @@ final class Tenure {
     }
     if (term != raft.term()) {
       term = raft.term();
-      sinceMs = Soundings.nowMs();
+      sinceMs = PeerHealth.nowMs();
       ticksWithoutSync = 0;
       lag = new DiskLag();
       woundDown = new CompletableFuture<>();
@@ -84,11 +84,11 @@ final class Tenure {
 
   /** A slow disk soon catches up when there is no leader, and would look as good as the others. */
   boolean distrustsDisk() {
-    return Soundings.nowMs() < distrustedUntilMs;
+    return PeerHealth.nowMs() < distrustedUntilMs;
   }
 
   private void stepDownForDisk() throws IOException {
-    distrustedUntilMs = Soundings.nowMs() + DISTRUST_MS;
+    distrustedUntilMs = PeerHealth.nowMs() + DISTRUST_MS;
     raft.stepDown();
   }
 
@@ -119,12 +119,12 @@ final class Tenure {
    * up.
    */
   private boolean isCutOff() {
-    long nowMs = Soundings.nowMs();
-    long patienceMs = Math.max(SILENCE_MS, soundings.patienceMs(nowMs));
+    long nowMs = PeerHealth.nowMs();
+    long patienceMs = Math.max(SILENCE_MS, peerHealth.patienceMs(nowMs));
     long silenceMs =
         !raft.hasCommittedInTerm()
-                || raft.isMajorityWith(soundings.since(nowMs - patienceMs).keySet())
-            ? Soundings.MOST_PATIENCE_MS
+                || raft.isMajorityWith(peerHealth.since(nowMs - patienceMs).keySet())
+            ? PeerHealth.MOST_PATIENCE_MS
             : patienceMs;
     boolean supported =
         nowMs - sinceMs < silenceMs || raft.isMajorityWith(raft.followersHeardWithin(silenceMs));

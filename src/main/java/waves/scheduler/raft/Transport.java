@@ -25,15 +25,18 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
 /**
- * Ratis's gRPC transport. Votes leave through the {@link Canvass}, and all arrives through the
+ * Ratis's gRPC transport. Votes leave through the {@link VoteRequests}, and all arrives through the
  * {@link Intake}.
  */
 final class Transport implements RpcType {
 
   /** Ratis makes this class by name, so its collaborators travel in the parameters. */
-  static void provide(Parameters parameters, Canvass canvass, Peers peers, Intake intake) {
+  static void provide(
+      Parameters parameters, VoteRequests voteRequests, Peers peers, Intake intake) {
     parameters.put(
-        Factory.class.getName(), new Factory(parameters, canvass, peers, intake), Factory.class);
+        Factory.class.getName(),
+        new Factory(parameters, voteRequests, peers, intake),
+        Factory.class);
   }
 
   @Override
@@ -46,7 +49,8 @@ final class Transport implements RpcType {
     return parameters.getNonNull(Factory.class.getName(), Factory.class);
   }
 
-  private record Factory(Parameters parameters, Canvass canvass, Peers peers, Intake intake)
+  private record Factory(
+      Parameters parameters, VoteRequests voteRequests, Peers peers, Intake intake)
       implements ServerFactory {
     @Override
     public RpcType getRpcType() {
@@ -60,7 +64,7 @@ final class Transport implements RpcType {
       // After a long cut, TCP may sit out a retransmission timer as long as the cut was.
       peers.onReturn(id ->
           Thread.startVirtualThread(() -> grpc.getProxies().resetProxy(RaftPeerId.valueOf(id))));
-      return new Rpc(grpc, canvass, peers);
+      return new Rpc(grpc, voteRequests, peers);
     }
 
     @Override
@@ -70,10 +74,11 @@ final class Transport implements RpcType {
     }
   }
 
-  record Rpc(GrpcServicesImpl grpc, Canvass canvass, Peers peers) implements RaftServerRpc {
+  record Rpc(GrpcServicesImpl grpc, VoteRequests voteRequests, Peers peers)
+      implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-      return canvass.ask(request);
+      return voteRequests.ask(request);
     }
 
     @Override

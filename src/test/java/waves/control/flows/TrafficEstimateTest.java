@@ -17,7 +17,7 @@ import waves.control.proto.FlowSummary;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
 import waves.control.proto.SampledFlow;
-import waves.planner.dispatch.StillEstate;
+import waves.planner.dispatch.StillClusterView;
 import waves.site.Flow;
 import waves.site.Vm;
 
@@ -200,7 +200,8 @@ class TrafficEstimateTest {
 
   private TrafficEstimate estimate(Flow... data) {
     tables.forEach((host, table) -> leader.received(host, table.summarize(), 0));
-    return leader.latest(new StillEstate().inventory().withVms(vms).withTraffic(List.of(data)));
+    return leader.latest(
+        new StillClusterView().inventory().withVms(vms).withTraffic(List.of(data)));
   }
 
   private static Map<String, Double> rates(List<Flow> flows) {

@@ -14,8 +14,8 @@ import waves.planner.Directives.Sampling;
 import waves.planner.Writes;
 
 class DirtyRateEstimatorTest {
-  private final Sampler sampler = new Sampler(new StillEstate());
-  private final DirtyRateEstimator estimator = sampler.of(StillEstate.VM);
+  private final Sampler sampler = new Sampler(new StillClusterView());
+  private final DirtyRateEstimator estimator = sampler.of(StillClusterView.VM);
   private double nowS;
 
   private void sample(Writes truth, double atS) {
@@ -85,7 +85,7 @@ class DirtyRateEstimatorTest {
   @CsvSource({"1.01, 1000", "1.06, 1060", "0.5, 500"})
   void aGuessStandsUntilSamplesDifferByMoreThanTheirError(double truth, double megabytesPerS) {
     var guessed =
-        new DirtyRateEstimator(StillEstate.VM.withGuesses(1000 * MB, null), new EmptyPages());
+        new DirtyRateEstimator(StillClusterView.VM.withGuesses(1000 * MB, null), new EmptyPages());
     for (int i = 0; i < 10; i++) {
       double bytes = new Writes(truth * 1000 * MB, 16 * GIB).dirtyAfter(0.5);
       guessed.sampledShort(0.5, bytes, i);

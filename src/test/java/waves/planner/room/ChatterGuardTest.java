@@ -1,7 +1,7 @@
 package waves.planner.room;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static waves.planner.dispatch.StillEstate.LINK;
+import static waves.planner.dispatch.StillClusterView.LINK;
 import static waves.site.Units.MB;
 
 import java.util.Collections;
@@ -12,7 +12,7 @@ import waves.planner.Cut;
 import waves.planner.LinkReading;
 import waves.planner.SampledTraffic;
 import waves.planner.Unit;
-import waves.planner.dispatch.StillEstate;
+import waves.planner.dispatch.StillClusterView;
 import waves.site.Flow;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
@@ -25,13 +25,13 @@ class ChatterGuardTest {
   @CsvSource({"20, 40, true", "20, 60, false", "0, 600, true"})
   void movesStartOnlyWhileWhatTheSamplesMayHaveMissedWouldFit(
       double unseenMb, int underWay, boolean admitted) {
-    var estate = new StillEstate();
-    var rooms = new Rooms(estate);
+    var cluster = new StillClusterView();
+    var rooms = new Rooms(cluster);
     rooms.counted(new LinkReading(LINK, 5000 * MB, 4000 * MB, 0.0, 0.4, 0), 0);
-    List<Vm> vms = estate.inventory().vms();
+    List<Vm> vms = cluster.inventory().vms();
     var guard =
-        new ChatterGuard(estate, rooms, () -> Collections.nCopies(underWay, vms.getFirst()));
-    guard.adopt(List.of(), Cut.of(estate.inventory()));
+        new ChatterGuard(cluster, rooms, () -> Collections.nCopies(underWay, vms.getFirst()));
+    guard.adopt(List.of(), Cut.of(cluster.inventory()));
     guard.follow(new Sparse(List.of(), List.of(), unseenMb * MB));
     guard.review(underWay, 0);
 

@@ -2,7 +2,7 @@ package waves.planner.room;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static waves.planner.dispatch.StillEstate.LINK;
+import static waves.planner.dispatch.StillClusterView.LINK;
 import static waves.site.Units.MB;
 
 import java.util.Map;
@@ -12,13 +12,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.planner.Controls;
 import waves.planner.LinkReading;
-import waves.planner.dispatch.StillEstate;
+import waves.planner.dispatch.StillClusterView;
 
 class RoomsTest {
   private static final double CAPACITY = 5000 * MB;
 
-  private final StillEstate estate = new StillEstate();
-  private final Rooms rooms = new Rooms(estate);
+  private final StillClusterView cluster = new StillClusterView();
+  private final Rooms rooms = new Rooms(cluster);
 
   private void count(double others, double migration, double atS) {
     double total = (others + migration) * MB;
@@ -39,14 +39,14 @@ class RoomsTest {
 
   @Test
   void anOperatorsBudgetHolds() {
-    estate.controls = new Controls(false, 0, 0, Map.of(LINK, 500 * MB), Set.of(), Set.of());
+    cluster.controls = new Controls(false, 0, 0, Map.of(LINK, 500 * MB), Set.of(), Set.of());
     count(0, 0, 0);
     assertThat(room(0)).isEqualTo(500);
   }
 
   @Test
   void aBudgetAboveTheSitesShareHoldsTooAndShrinksWithTheLink() {
-    estate.controls = new Controls(false, 0, 0, Map.of(LINK, 4500 * MB), Set.of(), Set.of());
+    cluster.controls = new Controls(false, 0, 0, Map.of(LINK, 4500 * MB), Set.of(), Set.of());
     count(0, 0, 0);
     assertThat(room(0)).isEqualTo(4500);
     rooms.counted(new LinkReading(LINK, CAPACITY / 2, 0, 0.0, 0.4, 0), 1);
@@ -75,7 +75,7 @@ class RoomsTest {
   void countersThatMissMigrationsOwnBytesAreNotBelieved() {
     for (int tick = 0; tick < 50; tick++) {
       rooms.counted(new LinkReading(LINK, CAPACITY, 0, null, 0.2, 0), tick / 5.0);
-      estate.carriedBytes += room(tick / 5.0) * MB / 5;
+      cluster.carriedBytes += room(tick / 5.0) * MB / 5;
     }
     assertThat(room(10)).isCloseTo(1750, within(0.01));
     assertThat(rooms.warnings(0, 10)).singleElement().asString().contains("--counters");
@@ -86,7 +86,7 @@ class RoomsTest {
     double rate = 0;
     for (int tick = 0; tick < 150; tick++) {
       double atS = tick / 5.0;
-      estate.carriedBytes += rate / 5;
+      cluster.carriedBytes += rate / 5;
       double total = Math.min(CAPACITY, (tick % 5 < 2 ? 4000 * MB : 0) + rate);
       rooms.counted(new LinkReading(LINK, CAPACITY, total, null, 0.2, 0), atS);
       rate = rooms.roomBytesPerS(LINK, atS);
@@ -105,7 +105,7 @@ class RoomsTest {
     double total = 0;
     for (int tick = 1; tick < 600; tick++) {
       double atS = tick / 5.0;
-      estate.carriedBytes += rate / 5;
+      cluster.carriedBytes += rate / 5;
       bytes += Math.min(CAPACITY, (atS <= surgeS ? 1000 : 4500) * MB + rate) / 5;
       if (tick % (5 * periodS) == 0) {
         total = bytes / periodS;
@@ -152,7 +152,7 @@ class RoomsTest {
     for (int tick = 0; tick < 300; tick++) {
       double atS = tick / 5.0;
       double tenants = atS < 20 ? 500 * MB : 4000 * MB;
-      estate.carriedBytes += rate / 5;
+      cluster.carriedBytes += rate / 5;
       double total = Math.min(CAPACITY, tenants + rate);
       rooms.counted(new LinkReading(LINK, CAPACITY, total, null, 0.2, 0), atS);
       rate = rooms.roomBytesPerS(LINK, atS);

@@ -21,7 +21,7 @@ class RatisInternalsTest {
           server.impl.RaftServerImpl | 3681160436 | RatisInternals.standForElection, Intake.append and Machine
           server.impl.SnapshotInstallationHandler | 1590826522 | Intake.install
           server.impl.ServerState | 797476238 | Intake.install and Guard
-          server.impl.LeaderElection | 4094218331 | Canvass and Transport
+          server.impl.LeaderElection | 4094218331 | VoteRequests and Transport
           server.impl.LeaderStateImpl | 1218617003 | Tenure and DiskLag
           server.impl.StateMachineUpdater | 3296748569 | Machine
           server.raftlog.segmented.SegmentedRaftLogWorker | 2560168769 | Machine.flush

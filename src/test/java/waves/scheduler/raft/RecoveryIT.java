@@ -17,7 +17,7 @@ import waves.scheduler.raft.ReplicaHealth.State;
 
 class RecoveryIT {
   private static final Duration THREE_ELECTION_TIMEOUTS =
-      Duration.ofMillis(3 * Soundings.LEAST_PATIENCE_MS);
+      Duration.ofMillis(3 * PeerHealth.LEAST_PATIENCE_MS);
 
   @TempDir Path root;
 

@@ -1,8 +1,8 @@
 package waves.scheduler.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static waves.scheduler.raft.Soundings.LEAST_PATIENCE_MS;
-import static waves.scheduler.raft.Soundings.MOST_PATIENCE_MS;
+import static waves.scheduler.raft.PeerHealth.LEAST_PATIENCE_MS;
+import static waves.scheduler.raft.PeerHealth.MOST_PATIENCE_MS;
 import static waves.scheduler.raft.Tenure.TICK_MS;
 
 import java.util.Optional;
@@ -16,15 +16,15 @@ class SuccessionTest {
   private static final Report LEADING =
       Report.newBuilder().setLeadsOrStands(true).setTerm(1).build();
 
-  private final Soundings soundings = new Soundings();
-  private final Succession b = new Succession("b", soundings, others -> !others.isEmpty());
-  private long nowMs = Soundings.nowMs();
+  private final PeerHealth peerHealth = new PeerHealth();
+  private final Succession b = new Succession("b", peerHealth, others -> !others.isEmpty());
+  private long nowMs = PeerHealth.nowMs();
 
   @Test
   void aDeadLeaderIsReplacedAfterTwoHeartbeats() {
     long silence =
         standsAfter(() -> {
-          soundings.refused("a", nowMs);
+          peerHealth.refused("a", nowMs);
           hear("c", leaderless(7), 1);
         });
     assertThat(silence).isEqualTo(Succession.DOUBT_MS);
@@ -48,7 +48,7 @@ class SuccessionTest {
   @Test
   void patienceGrowsWithSlowAnswersButNotWithOne() {
     hear("c", LEADING, 1_500);
-    assertThat(soundings.patienceMs(nowMs)).isEqualTo(LEAST_PATIENCE_MS);
+    assertThat(peerHealth.patienceMs(nowMs)).isEqualTo(LEAST_PATIENCE_MS);
 
     assertThat(standsAfter(() -> hear("c", leaderless(7), 500))).isEqualTo(2_000);
   }
@@ -58,7 +58,7 @@ class SuccessionTest {
     for (long roundTripMs : new long[] {1, 1, 900, 1, 900, 1}) {
       hear("c", LEADING, roundTripMs);
     }
-    assertThat(soundings.patienceMs(nowMs)).isEqualTo(LEAST_PATIENCE_MS);
+    assertThat(peerHealth.patienceMs(nowMs)).isEqualTo(LEAST_PATIENCE_MS);
   }
 
   @Test
@@ -97,7 +97,7 @@ class SuccessionTest {
   }
 
   private void hear(String id, Report report, long roundTripMs) {
-    soundings.answered(id, report, nowMs - roundTripMs, nowMs);
+    peerHealth.answered(id, report, nowMs - roundTripMs, nowMs);
   }
 
   private static Succession.Follower follower(long silentMs) {

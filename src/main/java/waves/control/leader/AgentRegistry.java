@@ -22,7 +22,7 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.Welcome;
 
 /** The agents: it logs their incarnations, tells them who leads, and checks what they run. */
-final class Roll {
+final class AgentRegistry {
   /** As long as a silent agent keeps its connection, and so counts as answering. */
   static final double ROLL_CALL_S = 5;
 
@@ -42,14 +42,15 @@ final class Roll {
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
   private final double electedAtS;
 
-  /** The agents of earlier leaders, until each is heard or lost, or the roll call ends. */
+  /** The agents of earlier leaders, until each is heard or lost, or the registry call ends. */
   private final Set<String> unheard = new HashSet<>();
 
   private Set<String> changed = new HashSet<>();
   private Set<String> changedForRacks = new HashSet<>();
   private double announceAtS = Session.LONG_AGO;
 
-  Roll(Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant, double nowS) {
+  AgentRegistry(
+      Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant, double nowS) {
     electedAtS = nowS;
     ledger.agents().stream()
         .filter(agent -> !agent.getOff())

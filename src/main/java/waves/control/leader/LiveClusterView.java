@@ -15,9 +15,9 @@ import waves.control.ledger.Tracked;
 import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Controls;
 import waves.planner.CostModel;
-import waves.planner.Estate;
 import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
@@ -27,23 +27,23 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /** The ledger and the agents' connections, as the dispatcher sees them. */
-final class LiveEstate implements Estate {
+final class LiveClusterView implements ClusterView {
   private final Ledger ledger;
-  private final Roll roll;
+  private final AgentRegistry registry;
   private final Leases leases;
   private final SchedulerEffects effects;
   private final Supervisor planner;
   private final Runnable onBackgroundDone;
 
-  LiveEstate(
+  LiveClusterView(
       Ledger ledger,
-      Roll roll,
+      AgentRegistry registry,
       Leases leases,
       SchedulerEffects effects,
       Supervisor planner,
       Runnable onBackgroundDone) {
     this.ledger = ledger;
-    this.roll = roll;
+    this.registry = registry;
     this.leases = leases;
     this.effects = effects;
     this.planner = planner;
@@ -52,18 +52,18 @@ final class LiveEstate implements Estate {
 
   @Override
   public long revision() {
-    return ledger.revision() + roll.impediments.revision();
+    return ledger.revision() + registry.impediments.revision();
   }
 
   @Override
   public long workRevision() {
-    return ledger.workRevision() + roll.impediments.revision();
+    return ledger.workRevision() + registry.impediments.revision();
   }
 
   @Override
   public Supplier<Backlog> backlog() {
     Supplier<Backlog> work = ledger.backlog(epochMs());
-    Impediments known = roll.impediments.current();
+    Impediments known = registry.impediments.current();
     Map<String, Double> slow = slowHosts();
     double roundTripS = leases.roundTripS();
     return () -> work.get().with(known).slowedTo(slow).apart(roundTripS);
@@ -136,7 +136,7 @@ final class LiveEstate implements Estate {
 
   @Override
   public boolean reachable(String host) {
-    return roll.reachable(host);
+    return registry.reachable(host);
   }
 
   @Override
@@ -145,7 +145,7 @@ final class LiveEstate implements Estate {
     return tracked != null
         && reachable(tracked.host().name())
         && Admissions.mayStart(ledger, tracked)
-        && roll.impediments.holder(tracked) == null;
+        && registry.impediments.holder(tracked) == null;
   }
 
   @Override
@@ -155,7 +155,7 @@ final class LiveEstate implements Estate {
     return tracked != null
         && destination != null
         && reachable(host)
-        && roll.impediments.mayGoTo(vm, host)
+        && registry.impediments.mayGoTo(vm, host)
         && Admissions.fits(ledger, tracked, destination);
   }
 
@@ -179,7 +179,7 @@ final class LiveEstate implements Estate {
 
   @Override
   public @Nullable SampledTraffic sampledTraffic() {
-    return roll.flows.estimate(inventory());
+    return registry.flows.estimate(inventory());
   }
 
   @Override

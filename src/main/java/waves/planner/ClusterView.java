@@ -12,7 +12,7 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /** The leader's live view, as a {@link Dispatcher} sees it. No method is costly. */
-public interface Estate {
+public interface ClusterView {
   /**
    * Rises when the inventory, the goals or the controls change, other than by a move's own course.
    */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that then loses its disk is sure to learn of this term from the majority that it polls. Without
  * that, one of five replicas could vote twice in a term.
  */
-final class Canvass {
+final class VoteRequests {
   private static final long CHECK_MS = 10;
 
   private final LocalRaft raft;
@@ -27,7 +27,7 @@ final class Canvass {
   private final Elections elections;
   private @Nullable Tally tally;
 
-  Canvass(LocalRaft raft, Guard guard, Peers peers, Elections elections) {
+  VoteRequests(LocalRaft raft, Guard guard, Peers peers, Elections elections) {
     this.elections = elections;
     this.raft = raft;
     this.guard = guard;

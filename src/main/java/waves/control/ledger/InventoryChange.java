@@ -14,7 +14,7 @@ import waves.site.VmRules;
  * Takes an inventory over the one before. The ledger's word on a VM that has moved outranks the
  * operator's files, and a VM of which anything was asked is kept though the files leave it out.
  */
-final class Stocktaking {
+final class InventoryChange {
   /** The ledger grows to twice the VMs that are listed, and this many more, at most. */
   private static final int SPARE_VMS = 10_000;
 
@@ -24,7 +24,7 @@ final class Stocktaking {
   private final boolean sameHalls;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
-  Stocktaking(Ledger ledger, Intake intake) throws Refusal {
+  InventoryChange(Ledger ledger, Intake intake) throws Refusal {
     this.ledger = ledger;
     this.intake = intake;
     Inventory inventory = intake.fleet.inventory();

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
 import waves.planner.Controls;
-import waves.planner.Estate;
 import waves.planner.Goal;
 import waves.site.Evacuation;
 import waves.site.Host;
@@ -19,7 +19,7 @@ import waves.site.Units;
 import waves.site.Vm;
 
 /** One guest of 16 GiB that is going nowhere, and one link with a budget of 3,500 MB/s. */
-public final class StillEstate implements Estate {
+public final class StillClusterView implements ClusterView {
   public static final String LINK = "link";
   static final Vm VM =
       new Vm("vm", "a0", 16L << 30, 2, "", "", "", 0.3, 0.99, null, null, List.of());

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import waves.scheduler.raft.wire.Report;
 
 /** What the latest polls say of the other replicas, and of how slowly things are running. */
-final class Soundings {
+final class PeerHealth {
   static final long LEAST_PATIENCE_MS = 800;
   static final long MOST_PATIENCE_MS = 4_000;
   private static final int ROUND_TRIPS_KEPT = 10;
