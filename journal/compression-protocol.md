@@ -83,3 +83,15 @@ Larger batches in the lab (32bd443) and quicker handovers (0004e44) came between
 
 The long pause **broke `one-host`**. It came 4.5 s into the night. The final copy did not finish, the source gave up after about 220 ms, and its guest ran 100 ms later. That code was probably cold on a machine where 150 agents
 had just started; no profile was taken.
+
+## Against the release
+
+893 VMs of `kestrel-real` (`bench/cut-site --hosts 60`), `lab run --shrink 16 --scale 128`, on an idle 32-core EPYC, taking turns. Every promise held.
+
+| build | night, s | ratio | longest pause, ms | the machine's CPU seconds, with a simulation and two plans |
+| --- | --- | --- | --- | --- |
+| 2427b3e | 112.6, 112.4, 112.3 | 1.047, 1.045, 1.044 | 65, 65, 58 | 1,417, 1,419, 1,341 |
+| 8ec3019 | 58.8, 60.6, 56.1 | 0.547, 0.563, 0.521 | 181, 150, 180 | 1,694, 1,750, 1,539 |
+
+That is 1.9 times as fast, where the whole hall gains 2.2. The links carried 0.48 of the memory, so 9% to 14% of these nights went elsewhere. That was not traced:
+a night of a minute has little time to hide its start and its end, and the agents' compression shares the machine's cores. The release's lab also ignores the guests' tails.

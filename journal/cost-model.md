@@ -85,6 +85,26 @@ Sent raw, `kestrel-real` took 1.028 and `write-heavy-real` 1.089, with nothing b
   hosts did that alone, so it was dropped. It was also blamed for one hall's chatter, which stayed.
 - A sum for each resource was an array, which made each group's timetable cost as much as the hall was large: a fifth of a plan of 90,000 VMs.
 
+## The late nights, traced
+
+Most of the forecast's worst errors were nights that ended later than they had to. In 84033 and 86072 a destination of 2.5 Gbps needed
+nearly the whole night, and stood idle for much of its first quarter: behind a rack that other moves kept full, and while a member of a group of
+100 rested on it. Each change was run on seeds 84001 to 84100 and 86001 to 86100. Figures are the change in the mean night.
+
+| change | 84001 | 86001 | single halls | |
+| --- | ---: | ---: | --- | --- |
+| a move for an idle critical host is admitted though its racks are full | -0.13% | +0.03% | 84033 -11.9%, 86030 +2.7% | kept |
+| and a group gives way while its member on that host rests | 0.00% | -0.16% | 86072 -13.8% | kept |
+| or a group is critical only by the share of its members that are | +0.38% | +0.24% | 86072 -20.9%, but 21 halls 1.7% to 9.6% longer | left out |
+| or a narrow host counts as critical at 1.6 times its work, not 1.3 | -0.03% | +0.19% | 84027 -4.0%, 86085 +21.5% | left out |
+
+With the first two (8ec3019) the error is 1.6% and 1.5% at the 95th percentile on those sets, and 7.8% and 8.7% at worst. On new seeds, 87001 to 87100, it
+is 2.1% and 50%. Plan and night block the same VMs in all 300 halls.
+
+A worst error of 5% is close to what the night itself allows. With five simulation seeds, 84015 took 272 to 292 s, 84050 386 to 407,
+and 84085 816 to 856: spreads of 7%, 5% and 5%. Beyond that, each set of a hundred has one to three halls that the dispatcher serves badly,
+each in its own way. Only running the dispatcher as the forecast would foresee those, and it takes 25% of a simulation: 9 s for 9,000 VMs, where a plan has 2.
+
 ## Two halls far from their forecasts
 
 Both are from `bench/planner exact 87001-87100`.
