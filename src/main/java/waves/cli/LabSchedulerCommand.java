@@ -2,6 +2,8 @@ package waves.cli;
 
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import waves.control.Tuning;
 import waves.net.ProcessClock;
 
 @Command(
@@ -12,9 +14,12 @@ import waves.net.ProcessClock;
 final class LabSchedulerCommand extends SchedulerCommand {
   @Mixin LabServerOptions lab;
 
+  @Option(names = "--shared-cores", description = "Every host runs on this scheduler's few cores.")
+  boolean sharedCores;
+
   @Override
-  int scale() {
-    return lab.scale();
+  Tuning tuning() {
+    return Tuning.forScale(lab.scale()).onSharedCores(sharedCores);
   }
 
   @Override

@@ -149,9 +149,8 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
     return Exit.FAILED;
   }
 
-  /** How many bytes one real byte stands for. */
-  int scale() {
-    return 1;
+  Tuning tuning() {
+    return Tuning.forScale(1);
   }
 
   ProcessClock clock() {
@@ -172,7 +171,7 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
               .snapshottingEvery(snapshotEntries),
           address(listenAgents, own.agent()),
           address(listenApi, own.api()),
-          Tuning.forScale(scale()).sparing(sparePct / 100),
+          tuning().sparing(sparePct / 100),
           WaveDispatcher::new,
           clock,
           sources(clock));

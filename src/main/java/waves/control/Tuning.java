@@ -1,12 +1,13 @@
 package waves.control;
 
 /**
- * The figures of a lease that depend on how a cluster is run.
+ * What depends on how a cluster is run.
  *
  * @param leastAllowanceBytes the allowance of an open lane, however slow
  * @param spareShare of each budget, what is neither leased nor allowed
+ * @param sharedCores whether every host runs on the same few cores as the schedulers
  */
-public record Tuning(long leastAllowanceBytes, double spareShare) {
+public record Tuning(long leastAllowanceBytes, double spareShare, boolean sharedCores) {
   /** The real bytes that a lane needs for its handshake, or for a small frame. */
   public static final long LEAST_REAL_ALLOWANCE_BYTES = 4096;
 
@@ -31,10 +32,14 @@ public record Tuning(long leastAllowanceBytes, double spareShare) {
 
   /** For a cluster in which one real byte stands for {@code scale} modelled ones. */
   public static Tuning forScale(double scale) {
-    return new Tuning(Math.round(LEAST_REAL_ALLOWANCE_BYTES * scale), 0);
+    return new Tuning(Math.round(LEAST_REAL_ALLOWANCE_BYTES * scale), 0, false);
   }
 
   public Tuning sparing(double share) {
-    return new Tuning(leastAllowanceBytes, share);
+    return new Tuning(leastAllowanceBytes, share, sharedCores);
+  }
+
+  public Tuning onSharedCores(boolean shared) {
+    return new Tuning(leastAllowanceBytes, spareShare, shared);
   }
 }

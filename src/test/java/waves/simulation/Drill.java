@@ -57,7 +57,11 @@ final class Drill {
   }
 
   Drill(World world, Parts parts, double roundTripS) {
-    simulation = new Simulation(world, new Setup(1, 3, 1, 1, parts).apart(roundTripS), schedule);
+    this(world, new Setup(1, 3, 1, 1, parts).apart(roundTripS));
+  }
+
+  Drill(World world, Setup setup) {
+    simulation = new Simulation(world, setup, schedule);
   }
 
   /** Guests of 4 GiB that write 20 MB/s. */

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.site.Limits;
@@ -82,6 +84,21 @@ class StopGateNightTest {
 
     drill.until(() -> drill.runs("vm0").size() == 2).pass(0.15);
     assertThat(rateOf(drill, "neighbour")).isGreaterThan(0.9 * Units.GBPS);
+    assertThat(drill.finish().aborts()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0.005", "true, 0.06", "false, 0.06"})
+  void aLoneGuestHasTheHallToItselfOnlyOnSharedCores(boolean sharedCores, double commitS) {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? largeGuest("vm1", "a1") : vm);
+    var drill =
+        new Drill(world, new Setup(1, 3, 1, 1, Policies.waves(Order.GRAPH), 0, sharedCores));
+    drill.simulation.log.commitS = commitS;
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(0.002);
+    assertThat(rateOf(drill, "vm1") == 0).isEqualTo(sharedCores);
+
+    drill.until(() -> drill.runs("vm0").size() == 2).pass(0.15);
+    assertThat(rateOf(drill, "vm1")).isGreaterThan(9 * Units.GBPS);
     assertThat(drill.finish().aborts()).isZero();
   }
 

@@ -56,7 +56,7 @@ final class Flights {
       Set<Session> toGrant,
       SchedulerEffects effects) {
     gate = new StopGate(undecided, speed);
-    rightOfWay = new RightOfWay(undecided, toGrant);
+    rightOfWay = new RightOfWay(undecided, toGrant, gate, leases.tuning().sharedCores());
     this.term = term;
     this.ledger = ledger;
     this.outbox = outbox;

@@ -79,6 +79,10 @@ final class Leases {
     return slowHosts;
   }
 
+  Tuning tuning() {
+    return tuning;
+  }
+
   /** Between the halls, over the longest link that has been measured for a while. */
   double roundTripS() {
     double longestS = 0;

@@ -226,8 +226,7 @@ final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
-    if (gate.giveUpLargeS(limitS, nowS) < PauseBudget.giveUpS(limitS)
-        && rightOfWay.clearAhead(unit, nowS)) {
+    if (rightOfWay.clearAhead(unit, limitS, nowS)) {
       return nowS + TURN_POLL_S;
     }
     double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();

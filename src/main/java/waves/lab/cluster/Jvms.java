@@ -13,6 +13,7 @@ import waves.site.Site;
  */
 public final class Jvms {
   private static final int CORES_TO_SPARE_FROM = 8;
+  private static final int CORES_BESIDE_STREAMS_FROM = 4;
   private static final int STREAMS_OF_A_BUSY_AGENT = 8;
   private static final int SMALL_HALL_VMS = 500;
 
@@ -94,6 +95,11 @@ public final class Jvms {
 
   public static boolean fewCores() {
     return Runtime.getRuntime().availableProcessors() < CORES_TO_SPARE_FROM;
+  }
+
+  /** Whether a few streams can leave no core for a switchover. */
+  static boolean fewestCores() {
+    return Runtime.getRuntime().availableProcessors() < CORES_BESIDE_STREAMS_FROM;
   }
 
   /** For every process of a lab. */

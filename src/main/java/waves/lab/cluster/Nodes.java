@@ -104,6 +104,9 @@ public final class Nodes {
           Jvms.fewCores() || plan.layout().agentsHere().size() < plan.layout().agents().size();
       option(command, "--spare-pct", waitsLonger ? 2 * SPARE_PCT : SPARE_PCT);
     }
+    if (Jvms.fewestCores() && plan.layout().agentsHere().size() == plan.layout().agents().size()) {
+      command.add("--shared-cores");
+    }
     shared(command, id);
     List<Integer> ports =
         List.of(scheduler.raft().port(), scheduler.agent().port(), scheduler.api().port());
