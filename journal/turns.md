@@ -113,3 +113,32 @@ at a load of 52. At dd61c39 nine held, and one paused for 309 ms at a load of 77
 At f029ca9 it held in only 16 of 33 runs on 2-core virtual machines, and in 8 of 10 on pinned cores at loads of 80 to 127. The lab had just put hosts' commands at nice 1 and their streams
 at 7. That is not the cause: in turn on the same machines, 9 of 21 held with it and 8 of 21 without. Some of those runs took half as long again as usual. No earlier build ran beside them,
 so slow machines cannot be told from a regression.
+
+### With compression, the hall rests
+
+It was a regression. On eight 2-core virtual machines that ran both builds, 28cf139 held on all and 0864410 on six. Each thread's processor time showed why. With compression
+all fourteen moves run at once, where seven had. Their frames, batches and pages took about 1.1 cores, and both cores stayed full from the killed scheduler's restart to the last
+switchover. The old build had been at 1.3 to 1.6 cores for its later switchovers. In the two long pauses that were taken apart, the final copy was sent within 35 ms, and the wait
+was for the decision, while the restarted scheduler was still starting. A log that is always slow is taken as usual, so the gate let them through.
+
+The rows ran one after another on twelve such machines, which differ in speed by a factor of three, and from minute to minute. The first two took turns, and so did the fourth and
+fifth. The three slowest machines finished no run of 28cf139.
+
+| | runs | held | median pause, ms | longest, ms | aborts | median night, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 28cf139, which does not compress | 10 | 10 | 73 | 222 | 0 | 44 |
+| 0864410 | 11 | 6 | 120 | 667 | 20 | 47 |
+| that, with all processes in one session | 24 | 17 | 104 | 499 | 37 | 51 |
+| all other moves rest in a pause if commits take over 30 ms, and ahead of it for 2 s in 10 if over 50 ms | 14 | 12 | 63 | 616 | 13 | 49 |
+| they rest in every pause, and ahead of it for 2 s in 2.5 if commits take over 50 ms | 14 | 14 | 48 | 226 | 0 | 52 |
+| the same as kept (366cc3a, before its last rebase) | 26 | 26 | 50 | 183 | 0 | 47 |
+
+- The third row was a wrong guess. The lab starts each process in a session of its own, and these kernels share the processor by session, so the nice values above rank only the
+  threads of one process. Making them count between processes was no cure.
+- The fifth row changes two things at once, and they were not measured apart.
+- The rule is a large group's right of way ([large-switchovers](large-switchovers.md#on-four-cores)), for any unit and the whole hall. Only a lab with all its hosts on fewer than four
+  cores uses it. On separate machines other hosts' streams do not delay a commit, and resting them would only idle the links.
+- Its price is that switchovers go one at a time, and that each may idle the links for 2 s. That was not measured for a hall of hundreds on two cores,
+  where it would be higher.
+
+At 366cc3a it also held ten times in ten on two pinned cores of the 32-core machine, at loads of 40 to 62, with 167 ms at most.
