@@ -99,7 +99,7 @@ nearly the whole night, and stood idle for much of its first quarter: behind a r
 | or a narrow host counts as critical at 1.6 times its work, not 1.3 | -0.03% | +0.19% | 84027 -4.0%, 86085 +21.5% | left out |
 
 With the first two (8ec3019) the error is 1.6% and 1.5% at the 95th percentile on those sets, and 7.8% and 8.7% at worst. On new seeds, 87001 to 87100, it
-is 2.1% and 50%. Plan and night block the same VMs in all 300 halls.
+is 2.1% and 50%; with the cure for that hall below (afa95e9), 2.0% and 16%. Plan and night block the same VMs in all 300 halls.
 
 A worst error of 5% is close to what the night itself allows. With five simulation seeds, 84015 took 272 to 292 s, 84050 386 to 407,
 and 84085 816 to 856: spreads of 7%, 5% and 5%. Beyond that, each set of a hundred has one to three halls that the dispatcher serves badly,

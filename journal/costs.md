@@ -74,3 +74,8 @@ At c7a7e65, one of 80,808 is off. With compression on, at 0488e72, three of 81,4
 | 4 | The guest died later and was booted again. Its pause had been logged rightly, and was lost, probably when files left the dead VM out. | a VM that leaves the inventory keeps no figures |
 | 1 | The source was cut off from its pause until it lost power. | no scheduler ever knew the figure |
 | 1 | Seed 8909, 458 ms for 236. One cut held up the confirmation, which lengthens the hosts' reading. A second held up the report of the resume, which lengthens the leader's. | A third reading, from the destination's last report before the stop (31db5c7), mended this seed. It also gave 0 for the pauses of three others, for a reason that was not found, and was taken out. |
+
+## A source's agent that dies
+
+The outside check found 2.3 throttle seconds in a report for a true 10.4: the first attempt's source was killed, and its new agent knows nothing of that attempt.
+The leader does, so the record of the new incarnation now carries the costs that it had heard, and charges them with the abort. If the leader has changed too, they are still lost.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
+import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.Timing;
 import waves.control.proto.Cancel;
@@ -95,6 +96,18 @@ class CostRecordTest {
     }
     leap(drill, "a0", leapS);
     check(drill);
+  }
+
+  @Test
+  void thoughTheSourcesAgentDiesInAThrottle() {
+    Drill drill = throttled().fault(Action.KILL, "a0", 1);
+    Summary seen = drill.finish();
+    VmState logged = drill.ledger().fleet().get("vm0").state();
+    assertThat(seen.aborts()).isEqualTo(1);
+    // What the guest lost after its agent's last report is not known.
+    assertThat(logged.getThrottleS()).isCloseTo(seen.throttleS(), within(Timing.REPORT_S + 0.05));
+    double sentBytes = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
+    assertThat(logged.getSentBytes()).isBetween(sentBytes - 1.25e9 * Timing.REPORT_S, sentBytes);
   }
 
   @Test

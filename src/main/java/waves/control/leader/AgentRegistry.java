@@ -3,9 +3,11 @@ package waves.control.leader;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
@@ -13,6 +15,7 @@ import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.AgentState;
+import waves.control.proto.Cost;
 import waves.control.proto.Entry;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
@@ -138,7 +141,8 @@ final class AgentRegistry {
     }
   }
 
-  void join(String host, Join join) {
+  /** {@code costs} gives those of the attempts that the host is sending. */
+  void join(String host, Join join, Supplier<List<Cost>> costs) {
     Session session = session(host);
     AgentState agent = ledger.agent(host);
     boolean logged =
@@ -148,7 +152,8 @@ final class AgentRegistry {
     } else if (!session.joining) {
       session.joining = true;
       outbox.submit(
-          Entry.newBuilder().setJoined(Joined.newBuilder().setHost(host).setJoin(join)),
+          Entry.newBuilder()
+              .setJoined(Joined.newBuilder().setHost(host).setJoin(join).addAllCosts(costs.get())),
           (_, _) -> {
             session.joining = false;
             welcome(session);

@@ -82,6 +82,13 @@ final class Flights {
     return undecided;
   }
 
+  List<Cost> costsSentBy(String host) {
+    return undecided().stream()
+        .filter(flight -> flight.sender.host.equals(host))
+        .map(Flight::cost)
+        .toList();
+  }
+
   @Nullable Flight find(long attempt) {
     return all.get(attempt);
   }

@@ -235,7 +235,7 @@ public final class Leader {
 
   public void received(String host, ToScheduler message, double nowS) {
     switch (message.getBodyCase()) {
-      case JOIN -> registry.join(host, message.getJoin());
+      case JOIN -> registry.join(host, message.getJoin(), () -> flights.costsSentBy(host));
       case REPORT -> reported(registry.session(host), message.getReport(), nowS);
       case LISTING -> registry.listed(host, message.getListing());
       case SAMPLED -> sampled(host, message.getSampled(), nowS);

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord.Kind;
@@ -38,7 +39,10 @@ final class HostRecords {
               .setAssumesMtu(joined.getJoin().getAssumesMtu())
               .setHasResumeProgram(joined.getJoin().getHasResumeProgram())
               .putAllAddresses(joined.getJoin().getAddressesMap());
-      succeed(host, next, "the agent of " + host + " restarted");
+      String reason = "the agent of " + host + " restarted";
+      moves.abort(
+          Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
+      succeed(host, next, reason);
       if (!next.getHasResumeProgram() && ledger.hasInventory()) {
         ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
       }
