@@ -3,6 +3,61 @@
 [checks/README.md](../checks/README.md) has the method, and [runs/lab.md](runs/lab.md#the-outside-check) an older set of runs.
 A seed does not fix the timing, so the proof of a cure is a unit test, and not a second run.
 
+## Every scenario at 748b755, with compression
+
+Each row is the only judged run at that commit. The first thirteen ran side by side, each on an idle virtual machine with four AMD EPYC cores.
+No run put a guest on two hosts, lost one in a move, lost a command, passed a site's budget, overstayed a pause with no fault to excuse it,
+wrongly called a rack safe, broke a rule or a window, or compressed where that was forbidden. No item was unknown, and each noticed its spoilt records.
+
+| scenario | seed | a sleeper woke late by, at most | pass | fail |
+| --- | ---: | ---: | ---: | --- |
+| `storm` | 301 | 26 ms | 39 | |
+| `five` | 302 | 411 ms | 39 | |
+| `snapshots` | 303 | 115 ms | 42 | |
+| `crashes` | 304 | 64 ms | 39 | |
+| `steering` | 305 | 24 ms | 44 | |
+| `staged` | 306 | 17 ms | 38 | |
+| `churn` | 307 | 22 ms | 38 | |
+| `racks` | 308 | 16 ms | 36 | |
+| `return` | 309 | 25 ms | 39 | |
+| `defects` | 310 | 1,004 ms | 38 | |
+| `distant` | 311 | 100 ms | 37 | |
+| `ruled` | 312 | 42 ms | 40 | `lowered-budget`, `report-costs` |
+| `published` | 313 | 32 ms | 41 | |
+| `machines` | 314 | 18 ms | 36 | |
+
+Neither failure was a starved machine's, and neither item was changed.
+
+- **`lowered-budget` found a gap in the promise.** The halls were cut apart at 43.46 s, and a budget of 0 was acknowledged at 43.55 s. The cut healed at 46.66 s,
+  and a destination's reply that it had held landed: 48 real bytes, or 12,288 at the lab's scale, 3.12 s after the acknowledgement. The manual at that commit
+  excepted only an agent that is frozen and cut off at once, and none was frozen. No lease can recall what is already on a path.
+- **`report-costs` asks more than the manual.** The report gave `writer` 2.27 s of throttle, of 10.37. Its source's agent was killed during the first attempt, and
+  2.27 s is just the second attempt's. The manual says that such an attempt's throttle is lost. The item forgives only the spell in which the agent died.
+
+At c83d4da, which rests the hall for each switchover in a lab on few cores, `storm` 301 was run again on three cores. All 39 items passed.
+
+### On separate machines
+
+Each scheduler had a machine of two cores, and each hall one of four, about 2 ms apart. The halls' clocks were kept within 0.3 ms. In 150 s the agents were killed 14 times
+and frozen 22 times. Each scheduler's machine lost power once, which dropped its unsynced writes; the high-water mark was deleted, but the machine did not boot. One scheduler
+was frozen. The network was partitioned six times: three times round one scheduler (once one way), once round the majority, and twice round a hall. At the end all three
+schedulers lost power together. There were 76 switchovers.
+
+A first try sent no command and was not judged, by the fault of its set-up. Its credentials folder held certificates for other addresses, and a power loss emptied the
+site's files, which had not been synced.
+
+### What the new items showed on the way
+
+| run | what was wrong | cure |
+| --- | --- | --- |
+| `published` 1 | a survey within 3 s of a failover exited with 1, saying that a sound hypervisor did not answer | cf1b465; no item asks for it |
+| `published` 1 | the check's own: its survey of 40 s was too short to measure the guests, and its repeat found the first one's file | it now has 90 s |
+| `churn` 307 | the check's own: `event-racks` took a `FOUND` in a safe rack for a breach, though `RACK_UNSAFE` came next, from the same record | that one order is allowed |
+| `staged` 306 | the check's own: once its memory compressed, the group could commit at once, and two items had no case | that group's memory does not compress |
+
+`report-costs` bounds what an aborted attempt may lose by what the links carried. With compression that is fewer bytes than the memory, so the bound is now divided by
+the share that the guest's memory leaves. The bound of one stream's rate stands.
+
 ## Every scenario at dd61c39
 
 Each row is the only run of `checks/promises --scenario NAME --seed N` at that commit. Four ran side by side on a 32-core AMD EPYC
