@@ -31,10 +31,14 @@ Neither failure was a starved machine's, and neither item was changed.
 - **`lowered-budget` found a gap in the promise.** The halls were cut apart at 43.46 s, and a budget of 0 was acknowledged at 43.55 s. The cut healed at 46.66 s,
   and a destination's reply that it had held landed: 48 real bytes, or 12,288 at the lab's scale, 3.12 s after the acknowledgement. The manual at that commit
   excepted only an agent that is frozen and cut off at once, and none was frozen. No lease can recall what is already on a path.
-- **`report-costs` asks more than the manual.** The report gave `writer` 2.27 s of throttle, of 10.37. Its source's agent was killed during the first attempt, and
-  2.27 s is just the second attempt's. The manual says that such an attempt's throttle is lost. The item forgives only the spell in which the agent died.
+- **`report-costs` asked more than the manual did.** The report gave `writer` 2.27 s of throttle, of 10.37. Its source's agent was killed during the first attempt, and
+  2.27 s is just the second attempt's. The manual said that such an attempt's throttle is lost. The item forgives only the spell in which the agent died.
 
 At c83d4da, which rests the hall for each switchover in a lab on few cores, `storm` 301 was run again on three cores. All 39 items passed.
+
+Since 33d2dbd such an attempt is charged. With it, and the same items, `ruled` 312, `storm` 301 and `crashes` 304 were run once each on three or four cores, and passed all 42, 39 and 39.
+In that `ruled`, `writer`'s agent was again killed under a throttle, and the attempt was charged 5.4 s of 5.6. The held reply is not cured, and `lowered-budget` passed by timing alone.
+The manual now states that exception, and the item still allows no such byte.
 
 ### On separate machines
 
