@@ -98,6 +98,35 @@ machine, which is far too few. Both runs were stopped at the failover.
 | `off` | 1.22 | 4.5 | 4.7 | 58, 330 | 50, 214 |
 | `blind` | 1.50 | 8.3 | 6.2 | 44, 390 | 2,211, 3,667 |
 
-So the aim of half a core is met. Those of 500 MiB and 50 ms are **not shown**: what is kept is small, but the heap had no cap and
-the process grew by 1.5 GiB more, and `status` was slow with samples or without. The backlog among cordons is unexplained. It needs
-a run with a machine for each scheduler.
+### On an idle machine
+
+`FLOWS=blind PHASE_S=15 bench/ten-times --steady 90000` and the same with `FLOWS=off` then ran in turn at 03ac510, on an idle 32-core
+AMD EPYC. The third pair had `WAVES_JAVA_OPTS=-Xmx2g`. I allowed each run 225 s, which was too little: the agents took
+107 s to connect, and every run was stopped during its cordons. So **`status` among cordons, resident memory and live objects were
+not measured**. The heap's figures are from `-Xlog:gc`, at the end. I took the longest of the three logs to be the leader's.
+
+| | `off` | `blind` | `off`, 2 GiB | `blind`, 2 GiB |
+| --- | ---: | ---: | ---: | ---: |
+| leader's CPU, cores | 1.57, 1.67 | 1.77, 1.73 | 1.70 | 1.75 |
+| decision loop busy, % | 8.8, 9.7 | 10.1, 9.4 | 9.9 | 8.3 |
+| `status` median, ms | 17, 17 | 17, 17 | 19 | 17 |
+| `status` p99, ms | 34, 27 | 45, 36 | 34 | 30 |
+| p99 in the first 15 s of reads | 47, 36 | 54, 71 | 45 | 40 |
+| `evacuate` acknowledged, s | 4.6, 4.2 | 12.2, 5.0 | 4.4 | 9.8 |
+| heap in use after a young collection, MiB | 2,417, 2,450 | 3,324, 3,345 | 1,178 | 824 |
+| heap committed, MiB | 14,496, 7,584 | 11,280, 13,328 | 1,515 | 2,048 |
+
+- **Half a core is met.** Samples add 0.05 to 0.20.
+- **50 ms is met in steady reads.** It is missed in the first 15 s of reads, unless the heap has a cap.
+- **500 MiB is missed** with the default heap, which holds about 900 MiB more. Garbage bounds it, and not what is kept. An estimate
+  outlives a young collection, so it moves to the old generation. The collector had grown the heap to three times its use or more,
+  and its use never fell. Under the cap the blind leader's heap was collected down to 824 MiB, with no cost in CPU or in `status`,
+  though 533 MiB more were committed. An estimate in reused arrays, or a collection after each, might close the gap. Neither was built.
+
+The backlog among cordons has a likely cause, which no run has confirmed. By the code, neither a cordon nor a read walks the sampled
+graph on the decision loop. A read takes two running sums, and estimates, reviews and plans are worked out on the planning threads.
+But a cordon brings a new plan once the last is 90 s old. Each reader asks every 100 ms and is timed from when its read was due, so
+reads of about 140 ms on crowded cores add up to a median of 2.2 s. That machine showed the same backlog with no samples, in its
+first reads: 1.8 s.
+
+I did not trace why `evacuate` was acknowledged later in the blind runs.
