@@ -94,7 +94,7 @@ final class Guests {
                 () -> {
                   hypervisor.cancel(vm);
                   if (resume) {
-                    hypervisor.resume(vm);
+                    hypervisor.resume(vm, attempt.getId());
                   }
                 });
           } catch (IOException e) {
@@ -108,11 +108,13 @@ final class Guests {
   void resume(Attempt attempt) {
     String vm = attempt.getVm();
     carryOut(
-        attempt, "resumed", () -> machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm)));
+        attempt,
+        "resumed",
+        () -> machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId())));
   }
 
   void destroy(Attempt attempt) {
-    carryOut(attempt, "dropped", () -> hypervisor.destroy(attempt.getVm()));
+    carryOut(attempt, "dropped", () -> hypervisor.destroy(attempt.getVm(), attempt.getId()));
   }
 
   private void carryOut(Attempt attempt, String done, Command command) {

@@ -20,6 +20,9 @@ import waves.agent.compression.ZstdCodec;
  * them and must hold up nothing. An {@link IOException} means that the call was refused or its
  * outcome is unknown; the agent then asks for {@link #guests} again.
  *
+ * <p>An order may be days old, and a name is no proof of a copy. So what takes an attempt's number
+ * acts only on a copy that the attempt {@linkplain #owns owns}, and checks that itself.
+ *
  * <p>A migration stream is a blocking channel, and closing it wakes a thread that waits on it. A
  * driver should buffer little: what it holds at the stop lengthens the pause.
  */
@@ -80,7 +83,7 @@ public interface Hypervisor extends Closeable {
    * Starts pre-copy. It is held: rounds go on, as fast as the stream is read, until {@link
    * #stopAndFinish}. If the stream is closed early the sending ends, as by {@link #cancel}.
    *
-   * @param attempt a label for the hypervisor's own records
+   * @param attempt which {@linkplain #owns owns} the copy from now on
    * @return the stream, which ends after the final copy
    */
   ReadableByteChannel startSending(String vm, long attempt) throws IOException;
@@ -112,7 +115,7 @@ public interface Hypervisor extends Closeable {
    * Makes an empty copy of a VM, which stays stopped until {@link #resume}. Refused if the host
    * already has a copy.
    *
-   * @param attempt a label for the hypervisor's own records
+   * @param attempt which {@linkplain #owns owns} the copy from now on
    * @param memoryBytes without its {@linkplain Guest#pluggedBytes plugged} memory
    * @return takes the stream, which marks its own end
    */
@@ -124,12 +127,46 @@ public interface Hypervisor extends Closeable {
    */
   void awaitFullState(String vm) throws IOException;
 
-  /** Runs a stopped or fully received guest. Does nothing to one that already runs. */
-  void resume(String vm) throws IOException;
+  /**
+   * Whether the VM's copy here is the very one that the attempt sent from or received into, even if
+   * an earlier agent began that. A guest that has been booted since is not, whatever its name or
+   * UUID, and nor is one that anything else has since begun to migrate.
+   */
+  default boolean owns(String vm, long attempt) throws IOException {
+    return true;
+  }
 
   /**
-   * Whether it can prove that the copy which it received in that attempt has never been told to
-   * run, by any agent. A hypervisor that drops such copies by itself must keep this proof.
+   * Undoes the attempt's stop: runs the copy that it stopped here, or fully received. It does
+   * nothing to a copy that the attempt never stopped, or that has run since, even if somebody has
+   * paused that. It never runs a guest whose disks do not work, however often it is called.
+   *
+   * @throws ResumeRefusedException if this call has certainly not run it, and never will
+   * @throws ForeignCopyException if there is a copy, and the attempt does not own it
+   * @throws IOException if there is none, or the outcome is unknown
+   */
+  default void resume(String vm, long attempt) throws IOException {
+    resume(vm);
+  }
+
+  /** Gives way to {@link #resume(String, long)}. */
+  default void resume(String vm) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Stops the attempt's copy, which runs though the log has the VM elsewhere. It keeps its state.
+   *
+   * @throws ForeignCopyException if there is a copy, and the attempt does not own it
+   */
+  default void pause(String vm, long attempt) throws IOException {
+    throw new IOException("this hypervisor cannot pause " + vm);
+  }
+
+  /**
+   * Whether it can prove that the copy which it received in that attempt has never run, and that no
+   * order to run it is under way, from any agent. A hypervisor that drops such copies by itself
+   * must keep this proof.
    */
   default boolean neverResumed(String vm, long attempt) throws IOException {
     return false;
@@ -140,8 +177,35 @@ public interface Hypervisor extends Closeable {
     return Optional.empty();
   }
 
-  /** Discards this host's copy of a VM, if it has one. */
-  void destroy(String vm) throws IOException;
+  /**
+   * Discards the attempt's copy. With no copy of the VM here, it succeeds.
+   *
+   * @throws ForeignCopyException if the copy runs, or the attempt does not own it
+   */
+  default void destroy(String vm, long attempt) throws IOException {
+    destroy(vm);
+  }
+
+  /** Gives way to {@link #destroy(String, long)}. */
+  default void destroy(String vm) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Brings all else that the attempt changed here into line with its outcome, and forgets it. This
+   * follows the resume or the destroy, comes even if the guest is absent or foreign, and is
+   * repeated until it succeeds. It may come again after that, or for an attempt that never began
+   * here.
+   */
+  default void settle(String vm, long attempt, Ending ending) throws IOException {}
+
+  /**
+   * By VM, the attempts that it has received and not been told to {@link #settle}. The log is done
+   * with a destination just before it can be told {@link Ending#ARRIVED}, so a new agent asks.
+   */
+  default Map<String, Long> unsettledArrivals() throws IOException {
+    return Map.of();
+  }
 
   /** Detaches. Guests stay as they are. */
   @Override
