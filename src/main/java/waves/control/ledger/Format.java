@@ -7,10 +7,11 @@ package waves.control.ledger;
  */
 public enum Format {
   V1(1),
-  V2(2);
+  V2(2),
+  V3(3);
 
   /** What this release writes. */
-  public static final Format CURRENT = V2;
+  public static final Format CURRENT = V3;
 
   private final int version;
 

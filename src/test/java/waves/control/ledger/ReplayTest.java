@@ -69,14 +69,17 @@ class ReplayTest {
     LongStream.range(0, Long.getLong("replay.seeds", 100)).forEach(ReplayTest::replayTwice);
   }
 
-  /** Half of the logs begin in format 1, and go on in the current one as after an upgrade. */
+  /**
+   * Half of the logs begin in an older format, and go on in the current one as after an upgrade.
+   */
   private static void replayTwice(long seed) {
     var ledger = new Ledger();
     var restored = new Ledger();
     var entries = new RandomEntries(seed, ledger, Ledger.FORMAT_VERSION);
     int upgradeAt = seed % 2 == 0 ? 0 : ENTRIES / 2;
+    Format older = seed % 4 == 1 ? Format.V1 : Format.V2;
     for (int i = 0; i < ENTRIES; i++) {
-      int version = i < upgradeAt ? Format.V1.version() : Ledger.FORMAT_VERSION;
+      int version = i < upgradeAt ? older.version() : Ledger.FORMAT_VERSION;
       Entry entry = entries.next().toBuilder().setVersion(version).build();
       Intake intake = Intake.of(entry.getCommand());
       if (intake != null && ledger.hasInventory()) {
