@@ -28,6 +28,7 @@ import waves.simulation.Setup;
 import waves.simulation.Simulation;
 import waves.site.BadInput;
 import waves.site.Evacuation;
+import waves.site.OwnFile;
 import waves.site.Site;
 import waves.site.Times;
 import waves.site.Vm;
@@ -42,7 +43,8 @@ import waves.world.WorldReader;
 final class SimulateCommand implements Callable<Integer> {
   private static final Pattern FIXED = Pattern.compile("fixed:([1-9][0-9]{0,5})");
   private static final double MOST_TROUBLE_S = 24 * 3600;
-  private static final String SCHEDULE = "schedule.csv";
+  private static final OwnFile SCHEDULE = new OwnFile("schedule.csv", "at_s,vm,event,host,link,");
+  private static final OwnFile SUMMARY = new OwnFile("summary.json", "{\n  \"moved\" : ");
 
   @Mixin Output output;
   @Mixin RoundTrip roundTrip;
@@ -177,18 +179,26 @@ final class SimulateCommand implements Callable<Integer> {
   private void requireOwnFolder() throws IOException {
     Path copy = outDir.resolve(Audit.SITE_FOLDER);
     boolean taken = Files.exists(copy) || Files.exists(outDir.resolve(EvidenceFiles.FOLDER));
-    if (taken && (!Files.exists(outDir.resolve(SCHEDULE)) || Files.isSameFile(copy, siteDir))) {
-      throw new BadInput(outDir + " holds this site or a lab run; give another --out folder");
+    boolean simulated =
+        Files.exists(SCHEDULE.in(outDir))
+            && Files.exists(EvidenceFiles.of(outDir, Simulation.WITNESS));
+    if (taken && !simulated) {
+      throw new BadInput(
+          outDir + " holds a site or evidence that no simulation wrote; give another --out folder");
     }
-    Files.createDirectories(outDir);
-    Files.deleteIfExists(outDir.resolve("summary.json"));
+    if (Files.exists(copy) && Files.isSameFile(copy, siteDir)) {
+      throw new BadInput(outDir + " holds this site; give another --out folder");
+    }
+    Path summary = SUMMARY.in(outDir);
     ReportFiles.delete(outDir);
+    Files.deleteIfExists(summary);
+    Files.createDirectories(outDir);
   }
 
   private List<Event> simulate(World world, Setup setup, Evacuate options, SimulationRecord record)
       throws IOException {
     int vms = world.site().moving().size();
-    try (Writer schedule = Files.newBufferedWriter(outDir.resolve(SCHEDULE));
+    try (Writer schedule = Files.newBufferedWriter(SCHEDULE.in(outDir));
         var progress = new Progress()) {
       var simulation = new Simulation(world, setup, schedule);
       if (faultGapS != null) {

@@ -50,8 +50,8 @@ final class SimulationRecord implements AutoCloseable {
 
   private SequenceWriter lines() throws IOException {
     if (lines == null) {
-      WorldWriter.write(world, outDir.resolve(Audit.SITE_FOLDER));
       lines = EvidenceFiles.replace(outDir, Simulation.WITNESS);
+      WorldWriter.write(world, outDir.resolve(Audit.SITE_FOLDER));
     }
     return lines;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import waves.planner.Assessment;
+import waves.site.OwnFile;
 import waves.site.SwitchWindow;
 import waves.site.Table;
 import waves.site.Vm;
@@ -22,6 +23,7 @@ import waves.site.Vm;
 /** A plan as tenants are told of it: for each app, when its VMs will switch over, in clock time. */
 public final class AppWindows {
   public static final String FILE = "apps.csv";
+  private static final OwnFile OWN = new OwnFile(FILE, "app,vms,not_planned,window_from,");
 
   private static final Table COLUMNS =
       new Table(
@@ -68,7 +70,7 @@ public final class AppWindows {
         .site()
         .moving()
         .forEach(vm -> apps.put(vm.app().isEmpty() ? vm.name() : vm.app(), vm));
-    COLUMNS.write(folder.resolve(FILE), apps.keySet(), app -> windows.row(app, apps.get(app)));
+    COLUMNS.write(OWN.in(folder), apps.keySet(), app -> windows.row(app, apps.get(app)));
   }
 
   private List<?> row(String app, List<Vm> vms) {

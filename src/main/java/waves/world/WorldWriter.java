@@ -4,16 +4,20 @@ import static waves.site.Units.GBPS;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import waves.site.SiteWriter;
 import waves.site.Table;
+import waves.site.Vm;
 import waves.world.Steps.Change;
 
 /** Writes a site folder with its {@code lab/}, as {@link WorldReader} reads it. */
@@ -38,13 +42,15 @@ public final class WorldWriter {
         lab.resolve("links.csv"),
         world.links(),
         load -> List.of(load.bytesPerS() / GBPS, load.tenantBytesPerS() / GBPS));
-    if (world.memories().isEmpty()) {
+    Set<String> listed = world.site().vms().stream().map(Vm::name).collect(Collectors.toSet());
+    var memories = new TreeMap<>(Maps.filterKeys(world.memories(), listed::contains));
+    if (memories.isEmpty()) {
       Files.deleteIfExists(lab.resolve("memory.csv"));
     } else {
       write(
           WorldReader.MEMORY,
           lab.resolve("memory.csv"),
-          new TreeMap<>(world.memories()),
+          memories,
           memory -> List.of(memory.packed(), memory.coreBytesPerS() / MB));
     }
     if (world.traffic().equals(world.site().traffic())) {

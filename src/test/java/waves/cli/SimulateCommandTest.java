@@ -9,10 +9,18 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.site.Json;
+import waves.world.GuestMemory;
+import waves.world.Steps;
+import waves.world.World;
+import waves.world.WorldReader;
+import waves.world.WorldWriter;
 
 class SimulateCommandTest {
   private static final String DEMO = "examples/demo";
@@ -73,6 +81,35 @@ class SimulateCommandTest {
     Files.delete(out.resolve("schedule.csv"));
     assertThat(simulate(DEMO)).isEqualTo(Exit.BAD_INPUT);
     assertThat(out.resolve("summary.json")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "simulate, schedule.csv site/vms.csv",
+    "simulate, schedule.csv",
+    "simulate, summary.json",
+    "simulate, report.csv",
+    "simulate, report.html",
+    "plan, report.csv",
+    "plan, report.html",
+    "plan, apps.csv"
+  })
+  void aUsersFileOfTheSameNameIsKept(String command, String names) throws IOException {
+    List<Path> files = Stream.of(names.split(" ")).map(out::resolve).toList();
+    for (Path file : files) {
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, "mine");
+    }
+    assertThat(waves(command, DEMO, "--out", out.toString())).isEqualTo(Exit.BAD_INPUT);
+    assertThat(files).allSatisfy(file -> assertThat(file).hasContent("mine"));
+  }
+
+  @Test
+  void aLabIsWrittenOnlyForTheVmsOfItsSite(@TempDir Path site) throws IOException {
+    World world = WorldReader.read(Path.of(DEMO));
+    WorldWriter.write(
+        world.withMemories(Map.of("found", Steps.constant(new GuestMemory(0.5, 1e8)))), site);
+    assertThat(WorldReader.read(site).memories()).isEmpty();
   }
 
   @Test

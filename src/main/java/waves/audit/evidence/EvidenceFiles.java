@@ -47,8 +47,13 @@ public final class EvidenceFiles {
 
   /** Begins a record, in place of any that was begun so under the same name. */
   public static SequenceWriter replace(Path runDir, String witness) throws IOException {
-    Path file = Files.createDirectories(runDir.resolve(FOLDER)).resolve(witness + SUFFIX);
-    return WRITER.withRootValueSeparator("\n").writeValues(file.toFile());
+    Files.createDirectories(runDir.resolve(FOLDER));
+    return WRITER.withRootValueSeparator("\n").writeValues(of(runDir, witness).toFile());
+  }
+
+  /** The record that {@link #replace} begins. */
+  public static Path of(Path runDir, String witness) {
+    return runDir.resolve(FOLDER).resolve(witness + SUFFIX);
   }
 
   private static List<Event> readFile(Path file) throws IOException {
