@@ -127,7 +127,7 @@ final class ImportCommand {
       Consumer<String> notes = output.spec.commandLine().getErr()::println;
       Site site = SiteReader.read(folder, notes);
       Path out = folder.resolve("traffic.csv");
-      if (!site.traffic().isEmpty() && !replace) {
+      if (!replace && SiteReader.hasTraffic(out)) {
         throw new BadInput(out + ": already has traffic; give --replace to lose it");
       }
       var records = new FlowRecords(site.vms(), over == null ? null : Times.seconds(over));

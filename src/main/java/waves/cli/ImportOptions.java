@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -77,6 +78,7 @@ final class ImportOptions {
 
   int write(Export export) throws IOException {
     NewFolder.require(out);
+    Consumer<String> notes = spec.commandLine().getErr()::println;
     var layout =
         new Layout(
             from,
@@ -85,8 +87,8 @@ final class ImportOptions {
             hostGbps * GBPS,
             rackGbps * GBPS,
             Times.seconds(within),
-            racks == null ? Map.of() : Layout.readRacks(racks));
-    Site site = SiteImport.of(export, layout, spec.commandLine().getErr()::println);
+            racks == null ? Map.of() : Layout.readRacks(racks, notes));
+    Site site = SiteImport.of(export, layout, notes);
     SiteWriter.write(site, out);
     var made = new Made(out.toString(), site.moving().size(), site.hosts().size());
     output.print(

@@ -1,5 +1,6 @@
 package waves.site;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** JSON as every file and API has it: the component {@code timeS} is the key {@code time_s}. */
 public final class Json {
@@ -28,15 +28,19 @@ public final class Json {
 
   /** Replaces the file in one step, so that a reader never sees half of it. */
   public static void write(Path file, Object value) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    Files.writeString(partial, pretty(value) + "\n");
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.write(file, partial -> Files.writeString(partial, pretty(value) + "\n"));
   }
 
-  /** Reads a file, and reports what is wrong with its content as {@link BadInput}. */
+  /** Reads a file of one value, and reports what is wrong with its content as {@link BadInput}. */
   public static <T> T read(Path file, Class<T> type) throws IOException {
-    try {
-      return MAPPER.readValue(Files.readAllBytes(file), type);
+    try (JsonParser parser = MAPPER.createParser(Files.readAllBytes(file))) {
+      T value = MAPPER.readValue(parser, type);
+      if (parser.nextToken() != null) {
+        throw new BadInput(
+            "%s:%d: a second JSON value begins here; join the two, or keep one"
+                .formatted(file, parser.currentTokenLocation().getLineNr()));
+      }
+      return value;
     } catch (JsonProcessingException e) {
       throw new BadInput(file + ": " + e.getOriginalMessage(), e);
     }

@@ -8,7 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import org.apache.commons.text.similarity.LevenshteinDistance;
+import java.util.function.Consumer;
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 
 /** Collects what is wrong with some input, so that its author hears of it all at once. */
 public final class Problems {
@@ -59,8 +60,13 @@ public final class Problems {
   /** Reports a name that refers to nothing, with the known name that it most resembles. */
   public void unknown(Place place, String what, String name, Collection<String> known) {
     Optional<String> meant = count < MOST_LISTED ? resembling(name, known) : Optional.empty();
-    String hint = meant.map(other -> "; did you mean " + quote(other) + "?").orElse("");
-    add(place, "unknown " + what + " " + quote(name) + hint);
+    meant.ifPresentOrElse(
+        other -> misspelt(place, what, name, other),
+        () -> add(place, "unknown " + what + " " + quote(name)));
+  }
+
+  void misspelt(Place place, String what, String name, String meant) {
+    add(place, "unknown %s %s; did you mean %s?".formatted(what, quote(name), quote(meant)));
   }
 
   /** Notes a file's columns that nothing reads, which is no problem. */
@@ -69,9 +75,11 @@ public final class Problems {
     ignoredColumns.add(String.join(", ", named) + " in " + place.file());
   }
 
-  /** A phrase for each file that has any. */
-  List<String> ignoredColumns() {
-    return ignoredColumns;
+  /** Names the columns that nothing read, if there were any. */
+  public void noteIgnoredColumns(Consumer<String> notes) {
+    if (!ignoredColumns.isEmpty()) {
+      notes.accept("Columns ignored: " + String.join("; ", ignoredColumns) + ".");
+    }
   }
 
   public boolean isEmpty() {
@@ -102,11 +110,11 @@ public final class Problems {
     return "\"" + shown.replaceAll("\\p{Cc}", "?") + "\"";
   }
 
-  /** The known name that is nearest, if it is within about one slip in six letters. */
+  /** The known name that is nearest, if it is within about one slip or swap in six letters. */
   static Optional<String> resembling(String name, Collection<String> known) {
     String lower = name.toLowerCase(Locale.ROOT);
     int nearest = (name.length() + 1) / 6 + 1;
-    var distance = new LevenshteinDistance(nearest - 1);
+    var distance = new DamerauLevenshteinDistance(nearest - 1);
     String best = null;
     for (String other : known) {
       int slips = distance.apply(lower, other.toLowerCase(Locale.ROOT));

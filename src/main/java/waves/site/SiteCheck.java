@@ -231,7 +231,7 @@ public final class SiteCheck {
 
   /** Two spellings of one name would silently be two things. */
   private void spelledOnce(Place place, String column, String name, String among) {
-    String first = spellings.computeIfAbsent(among, _ -> new Spellings()).first(name);
+    String first = spellings.computeIfAbsent(among, _ -> Spellings.toRefuse()).first(name);
     if (!first.equals(name)) {
       problems.add(
           place,

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
@@ -86,7 +87,7 @@ public final class SiteReader {
         rows(
             HOSTS, folder.resolve("hosts.csv"), problems, places.hosts, row -> host(row, defaults));
     hosts.ifPresent(check::hosts);
-    var apps = new Spellings();
+    var apps = Spellings.toMerge();
     var vms =
         rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> vm(row, defaults, apps));
     vms = vms.map(SiteReader::spreadAlike);
@@ -95,10 +96,9 @@ public final class SiteReader {
     check.traffic(traffic, false);
 
     problems.throwIfAny();
-    if (!problems.ignoredColumns().isEmpty()) {
-      warnings.accept("Columns ignored: " + String.join("; ", problems.ignoredColumns()) + ".");
-    }
+    problems.noteIgnoredColumns(warnings);
     Settings read = settings.orElseThrow();
+    noteIdleLinks(read, hosts.orElseThrow(), warnings);
     return new Site(
         read.links(),
         read.limits(),
@@ -106,6 +106,20 @@ public final class SiteReader {
         hosts.orElseThrow(),
         vms.orElseThrow(),
         betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
+  }
+
+  /** A mistyped hall would take a link out of the night without a word. */
+  private static void noteIdleLinks(
+      Settings settings, List<Host> hosts, Consumer<String> warnings) {
+    Set<String> halls = hosts.stream().map(Host::hall).collect(Collectors.toSet());
+    for (Link link : settings.links()) {
+      Stream.of(link.hallA(), link.hallB())
+          .filter(hall -> !halls.contains(hall))
+          .forEach(hall ->
+              warnings.accept(
+                  "warning: link %s carries nothing, since hosts.csv has no host in %s."
+                      .formatted(Problems.quote(link.name()), Problems.quote(hall))));
+    }
   }
 
   /** One member that is spread by rack makes its whole group so. */
@@ -153,6 +167,11 @@ public final class SiteReader {
     check.vms(site.vms(), false);
     check.traffic(traffic, true);
     return betweenVms(traffic);
+  }
+
+  /** Whether a file in the format of {@code traffic.csv} has any row, whichever VMs it names. */
+  public static boolean hasTraffic(Path file) throws IOException {
+    return !flows(file, new Problems(), new Places()).isEmpty();
   }
 
   private static List<Flow> flows(Path file, Problems problems, Places places) throws IOException {
@@ -241,7 +260,8 @@ public final class SiteReader {
     }
     boolean date = cell.contains(":") || cell.indexOf('-') > 0;
     boolean duration = Character.isLetter(cell.charAt(cell.length() - 1));
-    if (date) {
+    // 0200 is more likely two o'clock than 200 seconds, so it is refused as a date.
+    if (date || cell.matches("0\\d{3}")) {
       return row.parsed(
               column, text -> Optional.of(Moment.at(Times.epochMs(text))), Optional.<Moment>empty())
           .orElse(null);

@@ -5,22 +5,38 @@ import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The labels of one column, where some differ only in letter case, spacing, Unicode form or a final
  * full stop.
  */
 final class Spellings {
+  private final UnaryOperator<String> key;
   private final Map<String, String> firstByKey = new HashMap<>();
   private final Map<String, String> firstByLabel = new HashMap<>();
+
+  private Spellings(UnaryOperator<String> key) {
+    this.key = key;
+  }
+
+  /** For labels that are merged unasked, so that a space between words still parts two. */
+  static Spellings toMerge() {
+    return new Spellings(Spellings::levelled);
+  }
+
+  /** For names that are refused if alike. Rack 7 is like Rack7, but 1 12 is not like 11 2. */
+  static Spellings toRefuse() {
+    return new Spellings(label -> levelled(label).replaceAll("(?<!\\d) | (?!\\d)", ""));
+  }
 
   /** How this label was spelled when it first came. */
   String first(String label) {
     return firstByLabel.computeIfAbsent(
-        label, _ -> firstByKey.computeIfAbsent(key(label), _ -> label));
+        label, _ -> firstByKey.computeIfAbsent(key.apply(label), _ -> label));
   }
 
-  private static String key(String label) {
+  private static String levelled(String label) {
     String plain = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     return CharMatcher.whitespace().trimAndCollapseFrom(plain, ' ').replaceFirst("[.]+$", "");
   }

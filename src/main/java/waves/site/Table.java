@@ -1,5 +1,6 @@
 package waves.site;
 
+import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -28,6 +29,8 @@ public record Table(List<String> required, List<String> optional) {
   public static final int MOST_TITLE_ROWS = 20;
   private static final String TOO_WIDE =
       "has more cells than the header; quote any cell that holds the separator";
+  private static final String STRAY_QUOTE =
+      "a quote here turns the next rows into one cell; remove it, or close it on its own line";
   private static final String SEPARATORS = ",;\t|";
 
   /** The row that names the most required columns, under one separator. */
@@ -53,7 +56,8 @@ public record Table(List<String> required, List<String> optional) {
       }
       return readRows(file, header, columns(header.cells(), place, problems), problems, each);
     } catch (CsvParseException e) {
-      problems.add(new Place(file.toString(), 0), "is not CSV: " + e.getMessage());
+      problems.add(
+          new Place(file.toString(), 0), "is not CSV: " + Throwables.getRootCause(e).getMessage());
       return false;
     }
   }
@@ -67,13 +71,18 @@ public record Table(List<String> required, List<String> optional) {
    * Returns what turns cells into rows, for a table that is not held as CSV and was written by a
    * program.
    *
-   * @throws BadInput if a required column is not among the headings
+   * @throws BadInput if a required column is not among the headings, or one of its own is twice
    */
   public BiFunction<Place, List<String>, Row> under(
       List<String> headings, String where, Problems problems) {
     Map<String, Integer> columns = new HashMap<>();
     for (int i = 0; i < headings.size(); i++) {
-      columns.putIfAbsent(key(headings.get(i)), i);
+      String key = key(headings.get(i));
+      if (columns.putIfAbsent(key, i) != null && names().contains(key)) {
+        throw new BadInput(
+            "%s: the column %s appears twice; rename or delete the one that is not meant"
+                .formatted(where, key));
+      }
     }
     List<String> missing = required.stream().filter(name -> !columns.containsKey(name)).toList();
     if (!missing.isEmpty()) {
@@ -83,8 +92,16 @@ public record Table(List<String> required, List<String> optional) {
     return (place, cells) -> new Row(place, cells, columns, numbers, problems);
   }
 
-  /** Writes the required columns, then the optional ones. A cell is text or a number. */
+  /**
+   * Writes the required columns, then the optional ones. A cell is text or a number. The file is
+   * replaced in one step.
+   */
   public <T> void write(Path file, Iterable<T> items, Function<T, List<?>> cells)
+      throws IOException {
+    WholeFile.write(file, partial -> writeRows(partial, items, cells));
+  }
+
+  private <T> void writeRows(Path file, Iterable<T> items, Function<T, List<?>> cells)
       throws IOException {
     try (var csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file)) {
       csv.writeRecord(names());
@@ -173,29 +190,40 @@ public record Table(List<String> required, List<String> optional) {
     }
     // Other columns are ignored, but a mistyped affinity_group must not lose its promise silently.
     for (String key : unknown) {
-      if (Problems.resembling(key, absent).isPresent()) {
-        problems.unknown(place, "column", key, absent);
-      }
+      Problems.resembling(key, absent)
+          .or(() -> absent.stream().filter(name -> isCutShort(key, name)).findFirst())
+          .ifPresent(name -> problems.misspelt(place, "column", key, name));
     }
     return columns;
   }
 
-  private static boolean readRows(
+  /** A name without its plural, its unit or the word "group". */
+  private static boolean isCutShort(String key, String name) {
+    return (key.length() > 3 && name.equals(key + "s"))
+        || name.equals(key + "_group")
+        || (key.contains("_") && name.startsWith(key + "_"));
+  }
+
+  private boolean readRows(
       Path file, Header header, Map<String, Integer> columns, Problems problems, Consumer<Row> each)
       throws IOException {
     var numbers = new Numbers(problems, header.separator() != ';');
     String name = file.toString();
     int width = header.cells().size();
+    var quotes = new StrayQuotes(header.separator(), required.stream().map(columns::get).toList());
     int seen = 0;
     Place firstPadded = null;
     boolean anyUnpadded = false;
     try (CsvReader<CsvRecord> csv = open(file, header.separator())) {
       for (CsvRecord record : csv) {
         List<String> cells = record.getFields();
+        var place = new Place(name, record.getStartingLineNumber());
+        if (seen >= header.rowsAbove() && quotes.hideRows(cells)) {
+          problems.add(place, STRAY_QUOTE);
+        }
         if (seen++ <= header.rowsAbove() || blankFrom(0, cells) || cells.equals(header.cells())) {
           continue;
         }
-        var place = new Place(name, record.getStartingLineNumber());
         if (seen > MOST_ROWS) {
           problems.add(place, "is past the limit of " + MOST_ROWS + " rows");
           return false;
@@ -232,6 +260,7 @@ public record Table(List<String> required, List<String> optional) {
         .fieldSeparator(separator)
         .detectBomHeader(true)
         .trimWhitespacesAroundQuotes(true)
+        .allowUnclosedQuote(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .ofCsvRecord(file);

@@ -2,6 +2,7 @@ package waves.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 import static waves.site.Units.MBPS;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -40,6 +42,8 @@ class ImportCommandTest {
       "import openstack --servers @servers --flavors @flavors --hypervisors @hypervisors --out"
           + " @site --link-gbps 40 --from ";
   private static final String FLOW_HEADER = "firstSeen,duration,srcAddr,dstAddr,bytes\n";
+
+  private static final String TWO_HOSTS = "Host|# Cores|# Memory\nesx-1|32|262144\nesx-2|32|262144";
 
   @TempDir Path folder;
   private final StringWriter said = new StringWriter();
@@ -446,6 +450,186 @@ class ImportCommandTest {
     assertThat(waves("import flows @flows.csv --site @site --over 200s")).isEqualTo(2);
     assertThat(waves("import flows @flows.csv --site @site --over 200s --replace")).isZero();
     assertThat(site().traffic()).containsExactly(new Flow("web-vm-1", "db", 5 * MBPS));
+  }
+
+  @Test
+  void aCustomAttributeIsNotTakenForTheColumnThatItIsNamedLike() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Annotation|CLUSTER|host|Datacenter|Cluster|Host
+        sql1|poweredOn|2|8192|Anti Affinity|sql||primary|x|A|Old|esx-1
+        sql2|poweredOn|2|8192|Anti Affinity|sql||standby||A|Old|esx-1
+        """,
+        """
+        Host|Datacenter|Cluster|# Cores|# Memory|cluster
+        esx-1|A|Old|32|262144|New
+        esx-2|B|New|32|262144|Old
+        """);
+    assertThat(waves(RVTOOLS + "Old")).isZero();
+    assertThat(site().moving()).extracting(Vm::spreadGroup).containsExactly("Old/sql", "Old/sql");
+  }
+
+  @Test
+  void twinColumnsThatTheirPlaceDoesNotTellApartAreRefused() throws IOException {
+    writeWorkbook(
+        "VM|Powerstate|CPUs|Memory|host|Host\nweb|poweredOn|2|4096|esx-2|esx-1", TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isEqualTo(2);
+    assertThat(said.toString()).contains("vInfo: the column host appears twice");
+  }
+
+  @Test
+  void namesakeClustersKeepTheirOwnRules() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Datacenter|Cluster|Host
+        a|poweredOn|2|8192|Anti Affinity|dns|A|Prod|esx-1
+        b|poweredOn|2|8192|Anti Affinity|dns|B|Prod|esx-2
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::spreadGroup)
+        .containsExactly("A/Prod/dns", "B/Prod/dns");
+  }
+
+  @Test
+  void oneKindOfRuleMayStandForSeveralNames() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
+        a|poweredOn|2|8192|Affinity|x, y|P|esx-1
+        b|poweredOn|2|8192|Affinity|y|P|esx-1
+        c|poweredOn|2|8192|Affinity|web, east|P|esx-1
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::affinityGroup)
+        .containsExactly("P/x", "P/x", "P/web, east");
+  }
+
+  @Test
+  void aVmsHostIsFoundInAnyLetterCaseAndIdleRowsOfRacksAreNamed() throws IOException {
+    writeWorkbook("VM|Powerstate|CPUs|Memory|Host\nweb|poweredOn|2|4096|ESX-1", TWO_HOSTS);
+    write("racks", "host,rack,row\nesx-1,r1,a\nesx2,r2,a\n");
+    assertThat(waves(RVTOOLS + "esx-1 --racks @racks")).isZero();
+    assertThat(site().hosts()).extracting(Host::name).containsExactly("esx-1", "esx-2");
+    assertThat(said.toString()).contains("no host of the export: \"esx2\"", "ignored: \"row\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c1.localdomain", "C1.dc.example", "C1"})
+  void aServersHostIsItsHypervisorUnderAnotherDomainOrLetterCase(String host) throws IOException {
+    writeOpenStack("'Flavor': 'm1.large'", ", 'vCPUs': 64, 'Memory MB': 262144");
+    edit("hypervisors", "c1", "c1.dc.example");
+    edit("servers", "c1", host);
+    assertThat(waves(OPENSTACK)).isZero();
+    assertThat(site().hosts())
+        .extracting(Host::name, Host::hall)
+        .containsExactly(tuple("c1.dc.example", "source"), tuple("c2", "destination"));
+  }
+
+  @Test
+  void aHypervisorWithServersOfItsOwnIsNotTakenForItsNamesake() throws IOException {
+    writeCloud("'Flavor': 'plain'", "");
+    edit("hypervisors", "c3", "c3.new");
+    edit("servers", "c3", "c3.new");
+    edit("servers", "c1", "c3.old");
+    assertThat(waves(CLOUD + "c3.old")).isZero();
+    assertThat(site().moving()).extracting(Vm::host).containsExactly("c3.old");
+    assertThat(said.toString()).contains("the list of hosts lacks: \"c3.old\"");
+  }
+
+  @Test
+  void aSecondListInAFileIsRefused() throws IOException {
+    writeCloud("'Flavor': 'plain'", "");
+    write("servers", (Files.readString(folder.resolve("servers")) + "\n").repeat(2));
+    assertThat(waves(CLOUD + "c1")).isEqualTo(2);
+    assertThat(said.toString()).contains("servers:3: a second JSON value");
+  }
+
+  @Test
+  void aKeyWithNoScopeTiesAServerToItsAggregateAndOtherPropertiesAreNamed() throws IOException {
+    writeCloud(
+        "'Flavor': 'odd'", ", 'RAM': 1024, 'Properties': {'ssd': 'true', 'trait:X': 'forbidden'}");
+    write(
+        "aggregates",
+        "[{'Name': 'fast', 'Availability Zone': null, 'Hosts': ['c1', 'c2'],"
+            + " 'Properties': {'ssd': 'true', 'filter_tenant_id': 'p1'}}]");
+    assertThat(waves(CLOUD + "c1 --aggregates @aggregates")).isZero();
+    assertThat(site().moving().getFirst().rules().needs()).containsExactly("ssd=true");
+    assertThat(said.toString()).contains("\"trait:X=forbidden\"", "\"filter_tenant_id\"");
+  }
+
+  @Test
+  void longRecordsCoverTheTimeInsideThem() throws IOException {
+    String records =
+        IntStream.range(0, 80)
+            .mapToObj(i -> record(i / 10 * 1800 + i % 10, 1800, 10))
+            .collect(Collectors.joining());
+    assertThat(importedMbps(FLOW_HEADER + records)).isCloseTo(100, within(1.0));
+  }
+
+  @Test
+  void aFlowThatBeganBeforeTheCaptureDoesNotLengthenIt() throws IOException {
+    assertThat(importedMbps(FLOW_HEADER + records(0, 300, 1) + record(-1600, 1800, 0)))
+        .isCloseTo(100, within(1.0));
+  }
+
+  @Test
+  void aQuieterCaptureCountsWithItsTime() throws IOException {
+    assertThat(importedMbps(FLOW_HEADER + records(0, 3600, 1) + records(43_200, 3600, 5)))
+        .isCloseTo(100, within(1.0));
+  }
+
+  @Test
+  void recordsAfterASummaryAreRead() throws IOException {
+    String run =
+        "ts,td,sa,da,ibyt\n" + records(0, 60, 1) + "Summary\nflows,bytes,packets\n60,75,9\n";
+    assertThat(importedMbps(run + run)).isCloseTo(200, within(1.0));
+  }
+
+  @Test
+  void sampledBytesAreMultipliedByTheirRate() throws IOException {
+    String records = records(0, 60, 1).replace("\n", ",1024,6\n");
+    assertThat(importedMbps(FLOW_HEADER.replace("\n", ",SamplingRate,Proto\n") + records))
+        .isCloseTo(102_400, within(1.0));
+    assertThat(said.toString()).contains("sampling rate", "Columns ignored: \"Proto\"");
+  }
+
+  @Test
+  void trafficOfVmsThatAreNotListedIsNotReplacedUnasked() throws IOException {
+    writeWorkbook();
+    waves(RVTOOLS + "old");
+    String measured = "from,to,mbps\nweb.shop,db.shop,400\n";
+    write("site/traffic.csv", measured);
+    write("flows.csv", FLOW_HEADER + tenMinutesOn(17));
+    assertThat(waves("import flows @flows.csv --site @site")).isEqualTo(2);
+    assertThat(folder.resolve("site/traffic.csv")).hasContent(measured);
+  }
+
+  private double importedMbps(String records) throws IOException {
+    writeWorkbook();
+    waves(RVTOOLS + "old");
+    write("flows.csv", records);
+    assertThat(waves("import flows @flows.csv --site @site")).as("%s", said).isZero();
+    return site().traffic().getFirst().bytesPerS() / MBPS;
+  }
+
+  /** 100 Mbps without a break. */
+  private static String records(int fromS, int forS, int eachS) {
+    return IntStream.range(0, forS / eachS)
+        .mapToObj(i -> record(fromS + i * eachS, eachS, 100))
+        .collect(Collectors.joining());
+  }
+
+  private static String record(int atS, int forS, int mbps) {
+    return "%s,%d,10.0.0.1,fd00::3,%d\n"
+        .formatted(Instant.ofEpochSecond(1_900_000_000 + atS), forS, 125_000L * mbps * forS);
+  }
+
+  private void edit(String name, String from, String to) throws IOException {
+    write(name, Files.readString(folder.resolve(name)).replace(from, to));
   }
 
   private void writeWorkbook() throws IOException {

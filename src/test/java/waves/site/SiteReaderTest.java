@@ -251,6 +251,66 @@ class SiteReaderTest {
         .hasMessage("site.vms[0].name: is missing");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "vm,host,memory_gib,vcpus,notes\na,a-1,1,1,'\nb,a-1,1,1,\nc,a-1,1,1,\n",
+        "vm,host,memory_gib,vcpus,notes\na,a-1,1,1,'\nb,a-1,1,1,'\nc,a-1,1,1,\n",
+        "vm;notes;host;memory_gib;vcpus\r\na;';a-1;1;1\r\nb;';a-1;1;1\r\n",
+        "vm,host,memory_gib,vcpus,notes\na,a-1,1,1,'5 disks\nb,a-1,1,1\nc,a-1,1,1,'x, y'\n",
+        "title\nvm,host,memory_gib,vcpus,'notes\na,a-1,1,1,\nb,a-1,1,1,'\n"
+      })
+  void aStrayQuoteDoesNotSwallowRows(String content) {
+    assertThatThrownBy(() -> vms(content.replace('\'', '"')))
+        .isInstanceOf(BadInput.class)
+        .hasMessageMatching("(?s).*vms.csv.*(:2:|line 2).*");
+  }
+
+  @Test
+  void aNoteMayHaveSeveralLines() throws IOException {
+    String rows = "a,a-1,1,1,\"call first:\nAnn, Bob, Eve, Joe, or Kim\"\nb,a-1,1,1,19\" rack\n";
+    assertThat(vms(HEADER.replace("\n", ",notes\n") + rows).vms()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "not_aftre, not_after",
+    "spraed_by, spread_by",
+    "comrpess, compress",
+    "need, needs",
+    "affinity, affinity_group",
+    "max_downtime, max_downtime_ms",
+    "max_throttle, max_throttle_pct"
+  })
+  void aHeadingThatIsSwappedOrCutShortIsRefused(String heading, String meant) {
+    assertThatThrownBy(() -> vms(HEADER.replace("\n", "," + heading + "\n")))
+        .hasMessageContaining("did you mean \"" + meant + "\"");
+  }
+
+  @Test
+  void aClockTimeIsNotTakenForSecondsNorASpaceForAnotherGroup() {
+    String header = HEADER.replace("\n", ",not_before,affinity_group\n");
+    assertThatThrownBy(() -> vms(header + "a,a-1,1,1,0200,Db 7\nb,a-1,1,1,,Db7\n"))
+        .hasMessageContainingAll("\"0200\" is not a date and time", "\"Db7\" differs from");
+  }
+
+  @Test
+  void aLinkToAHallWithNoHostIsNamed() throws IOException {
+    String first = "{name: north, between: [hall-a, hall-b]";
+    edit("site.yaml", first, "{name: new, between: [hall-a, hal-b], gbps: 1}\n  - " + first);
+    List<String> warnings = new ArrayList<>();
+    SiteReader.read(folder, warnings::add);
+    assertThat(warnings).singleElement().asString().contains("\"new\" carries nothing", "hal-b");
+  }
+
+  @Test
+  void aTableThatCannotBeWrittenToItsEndLeavesTheOldOne() throws IOException {
+    Path file = Files.writeString(folder.resolve("traffic.csv"), "from,to,mbps\na,b,1\n");
+    assertThatThrownBy(() -> SiteWriter.writeTraffic(List.of(new Flow("a", "b", Double.NaN)), file))
+        .isInstanceOf(NumberFormatException.class);
+    assertThat(file).hasContent("from,to,mbps\na,b,1\n");
+  }
+
   private Site vms(String content) throws IOException {
     Files.writeString(folder.resolve("vms.csv"), content);
     return SiteReader.read(folder);

@@ -1,10 +1,17 @@
 package waves.site.imports;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import waves.site.Problems;
 
 /** Turns the properties of Nova's flavors and aggregates into needs and labels. */
 final class ExtraSpecs {
@@ -16,29 +23,54 @@ final class ExtraSpecs {
 
   private static final Pattern TRAIT = Pattern.compile("trait[\\w-]*:(.+)");
 
-  private ExtraSpecs() {}
+  private final Set<String> aggregateKeys = new TreeSet<>();
+  private final Set<String> neededKeys = new HashSet<>();
+  private final Set<String> unusedOfFlavors = new TreeSet<>();
 
-  /** What a flavor asks of an aggregate, and the traits that it requires. */
-  static List<String> needs(String properties) {
+  /**
+   * What a flavor asks of an aggregate, and the traits that it requires. A key with no scope counts
+   * if an aggregate has it, so those are read first.
+   */
+  List<String> needs(String properties) {
     List<String> needs = new ArrayList<>();
     for (Matcher property = PROPERTY.matcher(properties); property.find(); ) {
       String key = property.group(1);
-      if (key.startsWith(SCOPE) || isRequiredTrait(key, value(property))) {
+      if (key.startsWith(SCOPE)
+          || isRequiredTrait(key, value(property))
+          || (!key.contains(":") && aggregateKeys.contains(key))) {
         needs.add(label(key, value(property)));
+        neededKeys.add(key.replace(SCOPE, ""));
+      } else {
+        unusedOfFlavors.add(key + "=" + value(property));
       }
     }
     return needs;
   }
 
   /** An aggregate's property may list several values. */
-  static List<String> labels(String properties) {
+  List<String> labels(String properties) {
     List<String> labels = new ArrayList<>();
     for (Matcher property = PROPERTY.matcher(properties); property.find(); ) {
+      aggregateKeys.add(property.group(1).replace(SCOPE, ""));
       for (String value : Splitter.on(',').trimResults().split(value(property))) {
         labels.add(label(property.group(1), value));
       }
     }
     return labels;
+  }
+
+  /** Names every property that became no rule, since Nova may place servers by any of them. */
+  void noteUnused(Consumer<String> notes) {
+    note("Flavors'", unusedOfFlavors, notes);
+    note("Aggregates'", Sets.difference(aggregateKeys, neededKeys), notes);
+  }
+
+  private static void note(String whose, Set<String> unused, Consumer<String> notes) {
+    if (!unused.isEmpty()) {
+      notes.accept(
+          "%s properties that became no placement rule (add needs and labels for any that limits hosts): %s"
+              .formatted(whose, String.join(", ", Iterables.transform(unused, Problems::quote))));
+    }
   }
 
   static String zone(String name) {

@@ -20,7 +20,7 @@ record Flavor(
     double vcpus,
     boolean hasScratchDisk,
     String hostDevice,
-    List<String> needs,
+    String properties,
     List<String> problems) {
 
   /** Passed-through devices, virtual GPUs, accelerators, persistent and encrypted memory. */
@@ -57,7 +57,7 @@ record Flavor(
             .map(MatchResult::group)
             .findFirst()
             .orElse(""),
-        ExtraSpecs.needs(row.text("properties")),
+        row.text("properties"),
         problems);
   }
 }

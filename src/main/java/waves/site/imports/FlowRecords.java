@@ -6,12 +6,13 @@ import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
 import waves.site.Flow;
@@ -34,9 +35,17 @@ public final class FlowRecords {
       String end) {
     Table table() {
       return new Table(
-          List.of(source, destination, bytes), List.of(bytesBack, start, duration, end));
+          List.of(source, destination, bytes),
+          Stream.concat(Stream.of(bytesBack, start, duration, end), SAMPLING_RATE.stream())
+              .toList());
     }
   }
+
+  /** Collectors that have such a column give the sampled bytes alone. */
+  private static final List<String> SAMPLING_RATE = List.of("samplingrate", "sampling_rate");
+
+  /** Older versions of nfdump end with the word Summary, a header and a row of totals. */
+  private static final int SUMMARY_ROWS = 3;
 
   private static final Dialect CURRENT =
       new Dialect("srcaddr", "dstaddr", "bytes", "outbytes", "firstseen", "duration", "lastseen");
@@ -58,11 +67,12 @@ public final class FlowRecords {
   private final SetMultimap<InetAddress, String> vmsByAddress = HashMultimap.create();
   private final Map<Pair, Double> bytesByPair = new LinkedHashMap<>();
   private final @Nullable Double overS;
-  private final DoubleStream.Builder stampsS = DoubleStream.builder();
+  private final List<CoveredTime.Span> spans = new ArrayList<>();
   private long used;
   private long foreign;
   private long ambiguous;
-  private boolean inSummary;
+  private long sampled;
+  private int summaryRowsLeft;
 
   /** Averages over the given time, or else over the time that the records cover. */
   public FlowRecords(List<Vm> vms, @Nullable Double overS) {
@@ -83,7 +93,7 @@ public final class FlowRecords {
           OLD.table().describes(file)
               ? OLD
               : IN_AND_OUT.table().describes(file) ? IN_AND_OUT : CURRENT;
-      inSummary = false;
+      summaryRowsLeft = 0;
       dialect.table().read(file, problems, row -> add(row, dialect));
     }
   }
@@ -93,6 +103,10 @@ public final class FlowRecords {
     problems.throwIfAny();
     if (used == 0) {
       throw new BadInput("no record is between two of the site's VMs: " + tally().words());
+    }
+    problems.noteIgnoredColumns(notes);
+    if (sampled > 0) {
+      notes.accept("%,d records were multiplied by their sampling rate.".formatted(sampled));
     }
     double spanS = overS != null ? overS : coveredS(notes);
     return bytesByPair.entrySet().stream()
@@ -108,7 +122,7 @@ public final class FlowRecords {
   }
 
   private double coveredS(Consumer<String> notes) {
-    var covered = CoveredTime.of(stampsS.build().sorted().toArray());
+    var covered = CoveredTime.of(spans);
     if (!(covered.seconds() > 0)) {
       throw new BadInput("the records do not show what time they cover; give it with --over");
     }
@@ -117,20 +131,23 @@ public final class FlowRecords {
             .formatted(
                 Times.words(covered.seconds()),
                 covered.stretches() > 1 ? ", in " + covered.stretches() + " stretches" : ""));
-    if (covered.strayStamps() > 0) {
+    if (covered.strayRecords() > 0) {
       notes.accept(
-          "%,d starts and ends lie far from the rest, and were put down to a wrong clock."
-              .formatted(covered.strayStamps()));
+          "%,d records' times were put down to a wrong clock. Their bytes count, and their time does not."
+              .formatted(covered.strayRecords()));
     }
     return covered.seconds();
   }
 
   private void add(Row row, Dialect dialect) {
-    // Older versions end with a table of totals.
-    inSummary |= row.text(dialect.start()).equals("Summary");
-    if (inSummary) {
+    if (row.text(dialect.start()).equals("Summary")) {
+      summaryRowsLeft = SUMMARY_ROWS;
+    }
+    if (summaryRowsLeft > 0 && !InetAddresses.isInetAddress(row.text(dialect.source()))) {
+      summaryRowsLeft--;
       return;
     }
+    summaryRowsLeft = 0;
     if (overS == null) {
       noteTimes(row, dialect);
     }
@@ -143,12 +160,22 @@ public final class FlowRecords {
     } else {
       used++;
       var pair = new Pair(from.iterator().next(), to.iterator().next());
-      count(row, pair, row.whole(dialect.bytes()));
+      double rate = samplingRate(row);
+      sampled += rate > 1 ? 1 : 0;
+      count(row, pair, rate * row.whole(dialect.bytes()));
       count(
           row,
           new Pair(pair.to(), pair.from()),
-          row.text(dialect.bytesBack()).isEmpty() ? 0 : row.whole(dialect.bytesBack()));
+          row.text(dialect.bytesBack()).isEmpty() ? 0 : rate * row.whole(dialect.bytesBack()));
     }
+  }
+
+  /** Collectors give 0 where nothing was sampled. */
+  private static double samplingRate(Row row) {
+    return SAMPLING_RATE.stream()
+        .filter(column -> !row.text(column).isEmpty())
+        .mapToDouble(row::whole)
+        .reduce(1, Math::max);
   }
 
   private void count(Row row, Pair pair, double bytes) {
@@ -165,8 +192,8 @@ public final class FlowRecords {
     try {
       double startS = Times.epochMs(row.text(dialect.start())) / 1000.0;
       String end = row.text(dialect.end());
-      stampsS.add(startS);
-      stampsS.add(end.isEmpty() ? startS + durationS(row, dialect) : Times.epochMs(end) / 1000.0);
+      double endS = end.isEmpty() ? startS + durationS(row, dialect) : Times.epochMs(end) / 1000.0;
+      spans.add(new CoveredTime.Span(startS, endS));
     } catch (BadInput e) {
       problems.add(row.place(), e.getMessage() + "; with --over, times are not read");
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,7 +30,8 @@ public record Layout(
     double withinS,
     Map<String, String> racks) {
 
-  public static Map<String, String> readRacks(Path file) throws IOException {
+  public static Map<String, String> readRacks(Path file, Consumer<String> notes)
+      throws IOException {
     var problems = new Problems();
     Map<String, String> racks = new HashMap<>();
     new Table(List.of("host", "rack"), List.of())
@@ -43,6 +45,7 @@ public record Layout(
               }
             });
     problems.throwIfAny();
+    problems.noteIgnoredColumns(notes);
     return racks;
   }
 

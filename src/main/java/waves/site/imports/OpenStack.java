@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,7 +81,7 @@ public final class OpenStack {
   private final Map<String, String> zoneLabelByHost = new HashMap<>();
   private final Multimap<String, String> withinByHost = LinkedHashMultimap.create();
 
-  private final SetMultimap<String, String> hypervisorsByLabel = LinkedHashMultimap.create();
+  private final ExtraSpecs specs = new ExtraSpecs();
 
   /** The hosts that may hold a server which was left out, so that their free room is unknown. */
   private final Set<String> inDoubt = new HashSet<>();
@@ -121,10 +120,11 @@ public final class OpenStack {
       @Nullable Path aggregates)
       throws IOException {
     List<Row> machines = rows(hypervisors, HYPERVISORS, problems);
-    for (Row machine : machines) {
-      String name = machine.text("hypervisor_hostname");
-      hypervisorsByLabel.put(firstLabel(name), name);
-    }
+    List<Row> serverRows = rows(servers, SERVERS, problems);
+    var names =
+        new HypervisorNames(
+            machines.stream().map(row -> row.text("hypervisor_hostname")).toList(),
+            serverRows.stream().map(row -> row.text("host")).toList());
     var flavorProblems = Problems.keepingAll();
     for (Flavor flavor : Flavor.all(rows(flavors, FLAVORS, flavorProblems), flavorProblems)) {
       flavorsById.put(flavor.id(), flavor);
@@ -134,10 +134,10 @@ public final class OpenStack {
       groups(rows(groups, GROUPS, problems));
     }
     if (aggregates != null) {
-      rows(aggregates, AGGREGATES, problems).forEach(this::aggregate);
+      rows(aggregates, AGGREGATES, problems).forEach(row -> aggregate(row, names));
     }
-    List<Row> serverRows = rows(servers, SERVERS, problems);
-    List<Guest> vms = serverRows.stream().map(this::vm).toList();
+    List<Guest> vms = serverRows.stream().map(row -> vm(row, names)).toList();
+    specs.noteUnused(notes);
     if (storage == null && serverRows.stream().anyMatch(OpenStack::bootsFromImage)) {
       notes.accept(
           "Servers booted from an image are taken to have their root disk on storage that both"
@@ -147,14 +147,15 @@ public final class OpenStack {
   }
 
   /** A host name that fits several hypervisors says nothing sure of any. */
-  private void aggregate(Row row) {
+  private void aggregate(Row row, HypervisorNames names) {
+    List<String> labels = specs.labels(row.text("properties"));
     String zone = row.text("availability_zone");
     for (String member : WORDS.split(row.text("hosts"))) {
-      List<String> hosts = hypervisors(member);
+      List<String> hosts = names.of(member);
       if (hosts.size() == 1) {
         String host = hosts.getFirst();
         withinByHost.putAll(host, List.of(row.text("name"), zone));
-        labelsByHost.putAll(host, ExtraSpecs.labels(row.text("properties")));
+        labelsByHost.putAll(host, labels);
         if (!zone.isEmpty()) {
           zoneLabelByHost.put(host, ExtraSpecs.zone(zone));
           labelsByHost.put(host, ExtraSpecs.zone(zone));
@@ -190,9 +191,9 @@ public final class OpenStack {
     }
   }
 
-  private Guest vm(Row row) {
+  private Guest vm(Row row, HypervisorNames names) {
     String id = row.text("id");
-    List<String> hosts = hypervisors(row.text("host"));
+    List<String> hosts = names.of(row.text("host"));
     String host = hosts.size() == 1 ? hosts.getFirst() : "";
     boolean live = !WITHOUT_MEMORY.contains(row.text("status"));
     if (live && hosts.size() > 1 && inDoubt.addAll(hosts)) {
@@ -218,7 +219,7 @@ public final class OpenStack {
         WORDS.splitToStream(row.text("networks")).filter(InetAddresses::isInetAddress).toList(),
         flavor == null ? "" : coldMove(row, flavor),
         List.copyOf(softlyApart.get(id)),
-        flavor == null ? List.of() : flavor.needs(),
+        flavor == null ? List.of() : specs.needs(flavor.properties()),
         zoneLabelByHost.getOrDefault(host, ""));
   }
 
@@ -239,21 +240,6 @@ public final class OpenStack {
   private static boolean bootsFromImage(Row server) {
     String image = server.text("image_id");
     return !image.isEmpty() && !image.startsWith("N/A");
-  }
-
-  /** Older clients give the compute service's host, which may lack the domain or have one more. */
-  private List<String> hypervisors(String host) {
-    List<String> alike =
-        hypervisorsByLabel.get(firstLabel(host)).stream()
-            .filter(name -> name.startsWith(host + ".") || host.startsWith(name + "."))
-            .toList();
-    return hypervisorsByLabel.containsEntry(firstLabel(host), host) || alike.isEmpty()
-        ? List.of(host)
-        : alike;
-  }
-
-  private static String firstLabel(String host) {
-    return host.replaceFirst("\\..*", "");
   }
 
   /** From compute API 2.47 on, a server names its flavor and gives no id. */

@@ -1,15 +1,15 @@
 package waves.site.imports;
 
-import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -28,9 +28,34 @@ import waves.site.imports.Export.Machine;
 
 /** Reads the vHost and vInfo sheets of an RVTools workbook. Their memory is in MiB. */
 public final class RvTools {
-  private static final Table HOSTS = new Table(List.of("host", "cores", "memory"), List.of());
+  private static final Table HOSTS =
+      new Table(
+          List.of("host", "cores", "memory"),
+          List.of(
+              "cluster",
+              "datacenter",
+              "in_maintenance_mode",
+              "in_quarantine_mode",
+              "vsan_fault_domain_name",
+              "current_evc",
+              "max_evc"));
   private static final Table VMS =
-      new Table(List.of("vm", "powerstate", "cpus", "memory", "host"), List.of());
+      new Table(
+          List.of("vm", "powerstate", "cpus", "memory", "host"),
+          List.of(
+              "vm_id",
+              "vm_uuid",
+              "template",
+              "connection_state",
+              "cluster",
+              "datacenter",
+              "vapp",
+              "folder",
+              "primary_ip_address",
+              "cluster_rule_s",
+              "cluster_rule_name_s",
+              "min_required_evc_mode_key",
+              "vi_sdk_server"));
 
   /** The internal names that are more than the sheet's name and the heading. */
   private static final Map<String, String> INTERNAL =
@@ -43,6 +68,7 @@ public final class RvTools {
           Map.entry("vinfoclusterrule", "cluster_rule_s"),
           Map.entry("vinfoclusterrulename", "cluster_rule_name_s"),
           Map.entry("vinfominrequiredevcmodekey", "min_required_evc_mode_key"),
+          Map.entry("vinfovisdkserver", "vi_sdk_server"),
           Map.entry("vhostcurrentevc", "current_evc"),
           Map.entry("vhostmaxevc", "max_evc"),
           Map.entry("vhostname", "host"),
@@ -52,7 +78,7 @@ public final class RvTools {
           Map.entry("vhostinquarantinemode", "in_quarantine_mode"),
           Map.entry("vhostvsanfaultdomainname", "vsan_fault_domain_name"));
 
-  private static final Splitter RULES = Splitter.on(',').trimResults().omitEmptyStrings();
+  private static final String NAMESAKES = "";
   private static final long MOST_UNPACKED_BYTES = 2L << 30;
 
   private final Path file;
@@ -60,6 +86,9 @@ public final class RvTools {
 
   /** Only its VMs show that vCenter has lost touch with a host. */
   private final Set<String> disconnected = new HashSet<>();
+
+  /** The two sheets may write a host's name in different letter case. */
+  private final Map<String, String> listedHosts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private RvTools(Path file) {
     this.file = file;
@@ -82,16 +111,18 @@ public final class RvTools {
       }
     }
     try (var workbook = new ReadableWorkbook(file.toFile())) {
-      List<Guest> vms = sheet(workbook, "vInfo", VMS, this::vm);
-      List<Machine> hosts = sheet(workbook, "vHost", HOSTS, this::host);
-      return new Export(hosts, vms, problems);
+      List<Row> vmRows = sheet(workbook, "vInfo", VMS);
+      List<Row> hostRows = sheet(workbook, "vHost", HOSTS);
+      hostRows.forEach(
+          row -> listedHosts.merge(row.text("host"), row.text("host"), (_, _) -> NAMESAKES));
+      var rules = new ClusterRules(vmRows, problems);
+      List<Guest> vms = vmRows.stream().map(row -> vm(row, rules.of(row))).toList();
+      return new Export(hostRows.stream().map(this::host).toList(), vms, problems);
     }
   }
 
   /** Rows with nothing in the first column are padding. A merged workbook may repeat its header. */
-  private <T> List<T> sheet(
-      ReadableWorkbook workbook, String name, Table table, Function<Row, T> parser)
-      throws IOException {
+  private List<Row> sheet(ReadableWorkbook workbook, String name, Table table) throws IOException {
     Sheet sheet =
         workbook
             .getSheets()
@@ -99,14 +130,14 @@ public final class RvTools {
             .findFirst()
             .orElseThrow(() -> new BadInput(file + ": has no sheet " + name));
     String where = file + ":" + name;
-    List<T> items = new ArrayList<>();
+    List<Row> items = new ArrayList<>();
     try (Stream<org.dhatim.fastexcel.reader.Row> stream = sheet.openStream()) {
       Iterator<org.dhatim.fastexcel.reader.Row> lines = stream.limit(Table.MOST_ROWS).iterator();
       var rows = table.under(headings(lines, table, name), where, problems);
       lines.forEachRemaining(line -> {
         Row row = rows.apply(new Place(where, line.getRowNum()), cells(line));
         if (!row.text(table.required().getFirst()).isEmpty() && !isHeader(row, table, name)) {
-          items.add(parser.apply(row));
+          items.add(row);
         }
       });
     }
@@ -124,10 +155,33 @@ public final class RvTools {
     for (int above = 0; above <= Table.MOST_TITLE_ROWS && lines.hasNext(); above++) {
       List<String> keys = cells(lines.next()).stream().map(cell -> shown(cell, sheet)).toList();
       if (keys.contains(table.required().getFirst())) {
-        return keys;
+        return withoutCustomTwins(keys);
       }
     }
     return List.of();
+  }
+
+  /**
+   * Blanks each custom attribute or tag that is named like another column. In vInfo they stand
+   * between Annotation and Datacenter. In vHost they come after Host, Datacenter and Cluster.
+   */
+  private static List<String> withoutCustomTwins(List<String> keys) {
+    List<String> leading = List.of("host", "datacenter", "cluster");
+    int from = keys.indexOf("annotation") + 1;
+    int to =
+        from == 0
+            ? 0
+            : Collections.lastIndexOfSubList(keys, List.of("datacenter", "cluster", "host"));
+    boolean vHost = Collections.indexOfSubList(keys, leading) == 0;
+    List<String> kept = new ArrayList<>(keys);
+    for (int i = 0; i < keys.size(); i++) {
+      String key = keys.get(i);
+      boolean custom = vHost ? i >= leading.size() && leading.contains(key) : i >= from && i < to;
+      if (custom && Collections.frequency(keys, key) > 1) {
+        kept.set(i, "");
+      }
+    }
+    return kept;
   }
 
   /** RVTools can also export its internal column names, such as vInfoVMName for VM. */
@@ -155,32 +209,15 @@ public final class RvTools {
         EvcModes.offered(row.text(row.text("current_evc").isEmpty() ? "max_evc" : "current_evc")));
   }
 
-  private Guest vm(Row row) {
+  private Guest vm(Row row, ClusterRules.OfVm rules) {
+    String listed = listedHosts.getOrDefault(row.text("host"), NAMESAKES);
+    String host = listed.equals(NAMESAKES) ? row.text("host") : listed;
     String state = Table.key(row.text("powerstate"));
     if (!List.of("poweredon", "poweredoff", "suspended").contains(state)) {
       problems.add(row.place(), "unknown Powerstate " + Problems.quote(row.text("powerstate")));
     }
     if (row.text("connection_state").equalsIgnoreCase("disconnected")) {
-      disconnected.add(row.text("host"));
-    }
-    List<String> kinds = RULES.splitToList(row.text("cluster_rule_s"));
-    List<String> names =
-        kinds.size() == 1
-            ? List.of(row.text("cluster_rule_name_s"))
-            : RULES.splitToList(row.text("cluster_rule_name_s"));
-    if (kinds.size() != names.size() || names.contains("")) {
-      problems.add(row.place(), "Cluster rule(s) and Cluster rule name(s) do not pair up");
-    }
-    List<String> together = new ArrayList<>();
-    List<String> apart = new ArrayList<>();
-    for (int i = 0; i < Math.min(kinds.size(), names.size()); i++) {
-      String rule = row.text("cluster") + "/" + names.get(i);
-      switch (Table.key(kinds.get(i))) {
-        case "affinity" -> together.add(rule);
-        case "anti_affinity" -> apart.add(rule);
-        default ->
-            problems.add(row.place(), "unknown cluster rule " + Problems.quote(kinds.get(i)));
-      }
+      disconnected.add(host);
     }
     boolean live = state.equals("poweredon") && !isTrue(row, "template");
     boolean sized = live && !row.text("host").isEmpty();
@@ -189,14 +226,14 @@ public final class RvTools {
         row.place(),
         row.text("vm"),
         row.text("vm_id").isEmpty() ? row.text("vm_uuid") : row.text("vm_id"),
-        row.text("host"),
+        host,
         within(row),
         live,
         sized ? Math.round(row.whole("memory") * Units.MIB) : 0,
         sized ? row.whole("cpus") : 0,
         row.text("vapp").isEmpty() ? row.text("folder") : row.text("vapp"),
-        together,
-        apart,
+        rules.together(),
+        rules.apart(),
         ip.isEmpty() ? List.of() : List.of(ip),
         "",
         List.of(),

@@ -51,7 +51,16 @@ public final class SiteImport {
   }
 
   public static Site of(Export export, Layout layout, Consumer<String> notes) {
-    return new SiteImport(export.withUnlistedHosts(), layout, notes).site();
+    var siteImport = new SiteImport(export.withUnlistedHosts(), layout, notes);
+    List<Machine> all = siteImport.export.hosts();
+    siteImport.note(
+        "Hosts that only their VMs name, and the list of hosts lacks",
+        all.stream().skip(export.hosts().size()).map(Machine::name));
+    Set<String> names = all.stream().map(Machine::name).collect(toSet());
+    siteImport.note(
+        "Rows of --racks that name no host of the export",
+        layout.racks().keySet().stream().filter(host -> !names.contains(host)).sorted());
+    return siteImport.site();
   }
 
   private Site site() {
