@@ -103,6 +103,9 @@ final class SurveyCommand extends SteeringCommand {
       print(ack, out -> describe(ack, out));
       return exitStatus(ack);
     }
+    if (!ack.message().isEmpty()) {
+      spec.commandLine().getErr().println("Note: " + ack.message() + ".");
+    }
     long began = System.nanoTime();
     Measurements measured = measure(client, longestS);
     List<HostStatus> hosts = afterRollCall(client);

@@ -68,7 +68,9 @@ public record Controls(
   }
 
   public double budgetBytesPerS(Site site, Link link) {
-    return budgets.getOrDefault(link.name(), site.budgetBytesPerS(link));
+    // Later files may lower a link's capacity.
+    return Math.min(
+        budgets.getOrDefault(link.name(), site.budgetBytesPerS(link)), link.bytesPerS());
   }
 
   public boolean allowsStaging(Site site, String group) {

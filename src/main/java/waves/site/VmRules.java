@@ -54,6 +54,13 @@ public record VmRules(
     return notAfter != null && notAfter.atEpochMs() instanceof Long closes && closes < epochMs;
   }
 
+  /** The same, with its window in dates and times, for an evacuation acknowledged at that time. */
+  public VmRules onTheClock(long acknowledgedEpochMs) {
+    return withWindow(
+        notBefore == null ? null : Moment.at(notBefore.epochMs(acknowledgedEpochMs)),
+        notAfter == null ? null : Moment.at(notAfter.epochMs(acknowledgedEpochMs)));
+  }
+
   /** The same for a rehearsal: its window in seconds from that time, on a night so much shorter. */
   public VmRules countedFrom(long epochMs, int shrink) {
     Moment opens = secondsFrom(notBefore, epochMs, shrink);

@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Census;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.planner.Obstacle;
@@ -14,9 +15,6 @@ import waves.site.Vm;
 final class GuestCheck {
   static final String REMEDY = "move it cold, or remove the cause and try again";
 
-  /** An inventory may round a guest's size. */
-  private static final double MOST_SIZE_RATIO = 1.01;
-
   private GuestCheck() {}
 
   /** Null if nothing is seen to be in the way. */
@@ -26,7 +24,7 @@ final class GuestCheck {
       return new Obstacle(
           "it cannot move live: %s; %s".formatted(cause, REMEDY),
           Shell.command("waves move", listed.name()));
-    } else if ((double) guest.getMemoryBytes() > MOST_SIZE_RATIO * (double) listed.memoryBytes()) {
+    } else if (Census.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.
       return new Obstacle(
           "it has %.3f GiB of memory, and the inventory says %.3f; correct its memory_gib"

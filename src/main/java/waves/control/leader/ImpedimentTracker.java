@@ -202,9 +202,8 @@ final class ImpedimentTracker {
       declaredIn = fleet;
       declared.clear();
       fleet
-          .site()
-          .vms()
-          .forEach(vm -> declared.compute(vm.name(), (_, _) -> Impediments.declared(vm)));
+          .all()
+          .forEach(vm -> declared.compute(vm.name(), (_, _) -> Impediments.declared(vm.listed())));
       changed();
     }
     Predicate<String> gone =

@@ -426,7 +426,7 @@ public final class Leader {
     boolean holding = ledger.controls().holds(effects.epochMs());
     for (Flight flight : flights.undecided()) {
       flight.checkHosts(nowS);
-      flight.held = holding && !ledger.fleet().isSplit(flight.vm.affinityGroup());
+      flight.held = holding && !ledger.fleet().isCrossing(flight.vm.affinityGroup());
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {

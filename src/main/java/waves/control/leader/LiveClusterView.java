@@ -129,7 +129,10 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public Collection<Split> splits() {
+    // A group that was found in both halls waits like any other.
+    boolean holding = controls().holds(epochMs());
     return ledger.fleet().splits().stream()
+        .filter(split -> !holding || ledger.fleet().isCrossing(split.getGroup()))
         .map(split -> new Split(split.getGroup(), split.getSinceEpochMs(), split.getRetreating()))
         .toList();
   }

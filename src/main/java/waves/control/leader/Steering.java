@@ -51,7 +51,7 @@ final class Steering {
   /**
    * Carries out the directives.
    *
-   * @param holding only groups that are split may move
+   * @param holding only groups that are crossing may move
    */
   void follow(Directives directives, boolean holding) {
     directives.paces.forEach(this::pace);
@@ -107,10 +107,11 @@ final class Steering {
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
       Tracked tracked = ledger.fleet().find(admission.vm());
-      if (tracked != null && (!holding || ledger.fleet().isSplit(tracked.group()))) {
+      if (tracked != null && (!holding || ledger.fleet().isCrossing(tracked.group()))) {
         long bootBytes = registry.session(tracked.host().name()).bootBytes(tracked.name());
         admit.addMoves(
             Admitted.newBuilder()
+                .setAttempt(ledger.attempts().lastId() + 1 + admit.getMovesCount())
                 .setVm(admission.vm())
                 .setDestination(admission.destination())
                 .setStaged(admission.staged())

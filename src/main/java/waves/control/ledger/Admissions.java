@@ -12,6 +12,7 @@ import waves.planner.Goal;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
 import waves.site.Host;
+import waves.site.Limits;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -26,16 +27,24 @@ public final class Admissions {
 
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
   public static boolean fits(Ledger ledger, Tracked tracked, Host host) {
-    Fleet fleet = ledger.fleet();
     if (ledger.controls().cordoned().contains(host.name())
         || !isClear(ledger, tracked, host.name())
-        || (ledger.format().atLeast(Format.V2) && !Inbound.mayEnter(fleet, tracked, host))) {
+        || (ledger.format().atLeast(Format.V2) && !Inbound.mayEnter(ledger, tracked, host))) {
       return false;
     }
+    return hasRoom(ledger, tracked, host) && broken(ledger, tracked, host) == null;
+  }
+
+  /**
+   * Whether the host has memory and cores for the VM, whose own copy there is not counted twice.
+   */
+  static boolean hasRoom(Ledger ledger, Tracked tracked, Host host) {
+    Fleet fleet = ledger.fleet();
     List<Vm> others = new ArrayList<>(fleet.listedOn(host.name()));
     Set<String> coming = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host.name())) {
-      if (!fleet.residents(host.name()).contains(attempt.getVm())) {
+      if (!fleet.residents(host.name()).contains(attempt.getVm())
+          && !attempt.getVm().equals(tracked.name())) {
         coming.add(attempt.getVm());
         others.add(fleet.get(attempt.getVm()).vm());
       }
@@ -46,16 +55,19 @@ public final class Admissions {
           .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
           .forEach(away -> others.add(away.vm()));
     }
-    Vm vm = tracked.vm();
-    long memoryBytes = vm.memoryBytes();
-    double vcpus = vm.vcpus();
-    for (Vm other : others) {
-      memoryBytes += other.memoryBytes();
-      vcpus += other.vcpus();
+    // Sums of fractions depend on their order, and replay on these sums.
+    others.addFirst(tracked.vm());
+    return holds(host.withMemory(ledger.memoryBytes(host)), fleet.site().limits(), others);
+  }
+
+  static boolean holds(Host host, Limits limits, List<Vm> vms) {
+    long memoryBytes = 0;
+    double vcpus = 0;
+    for (Vm vm : vms) {
+      memoryBytes += vm.memoryBytes();
+      vcpus += vm.vcpus();
     }
-    return memoryBytes <= host.memoryBytes()
-        && vcpus <= host.cores() * fleet.site().limits().vcpusPerCore()
-        && broken(ledger, tracked, host) == null;
+    return memoryBytes <= host.memoryBytes() && vcpus <= host.cores() * limits.vcpusPerCore();
   }
 
   /**

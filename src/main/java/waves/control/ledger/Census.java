@@ -1,5 +1,8 @@
 package waves.control.ledger;
 
+import static com.google.common.math.LongMath.saturatedAdd;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Ascii;
 import java.util.HashSet;
 import java.util.List;
@@ -15,10 +18,12 @@ import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
 import waves.control.proto.VmState;
 import waves.site.SiteCheck;
+import waves.site.Vm;
 
 /** Compares a hypervisor's listing with the ledger, where no move can explain a difference. */
 public final class Census {
   private static final int MOST_FAILURE_CHARS = 600;
+  private static final double MOST_SIZE_RATIO = 1.01;
 
   private Census() {}
 
@@ -47,8 +52,12 @@ public final class Census {
       if (unexplained.contains(guest.getVm())
           && isStray(ledger, guest, host)
           && hasRoom(ledger.fleet(), guest, record.getFoundCount())) {
-        record.addFound(guest);
+        record.addFound(guest.toBuilder().clearObstacle().clearAddresses());
       }
+    }
+    long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
+    if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
+      record.setExcessBytes(excessBytes);
     }
     for (ProgramResult result : listing.getProgramsList()) {
       if (isNews(ledger.fleet(), host, result)) {
@@ -56,10 +65,11 @@ public final class Census {
       }
     }
     if (record.getFoundCount()
-            + record.getGoneCount()
-            + record.getSeenCount()
-            + record.getProgramsCount()
-        == 0) {
+                + record.getGoneCount()
+                + record.getSeenCount()
+                + record.getProgramsCount()
+            == 0
+        && !record.hasExcessBytes()) {
       return null;
     }
     return record
@@ -69,13 +79,41 @@ public final class Census {
         .build();
   }
 
+  /** The memory of the host's guests that the ledger will not count there, once it has these. */
+  private static long excessBytes(Ledger ledger, String host, Listing listing, List<Guest> found) {
+    Set<String> coming = found.stream().map(Guest::getVm).collect(toSet());
+    long bytes = 0;
+    for (Guest guest : listing.getGuestsList()) {
+      Tracked known = ledger.fleet().find(guest.getVm());
+      if (guest.getState() == GuestState.ABSENT) {
+        continue;
+      } else if (coming.contains(guest.getVm())
+          || ledger.fleet().residents(host).contains(guest.getVm())) {
+        if (known != null && isLarger(guest, known.listed())) {
+          bytes = saturatedAdd(bytes, guest.getMemoryBytes() - known.listed().memoryBytes());
+        }
+      } else if (isAtRest(ledger, guest.getVm(), host)) {
+        bytes = saturatedAdd(bytes, Math.max(0, guest.getMemoryBytes()));
+      }
+    }
+    return bytes;
+  }
+
+  /** Whether the guest has more memory than its row, which may be rounded. */
+  public static boolean isLarger(Guest guest, Vm listed) {
+    return (double) guest.getMemoryBytes() > MOST_SIZE_RATIO * (double) listed.memoryBytes();
+  }
+
   /**
-   * Guests that agents find keep to an inventory's limits. One that is left out is still listed.
+   * Found guests keep the ledger within the bound that an inventory was measured against the heap
+   * for. One that is left out is still listed, as a stray.
    */
-  private static boolean hasRoom(Fleet fleet, Guest guest, int foundAlready) {
+  static boolean hasRoom(Fleet fleet, Guest guest, int foundAlready) {
     return fleet.find(guest.getVm()) != null
         || (guest.getVm().length() <= SiteCheck.MOST_NAME_CHARS
-            && fleet.all().size() + foundAlready < SiteCheck.MOST_VMS);
+            && fleet.all().size() + foundAlready
+                < Math.min(
+                    SiteCheck.MOST_VMS, 2 * fleet.site().vms().size() + InventoryChange.SPARE_VMS));
   }
 
   /** Whether the result is of a run that the host owes, and differs from the last. */

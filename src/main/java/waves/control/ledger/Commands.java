@@ -101,7 +101,9 @@ final class Commands {
       action.setOptions(Details.options(command));
     }
     ledger.history().add(action.build());
-    if (ledger.format().atLeast(Format.V2)) {
+    if (ledger.format().atLeast(Format.V3)) {
+      ledger.history().shortenReplies();
+    } else if (ledger.format().atLeast(Format.V2)) {
       ledger.history().trim();
     }
     return action.getReply();
@@ -112,8 +114,8 @@ final class Commands {
     return Reply.newBuilder()
         .setResult(Reply.Result.REFUSED)
         .setMessage(
-            "the schedulers failed on this command, and may have carried out part of it; see `waves"
-                + " status`, and their logs for the fault")
+            "the schedulers failed on this command, and it changed nothing; their logs have the"
+                + " fault")
         .setEpochMs(entry.getEpochMs())
         .build();
   }
@@ -122,10 +124,11 @@ final class Commands {
   private Reply.Builder withHoldUp(Reply.Builder reply) {
     Controls controls = ledger.controls();
     if (reply.getVms() > 0 && controls.holds(epochMs) && ledger.format().atLeast(Format.V2)) {
-      reply.setMessage(
+      String holdUp =
           controls.paused()
               ? "nothing moves until `waves resume`"
-              : "nothing moves before " + Details.time(controls.startEpochMs()));
+              : "nothing moves before " + Details.time(controls.startEpochMs());
+      reply.setMessage(reply.getMessage().isEmpty() ? holdUp : reply.getMessage() + "; " + holdUp);
     }
     return reply;
   }
@@ -159,8 +162,10 @@ final class Commands {
       case EXCLUDE -> {
         return exclude(command);
       }
-      case SURVEY ->
-          new InventoryChange(ledger, Objects.requireNonNull(intake)).apply(hosts, epochMs);
+      case SURVEY -> {
+        var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
+        return Reply.newBuilder().setMessage(change.apply(hosts));
+      }
       case SET_PAUSED -> ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());
@@ -180,12 +185,21 @@ final class Commands {
   private Reply.Builder exclude(Command command) throws Refusal {
     Reply.Builder reply = requests.exclude(command.getExclude());
     if (!command.getExclude().getExcluded()) {
-      requests.lookUp(command.getExclude().getVmsList()).forEach(hosts::requestIfLeaving);
+      List<Tracked> named = requests.lookUp(command.getExclude().getVmsList());
+      (ledger.format().atLeast(Format.V3) ? requests.withAllMates(named) : named)
+          .forEach(hosts::requestIfLeaving);
     }
     return reply;
   }
 
   private void budget(SetBudget change) throws Refusal {
+    // A budget outlasts an inventory that leaves its link out, and can still be reset.
+    if (!change.hasBytesPerS()
+        && ledger.controls().budgets().containsKey(change.getLink())
+        && ledger.format().atLeast(Format.V3)) {
+      ledger.changeSettings(s -> s.removeBudgets(change.getLink()));
+      return;
+    }
     Link link =
         ledger.fleet().site().links().stream()
             .filter(candidate -> candidate.name().equals(change.getLink()))
@@ -215,7 +229,11 @@ final class Commands {
           "the inventory allows staging for every group; `waves survey` a site without"
               + " allow_staging first");
     } else if (change.getEverything()) {
-      ledger.changeSettings(s -> s.setStagingAll(change.getAllowed()));
+      boolean ahead =
+          change.getAllowed()
+              && (ledger.fleet().vmsLeft() == 0 || ledger.clock().acknowledgedEpochMs() == 0)
+              && ledger.format().atLeast(Format.V3);
+      ledger.changeSettings(s -> s.setStagingAll(change.getAllowed()).setStagingAhead(ahead));
       return;
     } else if (!change.getAllowed() && ledger.controls().stagingAll()) {
       throw new Refusal("every group may be staged; run `waves staging --all --undo` first");
@@ -276,7 +294,13 @@ final class Commands {
     if (!(change.getMaxThrottle() >= 0 && change.getMaxThrottle() <= MOST_THROTTLE)) {
       throw new Refusal("a throttle limit must be from 0 to 99%");
     }
-    for (String vm : all ? ledger.fleet().members(named.group()) : List.of(named.name())) {
+    List<String> vms = all ? ledger.fleet().members(named.group()) : List.of(named.name());
+    if (change.hasMaxDowntimeS() && ledger.format().atLeast(Format.V3)) {
+      for (String vm : vms) {
+        SplitCheck.requireKeepable(ledger.fleet(), ledger.fleet().get(vm), downtimeS);
+      }
+    }
+    for (String vm : vms) {
       if (change.hasMaxDowntimeS()) {
         ledger.fleet().update(vm, state -> state.setMaxDowntimeS(downtimeS));
       }

@@ -62,6 +62,33 @@ public record EvacuationClock(
   public EvacuationClock afterEvacuate(
       Evacuation site, @Nullable Long askedStart, boolean addsVms, boolean idle, long nowEpochMs) {
     long start = askedStart == null ? startEpochMs : askedStart;
+    boolean afresh = start != startEpochMs || (idle && deadlineEpochMs <= nowEpochMs);
+    return acknowledgedEpochMs == 0 || (addsVms && afresh)
+        ? lapsed(nowEpochMs).restarted(site, start, nowEpochMs)
+        : this;
+  }
+
+  /** The operator's deadline overrides the site's only until it has passed. */
+  EvacuationClock lapsed(long nowEpochMs) {
+    if (!deadlineGiven || deadlineEpochMs > nowEpochMs) {
+      return this;
+    }
+    return new EvacuationClock(
+        acknowledgedEpochMs, startEpochMs, acknowledgedEpochMs == 0 ? 0 : deadlineEpochMs, false);
+  }
+
+  private EvacuationClock restarted(Evacuation site, long start, long nowEpochMs) {
+    long deadline =
+        deadlineGiven ? deadlineEpochMs : site.deadlineEpochMs(Math.max(nowEpochMs, start));
+    return new EvacuationClock(nowEpochMs, start, deadline, deadlineGiven);
+  }
+
+  /**
+   * In format 2 a start of now was no new one, and the first evacuation kept any given deadline.
+   */
+  EvacuationClock afterEvacuateV2(
+      Evacuation site, @Nullable Long askedStart, boolean addsVms, boolean idle, long nowEpochMs) {
+    long start = askedStart == null ? startEpochMs : askedStart;
     long begins = Math.max(nowEpochMs, start);
     boolean first = acknowledgedEpochMs == 0;
     boolean expired = !first && deadlineEpochMs <= nowEpochMs;
@@ -69,9 +96,7 @@ public record EvacuationClock(
     if (!first && !(addsVms && afresh)) {
       return this;
     }
-    return deadlineGiven && !expired
-        ? new EvacuationClock(nowEpochMs, start, deadlineEpochMs, true)
-        : new EvacuationClock(nowEpochMs, start, site.deadlineEpochMs(begins), false);
+    return (first ? this : lapsed(nowEpochMs)).restarted(site, start, nowEpochMs);
   }
 
   /**

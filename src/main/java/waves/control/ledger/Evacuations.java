@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,6 +13,7 @@ import waves.control.proto.SetSchedule;
 import waves.control.proto.VmState;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.VmRules;
 
 /** Applies the commands that say what is emptied, and when. */
 final class Evacuations {
@@ -30,7 +33,7 @@ final class Evacuations {
     if (request.getBack()) {
       return goBack(request);
     }
-    InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake);
+    InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake, epochMs);
     Fleet next = stock == null ? ledger.fleet() : stock.next();
     Set<String> scope = scope(next, request);
     boolean goesOn = ledger.hasInventory() && (stock == null || stock.keepsHalls());
@@ -41,20 +44,13 @@ final class Evacuations {
     if (setsStart && start != null && !adds) {
       requireStartsAbout(start);
     }
-    if (stock != null) {
-      stock.apply(hosts, epochMs);
-    }
-    Reply.Builder reply = requests.empty(scope);
+    String note = stock == null ? "" : stock.apply(hosts);
+    List<Tracked> leaving = requests.onOrBoundFor(scope);
+    Reply.Builder reply = requests.send(leaving).setMessage(note);
     follow(request.getLikeList());
-    Evacuation site = next.site().evacuation();
-    ledger.setClock(
-        setsStart
-            ? ledger.clock().afterEvacuate(site, start, adds, idle, epochMs)
-            : ledger.clock().afterEvacuateV1(site, start, epochMs));
+    setClock(leaving, start, adds, idle);
+    renewStaging(request, adds, idle && adds);
     ledger.changeSettings(settings -> {
-      // New work after a finished or cancelled evacuation needs leave of its own.
-      settings.setStagingAll(
-          request.getAllowStaging() || (settings.getStagingAll() && !(idle && adds)));
       if (request.getHostsCount() + request.getRacksCount() == 0) {
         settings.setWholeHall(true);
       } else {
@@ -64,6 +60,45 @@ final class Evacuations {
       }
     });
     return reply;
+  }
+
+  /** Windows in seconds go on counting as before for the VMs that the command does not ask for. */
+  private void setClock(List<Tracked> asked, @Nullable Long start, boolean adds, boolean idle) {
+    Fleet fleet = ledger.fleet();
+    Evacuation site = fleet.site().evacuation();
+    EvacuationClock before = ledger.clock();
+    ledger.setClock(
+        switch (ledger.format()) {
+          case V1 -> before.afterEvacuateV1(site, start, epochMs);
+          case V2 -> before.afterEvacuateV2(site, start, adds, idle, epochMs);
+          case V3 -> before.afterEvacuate(site, start, adds, idle, epochMs);
+        });
+    long fromMs = before.acknowledgedEpochMs();
+    if (!ledger.format().atLeast(Format.V3)
+        || fromMs == 0
+        || fromMs == ledger.clock().acknowledgedEpochMs()) {
+      return;
+    }
+    Set<String> afresh = requests.withAllMates(asked).stream().map(Tracked::name).collect(toSet());
+    for (Tracked vm : fleet.copyOfAll()) {
+      boolean pinned = vm.state().getWindowsFromEpochMs() != 0;
+      if (afresh.contains(vm.name()) && pinned) {
+        fleet.update(vm.name(), VmState.Builder::clearWindowsFromEpochMs);
+      } else if (!afresh.contains(vm.name()) && !pinned && !vm.state().getGoalHall().isEmpty()) {
+        fleet.update(vm.name(), state -> state.setWindowsFromEpochMs(fromMs));
+      }
+    }
+  }
+
+  /** New work after a finished or cancelled evacuation needs leave that was given for it. */
+  private void renewStaging(Evacuate request, boolean adds, boolean newWork) {
+    ledger.changeSettings(settings ->
+        settings
+            .setStagingAll(
+                request.getAllowStaging()
+                    || settings.getStagingAhead()
+                    || (settings.getStagingAll() && !newWork))
+            .setStagingAhead(settings.getStagingAhead() && !adds));
   }
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
@@ -78,10 +113,8 @@ final class Evacuations {
       requireStartsAbout(start);
     }
     Reply.Builder reply = requests.send(returning());
-    Evacuation site = ledger.fleet().site().evacuation();
-    ledger.setClock(ledger.clock().afterEvacuate(site, start, adds, idle, epochMs));
-    ledger.changeSettings(settings ->
-        settings.setStagingAll(request.getAllowStaging() || (settings.getStagingAll() && !begins)));
+    setClock(returning(), start, adds, idle);
+    renewStaging(request, adds, begins);
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.state().getOriginalHost()))
@@ -97,14 +130,23 @@ final class Evacuations {
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs);
-    var stock = new InventoryChange(ledger, new Intake(way.inventory()));
+    var stock = new InventoryChange(ledger, new Intake(way.inventory()), epochMs);
     if (way.moving().isEmpty()) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
               .formatted(out.inventory().getFromHall(), out.inventory().getToHall()));
     }
-    stock.apply(hosts, epochMs);
+    stock.apply(hosts);
     Fleet back = ledger.fleet();
+    for (Tracked vm : back.copyOfAll()) {
+      // The way back has opened the windows of the inventory's rows, and this VM has none there.
+      VmRules rules = vm.listed().rules();
+      if (vm.state().hasFound()
+          && rules.closedBefore(epochMs)
+          && ledger.format().atLeast(Format.V3)) {
+        back.setRules(vm.name(), rules.withWindow(null, null));
+      }
+    }
     way.hosts()
         .forEach((vm, host) -> {
           if (back.find(vm) != null) {
@@ -202,6 +244,8 @@ final class Evacuations {
     } else if (!ledger.format().atLeast(Format.V2)) {
       // In format 1 the deadline never followed the start.
       clock = clock.withDeadline(clock.deadlineEpochMs());
+    } else if (change.hasStartEpochMs() && ledger.format().atLeast(Format.V3)) {
+      clock = clock.lapsed(epochMs);
     }
     if (change.hasStartEpochMs()) {
       Fleet fleet = ledger.fleet();

@@ -30,6 +30,7 @@ import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /** One inventory, with each VM's owner and request, and the declared groups that are split. */
 public final class Fleet {
@@ -62,6 +63,7 @@ public final class Fleet {
   private final Set<String> missing = new TreeSet<>();
   private final Set<String> owingPrograms = new TreeSet<>();
   private final Set<String> returning = new TreeSet<>();
+  private final Set<String> calledOff = new TreeSet<>();
   private @Nullable ListMultimap<String, Host> racksToEmpty;
   private int vmsLeft;
   private long bytesLeft;
@@ -101,6 +103,11 @@ public final class Fleet {
 
   public Host host(String name) {
     return requireNonNull(hosts.get(name), name);
+  }
+
+  /** Whether the host is in the hall that is being emptied. */
+  boolean isBeingEmptied(String host) {
+    return findHost(host) instanceof Host known && known.hall().equals(inventory.getFromHall());
   }
 
   /** The hosts of the hall that is being emptied, by rack. */
@@ -168,6 +175,20 @@ public final class Fleet {
 
   public boolean isSplit(String group) {
     return splits.containsKey(group);
+  }
+
+  /**
+   * Whether moves have left the group split, so that it goes on whatever holds the others. One that
+   * was found in both halls is no worse off for waiting.
+   */
+  public boolean isCrossing(String group) {
+    return isSplit(group)
+        && members(group).stream().map(this::get).anyMatch(vm -> inPlay(vm) && vm.hasLeftAHost());
+  }
+
+  /** The VMs with a move ahead that a cancel has named. */
+  List<Tracked> calledOff() {
+    return calledOff.isEmpty() ? List.of() : calledOff.stream().map(this::get).toList();
   }
 
   /** The VMs that have left this host while their group is split. It keeps their room. */
@@ -311,6 +332,15 @@ public final class Fleet {
     replace(place, Tracked.of(old.listed(), stays ? old.host() : owner(state), state));
   }
 
+  /** Gives other rules to a VM that is in no inventory. Its groups must stay as they are. */
+  void setRules(String vm, VmRules rules) {
+    Tracked old = get(vm);
+    Vm listed = old.listed().withRules(rules);
+    VmState state = old.state().toBuilder().setFound(Inventories.encode(listed)).build();
+    replace(requireNonNull(places.get(vm), vm), Tracked.of(listed, old.host(), state));
+    house(get(vm));
+  }
+
   /** Takes the other's hosts and records where they are the same, before this fleet is in use. */
   void reuse(Copy other) {
     other.hosts.forEach(host -> hosts.replace(host.name(), host, host));
@@ -370,6 +400,9 @@ public final class Fleet {
     }
     if (tracked.missing()) {
       list(missing, tracked, sign);
+    }
+    if (tracked.state().getCalledOff() && tracked.pending()) {
+      list(calledOff, tracked, sign);
     }
     String hall = inventory.getFromHall();
     if (Inbound.isAskedInto(tracked, hall) && !tracked.host().hall().equals(hall)) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Action;
@@ -46,6 +47,19 @@ public final class History {
   void trim() {
     while (namesInReplies > MOST_NAMES_IN_REPLIES) {
       dropOldest();
+    }
+  }
+
+  /** Drops the names from old replies while they are too many. The commands' ids stay taken. */
+  void shortenReplies() {
+    for (Map.Entry<String, Action> kept : actions.entrySet()) {
+      if (namesInReplies <= MOST_NAMES_IN_REPLIES) {
+        return;
+      }
+      Action.Builder action = kept.getValue().toBuilder();
+      namesInReplies -= names(kept.getValue());
+      action.getReplyBuilder().clearContinuing();
+      kept.setValue(action.build());
     }
   }
 

@@ -115,7 +115,9 @@ final class HostRecords {
       }
     }
     for (Guest guest : record.getFoundList()) {
-      if (Census.isStray(ledger, guest, host.name())) {
+      // Several hosts' records may have been made against the same count.
+      boolean fits = !ledger.format().atLeast(Format.V3) || Census.hasRoom(fleet, guest, 0);
+      if (fits && Census.isStray(ledger, guest, host.name())) {
         if (fleet.find(guest.getVm()) == null) {
           discover(guest, host);
         }
@@ -128,10 +130,18 @@ final class HostRecords {
                   : fleet.get(guest.getVm()).state().getHome();
           fleet.update(guest.getVm(), state -> state.setSeen(true).clearMissing().setHome(home));
         }
+        if (ledger.format().atLeast(Format.V3)) {
+          fleet.update(guest.getVm(), state -> Newcomers.turnUp(fleet, state));
+        }
         requestIfLeaving(fleet.get(guest.getVm()));
       }
     }
-    if (ledger.format().atLeast(Format.V2) && record.getFoundCount() + record.getGoneCount() > 0) {
+    if (record.hasExcessBytes()) {
+      ledger.setExcessBytes(host.name(), record.getExcessBytes());
+    }
+    if (record.hasExcessBytes()
+        || (ledger.format().atLeast(Format.V2)
+            && record.getFoundCount() + record.getGoneCount() > 0)) {
       moves.abortUnwanted("a VM has come or gone on " + host.name());
     }
   }
@@ -180,6 +190,10 @@ final class HostRecords {
 
   /** A VM that turns up goes where its group was asked to be, or leaves with its host's others. */
   void requestIfLeaving(Tracked tracked) {
+    if (ledger.format().atLeast(Format.V3)) {
+      Newcomers.takeIn(ledger, List.of(tracked.name()));
+      return;
+    }
     Fleet fleet = ledger.fleet();
     Settings settings = ledger.settings();
     for (String name : fleet.members(tracked.group())) {

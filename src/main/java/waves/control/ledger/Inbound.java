@@ -51,12 +51,21 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
     return vm.state().getGoalHall().equals(hall) && !vm.state().getExcluded();
   }
 
-  /** A VM that nobody asked back may return only to the host that it left, or to one in use. */
-  static boolean mayEnter(Fleet fleet, Tracked vm, Host host) {
+  /**
+   * A VM that nobody asked back may return only to the host that it left, or to one that has been
+   * in use all along.
+   */
+  static boolean mayEnter(Ledger ledger, Tracked vm, Host host) {
+    Fleet fleet = ledger.fleet();
     String hall = fleet.inventory().getFromHall();
     return !host.hall().equals(hall)
         || isAskedInto(vm, hall)
         || host.name().equals(vm.state().getLeftHost())
-        || !fleet.residents(host.name()).isEmpty();
+        || fleet.residents(host.name()).stream()
+            .anyMatch(other -> !ledger.format().atLeast(Format.V3) || neverLeft(fleet.get(other)));
+  }
+
+  private static boolean neverLeft(Tracked vm) {
+    return !vm.state().getTurnedUp() && vm.state().getSwitchedEpochMs() == 0;
   }
 }

@@ -2,6 +2,9 @@ package waves.control.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmState;
@@ -16,17 +19,19 @@ import waves.site.VmRules;
  */
 final class InventoryChange {
   /** The ledger grows to twice the VMs that are listed, and this many more, at most. */
-  private static final int SPARE_VMS = 10_000;
+  static final int SPARE_VMS = 10_000;
 
   private final Ledger ledger;
   private final Intake intake;
   private final Fleet next;
   private final boolean sameHalls;
+  private final long epochMs;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
-  InventoryChange(Ledger ledger, Intake intake) throws Refusal {
+  InventoryChange(Ledger ledger, Intake intake, long epochMs) throws Refusal {
     this.ledger = ledger;
     this.intake = intake;
+    this.epochMs = epochMs;
     Inventory inventory = intake.fleet.inventory();
     boolean known = ledger.hasInventory();
     Inventory old = known ? ledger.fleet().inventory() : inventory;
@@ -36,6 +41,13 @@ final class InventoryChange {
             && old.getToHall().equals(inventory.getToHall());
     if (known && !isRepeat()) {
       check(ledger.fleet());
+      if (ledger.format().atLeast(Format.V3)) {
+        Conflicts.ofBudgets(ledger, next);
+      }
+      if (ledger.format().atLeast(Format.V3) && sameHalls) {
+        new SplitCheck(ledger, next, epochMs).ofFiles();
+        Conflicts.ofGroups(ledger.fleet(), next);
+      }
     }
   }
 
@@ -104,10 +116,13 @@ final class InventoryChange {
     }
   }
 
-  void apply(HostRecords hosts, long epochMs) {
+  /** Returns what the operator should be told of it, or nothing. */
+  String apply(HostRecords hosts) {
     if (isRepeat()) {
-      return;
+      return "";
     }
+    boolean goesOn = ledger.format().atLeast(Format.V3) && ledger.hasInventory() && sameHalls;
+    String note = goesOn ? cordonAddedHosts() : "";
     Fleet old = ledger.hasInventory() ? ledger.fleet() : new Fleet(Inventory.getDefaultInstance());
     if (opensRecord() && old.all().stream().anyMatch(vm -> vm.state().getAttempts() > 0)) {
       ledger.archive().close(ledger, epochMs);
@@ -137,6 +152,9 @@ final class InventoryChange {
               && !known.host().name().equals(next.get(vm.name()).host().name()))) {
         changed.add(vm.name());
       }
+      if (goesOn) {
+        noteChange(known, next.get(vm.name()));
+      }
     }
     if (carried < old.all().size()) {
       old.all().forEach(this::keepIfLeftOut);
@@ -148,8 +166,8 @@ final class InventoryChange {
     ledger.setFleet(next);
     Repairs.keepVmsOfAttempts(ledger);
     if (!sameHalls) {
-      ledger.changeSettings(
-          settings -> settings.clearWholeHall().clearEmptyingHosts().clearStagingAll());
+      ledger.changeSettings(settings ->
+          settings.clearWholeHall().clearEmptyingHosts().setStagingAll(settings.getStagingAhead()));
       ledger.setClock(
           opensRecord()
               ? ledger.clock().forOtherHalls(epochMs)
@@ -158,9 +176,54 @@ final class InventoryChange {
     if (opensRecord()) {
       ledger.history().clearUsage();
     }
-    if (!old.all().isEmpty()) {
+    if (ledger.format().atLeast(Format.V3)) {
+      Newcomers.takeIn(ledger, old.inventory().getHostsCount() == 0 ? List.of() : changed);
+    } else if (!old.all().isEmpty()) {
       changed.forEach(vm -> hosts.requestIfLeaving(next.get(vm)));
     }
+    return note;
+  }
+
+  /** A VM that the files put on another host or in another group has no way back. */
+  private void noteChange(@Nullable Tracked known, Tracked vm) {
+    if (known == null
+        || known.present() != vm.present()
+        || !known.host().name().equals(vm.host().name())) {
+      next.update(vm.name(), state -> state.setTurnedUp(true).clearLeftHost());
+    } else if (!known.group().equals(vm.group())) {
+      next.update(vm.name(), VmState.Builder::clearLeftHost);
+    }
+  }
+
+  /**
+   * While a VM is asked back, a rack is safe only if all its hosts are cordoned. A host that the
+   * files add to such a rack must be so too.
+   */
+  private String cordonAddedHosts() {
+    Fleet old = ledger.fleet();
+    if (Inbound.of(ledger).returning() == null) {
+      return "";
+    }
+    Set<String> cordoned = new TreeSet<>(ledger.controls().cordoned());
+    Set<String> added = new TreeSet<>();
+    for (Host host : next.racksToEmpty().values()) {
+      if (!cordoned.contains(host.name())
+          && old.racksToEmpty().get(host.rack()).stream()
+              .allMatch(other -> cordoned.contains(other.name()))) {
+        added.add(host.name());
+      }
+    }
+    if (added.isEmpty()) {
+      return "";
+    }
+    cordoned.addAll(added);
+    ledger.changeSettings(settings -> settings.clearCordoned().addAllCordoned(cordoned));
+    return "%,d new in %s, such as %s, %s cordoned, since a VM was asked back and the rack may have been called safe; `waves cordon --undo` opens a host"
+        .formatted(
+            added.size(),
+            next.inventory().getFromHall(),
+            added.iterator().next(),
+            added.size() == 1 ? "is" : "are");
   }
 
   /** Other halls make another evacuation, with a record of its own. Format 1 had one for all. */
@@ -181,11 +244,21 @@ final class InventoryChange {
   private static boolean isSingledOut(VmState state) {
     return state.getExcluded()
         || state.getCancelled()
+        || state.getCalledOff()
         || state.hasMaxDowntimeS()
         || state.hasMaxThrottle();
   }
 
   private boolean isKeptThoughLeftOut(Tracked known) {
+    if (ledger.format().atLeast(Format.V3)
+        && known.seen()
+        && next.find(known.name()) == null
+        && (hasOwnRules(known.listed())
+            || known.listed().coldMoveReason() != null
+            || (sameHalls && known.pending()))) {
+      // It may run again, and no hypervisor could tell these.
+      return true;
+    }
     return (matters(known) || runsUnderRules(known))
         && next.find(known.name()) == null
         && (next.findHost(known.host().name()) != null || outlastsItsHost(known));
@@ -195,17 +268,21 @@ final class InventoryChange {
    * Whether a VM that is gone would be treated otherwise if it ran again and had been forgotten.
    */
   private boolean outlastsItsHost(Tracked gone) {
-    Vm vm = gone.listed();
-    Limits usual = next.site().limits();
     return ledger.format().atLeast(Format.V2)
         && (isSingledOut(gone.state())
-            || !ledger.attempts().ofVm(vm.name()).isEmpty()
-            || !vm.affinityGroup().isEmpty()
-            || !vm.spreadGroup().isEmpty()
-            || vm.maxDowntimeS() != usual.maxDowntimeS()
-            || vm.maxThrottle() != usual.maxThrottle()
-            || !vm.compression().allowed()
-            || !vm.rules().equals(VmRules.NONE));
+            || !ledger.attempts().ofVm(gone.name()).isEmpty()
+            || hasOwnRules(gone.listed())
+            || (gone.listed().coldMoveReason() != null && ledger.format().atLeast(Format.V3)));
+  }
+
+  private boolean hasOwnRules(Vm vm) {
+    Limits usual = next.site().limits();
+    return !vm.affinityGroup().isEmpty()
+        || !vm.spreadGroup().isEmpty()
+        || vm.maxDowntimeS() != usual.maxDowntimeS()
+        || vm.maxThrottle() != usual.maxThrottle()
+        || !vm.compression().allowed()
+        || !vm.rules().equals(VmRules.NONE);
   }
 
   /** Its agent would find it again at once, and it would then be moved with no rules. */
@@ -222,7 +299,13 @@ final class InventoryChange {
     if (isKeptThoughLeftOut(known)) {
       Vm listed = known.listed();
       // To leave a VM out of the files is the operator's word that it is not there.
-      VmState.Builder state = carry(known, listed).clearMissing();
+      boolean hostless =
+          ledger.format().atLeast(Format.V3) && next.findHost(known.host().name()) == null;
+      Tracked kept =
+          hostless
+              ? Tracked.of(listed, known.host(), known.state().toBuilder().setGone(true).build())
+              : known;
+      VmState.Builder state = carry(kept, listed).clearMissing();
       next.add(listed, state.setFound(Inventories.encode(listed)).build());
     }
   }
@@ -294,6 +377,9 @@ final class InventoryChange {
       state
           .setTriedEarlier(wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
+          .clearCalledOff()
+          .clearTurnedUp()
+          .clearWindowsFromEpochMs()
           .clearLeftHost()
           .clearOriginalHost()
           .clearPublished()
@@ -309,6 +395,20 @@ final class InventoryChange {
           .clearFinalCopyS()
           .clearLastFailure();
     }
-    return sameHalls ? state : state.clearGoalHall().clearCancelled().setHome(state.getHost());
+    return sameHalls
+        ? state
+        : state.clearGoalHall().clearCancelled().setHome(homeInOtherHalls(known, state.getHost()));
+  }
+
+  /**
+   * A VM that a way back has not yet taken home still belongs there, if the halls are turned again.
+   */
+  private String homeInOtherHalls(Tracked known, String host) {
+    String original = known.state().getOriginalHost();
+    return ledger.format().atLeast(Format.V3)
+            && next.isBeingEmptied(original)
+            && !next.isBeingEmptied(host)
+        ? original
+        : host;
   }
 }

@@ -24,6 +24,7 @@ import waves.control.proto.Settings;
 import waves.planner.Backlog;
 import waves.planner.Controls;
 import waves.planner.Goal;
+import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -35,12 +36,15 @@ public final class Ledger {
   /** Of the log entries and snapshots that this release writes. */
   public static final int FORMAT_VERSION = Format.CURRENT.version();
 
-  private final Attempts attempts = new Attempts();
-  private final History history = new History();
-  private final Archive archive = new Archive();
-  private final EventHistory events = new EventHistory();
-  private final Map<String, AgentState> agents = new LinkedHashMap<>();
+  private Attempts attempts = new Attempts();
+  private History history = new History();
+  private Archive archive = new Archive();
+  private EventHistory events = new EventHistory();
+  private Map<String, AgentState> agents = new LinkedHashMap<>();
+  private Map<String, Long> excessBytes = new TreeMap<>();
   private @Nullable Fleet fleet;
+  private @Nullable Checkpoint checkpoint;
+  private boolean beforeFormat3;
   private Settings settings = Settings.getDefaultInstance();
   private Controls controls = Controls.NONE;
   private Format format = Format.CURRENT;
@@ -64,12 +68,34 @@ public final class Ledger {
 
   /**
    * Throws only for an entry of a later release. Any other would throw on every replica and at
-   * every replay, so its fault is returned and the ledger is repaired.
+   * every replay, so it is undone, its fault is returned and the ledger is repaired.
    *
    * @param intake of the entry's command, if the caller has made it already
    */
   public Applied apply(Entry entry, @Nullable Intake intake) {
     format = Format.of(entry.getVersion(), "log entry");
+    if (format.atLeast(Format.V3) && beforeFormat3) {
+      Upgrade.toFormat3(this);
+    }
+    boolean older = !format.atLeast(Format.V3);
+    beforeFormat3 = false;
+    Checkpoint undo = older ? null : checkpoint != null ? checkpoint : new Checkpoint(this);
+    Fleet before = fleet;
+    Applied applied =
+        format.atLeast(Format.V2)
+            ? attempt(entry, intake, undo)
+            : attempt(Format1.asItsWriterReadIt(entry), null, undo);
+    setBeforeFormat3(older);
+    boolean plain = applied.faults().isEmpty() && Objects.equals(before, fleet);
+    checkpoint = undo != null && plain && undo.extend(entry) ? undo : null;
+    format = Format.CURRENT;
+    return applied;
+  }
+
+  /**
+   * @param undo null for the formats in which an entry that fails keeps what it has done
+   */
+  private Applied attempt(Entry entry, @Nullable Intake intake, @Nullable Checkpoint undo) {
     List<Attempt> changed = new ArrayList<>();
     List<RuntimeException> faults = new ArrayList<>(0);
     var told = new EventRecords(this, entry.getEpochMs());
@@ -92,14 +118,36 @@ public final class Ledger {
       faults.add(
           new IllegalStateException("the events of a " + entry.getBodyCase() + " entry failed", e));
     }
+    if (undo != null && !faults.isEmpty()) {
+      become(undo.replay());
+      changed.clear();
+      moves =
+          new MoveRecords(
+              this, entry.getEpochMs(), changed, new EventRecords(this, entry.getEpochMs()));
+      reply = entry.hasCommand() ? Commands.failed(entry) : null;
+    }
     boolean local = faults.isEmpty() && Objects.equals(before, fleet);
     Repairs.check(
         this,
         moves,
         local ? changed : attempts.all(),
         breach -> faults.add(new IllegalStateException(breach)));
-    format = Format.CURRENT;
     return new Applied(changed, reply, faults);
+  }
+
+  /** Takes over all that a snapshot holds. */
+  private void become(Ledger other) {
+    attempts = other.attempts;
+    history = other.history;
+    archive = other.archive;
+    events = other.events;
+    agents = other.agents;
+    excessBytes = other.excessBytes;
+    fleet = other.fleet;
+    settings = other.settings;
+    controls = other.controls;
+    assumingMtu = other.assumingMtu;
+    revise();
   }
 
   /**
@@ -143,6 +191,9 @@ public final class Ledger {
       case USAGE -> history.add(entry.getUsage());
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
+    }
+    if (fleet != null && new Requests(this).carryOutCancels()) {
+      moves.abortUnwanted("its move was cancelled");
     }
     return reply;
   }
@@ -219,7 +270,7 @@ public final class Ledger {
   public Supplier<Backlog> backlog(long epochMs) {
     List<Tracked> all = fleet().copyOfAll();
     Function<Tracked, @Nullable Goal> goalOf = fleet().goals();
-    Site site = assumesMtu() ? fleet().site().withAssumedMtu() : fleet().site();
+    Site site = lessExcess(assumesMtu() ? fleet().site().withAssumedMtu() : fleet().site());
     Controls controlsNow = controls;
     Map<String, String> inFlight = new LinkedHashMap<>();
     attempts.all().stream()
@@ -243,8 +294,39 @@ public final class Ledger {
     };
   }
 
+  private Site lessExcess(Site site) {
+    return excessBytes.isEmpty()
+        ? site
+        : site.withHosts(
+            site.hosts().stream().map(host -> host.withMemory(memoryBytes(host))).toList());
+  }
+
+  /** The memory that the host has for the VMs that the ledger counts there. */
+  long memoryBytes(Host host) {
+    return Math.max(0, host.memoryBytes() - excessBytes.getOrDefault(host.name(), 0L));
+  }
+
+  /** By host, the memory of strays, and of guests as far as they are larger than listed. */
+  Map<String, Long> excessBytes() {
+    return Collections.unmodifiableMap(excessBytes);
+  }
+
+  void setExcessBytes(String host, long bytes) {
+    excessBytes.compute(host, (_, _) -> bytes > 0 ? bytes : null);
+    revise();
+  }
+
+  boolean isBeforeFormat3() {
+    return beforeFormat3;
+  }
+
+  void setBeforeFormat3(boolean before) {
+    beforeFormat3 = before && hasInventory();
+  }
+
   void setFleet(Fleet next) {
     fleet = next;
+    excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
     revise();
   }
 

@@ -46,7 +46,8 @@ final class MoveRecords {
     Fleet fleet = ledger.fleet();
     Tracked tracked = fleet.find(move.getVm());
     Host destination = fleet.findHost(move.getDestination());
-    if (tracked == null || destination == null) {
+    long id = move.getAttempt() == 0 ? attempts.lastId() + 1 : move.getAttempt();
+    if (tracked == null || destination == null || id <= attempts.lastId()) {
       return;
     }
     boolean staged = move.getStaged() && !tracked.group().isEmpty();
@@ -57,7 +58,7 @@ final class MoveRecords {
     }
     put(
         Attempt.newBuilder()
-            .setId(attempts.lastId() + 1)
+            .setId(id)
             .setVm(tracked.name())
             .setMemoryBytes(tracked.vm().memoryBytes())
             .setBootBytes(move.getBootBytes())
@@ -123,6 +124,9 @@ final class MoveRecords {
             if (ledger.format().atLeast(Format.V2)) {
               state.setLeftHost(attempt.getSource());
             }
+            if (ledger.format().atLeast(Format.V3) && fleet.isBeingEmptied(attempt.getSource())) {
+              state.setHome(attempt.getSource());
+            }
             if (commit.hasFinalCopyS()) {
               state.setFinalCopyS(commit.getFinalCopyS());
             }
@@ -180,15 +184,24 @@ final class MoveRecords {
   void abortUnwanted(String reason) {
     for (Attempt attempt : List.copyOf(attempts.all())) {
       Fleet fleet = ledger.fleet();
-      if (undecided(attempt)
-          && !Admissions.isWanted(
-              ledger,
-              fleet.get(attempt.getVm()),
-              fleet.host(attempt.getDestination()),
-              attempt.getStaged())) {
+      if (!undecided(attempt)) {
+        continue;
+      }
+      Tracked vm = fleet.get(attempt.getVm());
+      Host destination = fleet.host(attempt.getDestination());
+      if (!Admissions.isWanted(ledger, vm, destination, attempt.getStaged())) {
         abort(attempt, reason);
+      } else if (ledger.format().atLeast(Format.V3) && !hasRoom(attempt, vm, destination)) {
+        abort(attempt, "%s no longer has room for it: %s".formatted(destination.name(), reason));
       }
     }
+  }
+
+  /** A copy has the size that its guest had when it began, whatever later files say. */
+  private boolean hasRoom(Attempt attempt, Tracked vm, Host destination) {
+    long beyondRow = Math.max(0, attempt.getMemoryBytes() - vm.vm().memoryBytes());
+    return Admissions.hasRoom(
+        ledger, vm, destination.withMemory(destination.memoryBytes() - beyondRow));
   }
 
   void settle(Settle settle) {

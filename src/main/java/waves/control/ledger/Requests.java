@@ -8,7 +8,9 @@ import java.util.Set;
 import waves.control.proto.Cancel;
 import waves.control.proto.Exclude;
 import waves.control.proto.MoveVms;
+import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
+import waves.control.proto.VmState;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
 final class Requests {
@@ -20,16 +22,37 @@ final class Requests {
     this.ledger = ledger;
   }
 
-  /** Asks for every VM on these hosts, with its group. */
-  Reply.Builder empty(Set<String> scope) {
-    Fleet fleet = ledger.fleet();
-    return send(fleet.all().stream().filter(vm -> scope.contains(vm.host().name())).toList());
+  /** The VMs to ask for, if these hosts are to be empty. */
+  List<Tracked> onOrBoundFor(Set<String> scope) {
+    return ledger.fleet().all().stream().filter(vm -> isOnOrBoundFor(scope, vm)).toList();
   }
 
-  /** Asks for these VMs to leave the hall, with their groups. */
+  /** A move back that was asked for earlier would fill those hosts again. */
+  private boolean isOnOrBoundFor(Set<String> scope, Tracked vm) {
+    if (scope.contains(vm.host().name())) {
+      return true;
+    }
+    Fleet fleet = ledger.fleet();
+    return ledger.format().atLeast(Format.V3)
+        && vm.pending()
+        && vm.state().getGoalHall().equals(fleet.inventory().getFromHall())
+        && (scope.size() == fleet.racksToEmpty().size()
+            || scope.contains(vm.state().getHome())
+            || ledger.attempts().ofVm(vm.name()).stream()
+                .anyMatch(attempt ->
+                    MoveRecords.undecided(attempt) && scope.contains(attempt.getDestination())));
+  }
+
+  /**
+   * Asks for these VMs to leave the hall, with their groups. The request of an excluded one waits
+   * until it is included.
+   */
   Reply.Builder send(List<Tracked> leaving) {
     Fleet fleet = ledger.fleet();
-    List<Tracked> named = withMates(leaving).stream().filter(vm -> !excluded(vm)).toList();
+    List<Tracked> named =
+        withMates(leaving).stream()
+            .filter(vm -> !excluded(vm) || ledger.format().atLeast(Format.V3))
+            .toList();
     request(named, fleet.site().evacuation().to(), 0);
     return Reply.newBuilder()
         .setVms((int) named.stream().filter(vm -> fleet.get(vm.name()).due()).count());
@@ -63,15 +86,23 @@ final class Requests {
           .fleet()
           .update(
               vm.name(),
-              state ->
-                  state
-                      .setGoalHall(hall)
-                      .clearCancelled()
-                      .setPriority(Math.max(priority, state.getPriority())));
+              state -> {
+                if (!state.getGoalHall().equals(hall)) {
+                  state.clearWindowsFromEpochMs();
+                }
+                state
+                    .setGoalHall(hall)
+                    .clearCancelled()
+                    .clearCalledOff()
+                    .setPriority(Math.max(priority, state.getPriority()));
+              });
     }
   }
 
-  /** A group that is split goes on, since stopping it would leave it so. */
+  /**
+   * A group that is crossing goes on, since stopping it would leave it split. For it, and for a VM
+   * that may yet be taken back to its source, the cancel waits.
+   */
   Reply.Builder cancel(Cancel request, boolean excludedToo) throws Refusal {
     Fleet fleet = ledger.fleet();
     List<Tracked> named =
@@ -84,7 +115,7 @@ final class Requests {
       boolean dormant =
           !vm.present() || (excludedToo && excluded(vm) && !goal.equals(vm.host().hall()));
       boolean pending = vm.due() || (dormant && !goal.isEmpty());
-      if (pending && !fleet.isSplit(vm.group())) {
+      if (pending && !goesOn(vm.group())) {
         stopping.add(vm.name());
         reply.setVms(reply.getVms() + (vm.due() ? 1 : 0));
       } else if (vm.due() && reply.getContinuingCount() < MOST_NAMED) {
@@ -100,12 +131,41 @@ final class Requests {
     } else if (stopping.isEmpty()) {
       reply.setMessage("no move was called off, since none was due; what has crossed stays");
     }
-    stopping.forEach(
-        vm -> fleet.update(vm, s -> s.clearGoalHall().clearPriority().setCancelled(true)));
+    if (ledger.format().atLeast(Format.V3)) {
+      named.stream()
+          .filter(vm -> excludedToo || !excluded(vm))
+          .filter(vm -> !request.getEverything() || !vm.state().getGoalHall().isEmpty())
+          .forEach(vm -> fleet.update(vm.name(), state -> state.setCalledOff(true)));
+    }
+    stopping.forEach(vm -> fleet.update(vm, Requests::cancel));
     if (request.getEverything()) {
       ledger.changeSettings(settings -> settings.clearWholeHall().clearEmptyingHosts());
     }
     return reply;
+  }
+
+  static void cancel(VmState.Builder state) {
+    state.clearGoalHall().clearPriority().clearCalledOff().setCancelled(true);
+  }
+
+  /**
+   * Carries out the cancels that had to wait and no longer must, and says whether there were any.
+   */
+  boolean carryOutCancels() {
+    Fleet fleet = ledger.fleet();
+    List<Tracked> ready = fleet.calledOff().stream().filter(vm -> !goesOn(vm.group())).toList();
+    if (ready.isEmpty()) {
+      return false;
+    }
+    ready.forEach(vm -> fleet.update(vm.name(), Requests::cancel));
+    ledger.revise();
+    return true;
+  }
+
+  private boolean goesOn(String group) {
+    return ledger.format().atLeast(Format.V3)
+        ? ledger.fleet().isCrossing(group)
+        : ledger.fleet().isSplit(group);
   }
 
   private List<String> namedBy(Cancel request) throws Refusal {
@@ -131,13 +191,24 @@ final class Requests {
     List<Tracked> named =
         ledger.format().atLeast(Format.V2) ? withAllMates(asked) : withMates(asked);
     for (Tracked vm : named) {
-      if (request.getExcluded() && fleet.isSplit(vm.group())) {
+      if (request.getExcluded() && goesOn(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
+      } else if (request.getExcluded() && maySplitItsGroup(vm)) {
+        throw new Refusal(
+            "%s is switching over, and group %s is split if that fails; exclude it once it runs"
+                .formatted(vm.name(), vm.group()));
       }
     }
     named.forEach(vm -> fleet.update(vm.name(), state -> state.setExcluded(request.getExcluded())));
     return Reply.newBuilder().setVms(named.size());
+  }
+
+  private boolean maySplitItsGroup(Tracked vm) {
+    return ledger.format().atLeast(Format.V3)
+        && ledger.fleet().members(vm.group()).size() > 1
+        && ledger.attempts().ofVm(vm.name()).stream()
+            .anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED);
   }
 
   private static boolean excluded(Tracked vm) {
@@ -165,7 +236,7 @@ final class Requests {
     return withAllMates(vms).stream().filter(vm -> fleet.inPlay(vm) || !vm.present()).toList();
   }
 
-  private List<Tracked> withAllMates(List<Tracked> vms) {
+  List<Tracked> withAllMates(List<Tracked> vms) {
     Fleet fleet = ledger.fleet();
     Set<String> names = new LinkedHashSet<>();
     Set<String> groups = new HashSet<>();

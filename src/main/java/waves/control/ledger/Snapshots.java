@@ -24,6 +24,8 @@ public final class Snapshots {
             .addAllActions(ledger.history().actions())
             .addAllUsage(ledger.history().usage())
             .addAllPast(ledger.archive().records())
+            .setBeforeFormat3(ledger.isBeforeFormat3())
+            .putAllExcessBytes(ledger.excessBytes())
             .setEvents(ledger.events().save());
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
@@ -45,6 +47,7 @@ public final class Snapshots {
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     in.getPastList().forEach(ledger.archive()::add);
+    in.getExcessBytesMap().forEach(ledger::setExcessBytes);
     if (in.hasInventory()) {
       Fleet fleet = new Fleet(in.getInventory());
       Map<String, Vm> listed = new HashMap<>();
@@ -56,6 +59,7 @@ public final class Snapshots {
       in.getSplitsList().forEach(fleet::putSplit);
       ledger.setFleet(fleet);
     }
+    ledger.setBeforeFormat3(in.getBeforeFormat3() || !format.atLeast(Format.V3));
     if (!format.atLeast(Format.V2)) {
       ledger.completeFormat1();
       Repairs.keepVmsOfAttempts(ledger);

@@ -22,6 +22,9 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
                 .withLimits(
                     state.hasMaxDowntimeS() ? state.getMaxDowntimeS() : listed.maxDowntimeS(),
                     state.hasMaxThrottle() ? state.getMaxThrottle() : listed.maxThrottle());
+    if (state.getWindowsFromEpochMs() != 0) {
+      vm = vm.withRules(vm.rules().onTheClock(state.getWindowsFromEpochMs()));
+    }
     return new Tracked(
         listed, vm.withOwnHosts(state.getHome(), state.getOriginalHost()), host, state);
   }
@@ -47,6 +50,20 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
       return state.getLeftHost();
     }
     return state.getSwitchedEpochMs() == 0 ? host.name() : state.getHome();
+  }
+
+  boolean hasLeftAHost() {
+    return !state.getLeftHost().isEmpty() && !state.getLeftHost().equals(host.name());
+  }
+
+  /**
+   * Whether it is not where it was asked to be, though it may be gone or excluded. One that has
+   * moved to a host which the files have since dropped counts as arrived.
+   */
+  boolean pending() {
+    return !state.getGoalHall().isEmpty()
+        && !state.getGoalHall().equals(host.hall())
+        && !(host.hall().isEmpty() && state.getSwitchedEpochMs() != 0);
   }
 
   /** Whether a hypervisor has listed it, or taken it in. */

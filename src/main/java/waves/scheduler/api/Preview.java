@@ -275,7 +275,9 @@ public final class Preview {
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()),
-            request.getAllowStaging() || (status.stagingAll() && !isIdle()),
+            request.getAllowStaging()
+                || status.stagingAhead()
+                || (status.stagingAll() && !isIdle()),
             clock.acknowledgedEpochMs());
     return like(
         new Backlog(

@@ -24,6 +24,7 @@ import waves.site.Units;
  * @param coldMoves the VMs that cannot move live, whether or not they have been asked to
  * @param waiting why the queued VMs wait, the commonest reason first
  * @param stagingAll the operator has let every group of this evacuation be staged
+ * @param stagingAhead that leave also holds for the next evacuate or return
  * @param failedPrograms the first of the guests for which an agent's resume program failed
  * @param warnings what holds up the whole evacuation, each with the way out
  */
@@ -60,6 +61,7 @@ public record Status(
     List<Split> splits,
     List<String> stagingGroups,
     boolean stagingAll,
+    boolean stagingAhead,
     List<String> warnings,
     int failedProgramCount,
     List<FailedProgram> failedPrograms,

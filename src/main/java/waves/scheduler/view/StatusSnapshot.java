@@ -166,6 +166,7 @@ public final class StatusSnapshot {
             .toList(),
         List.copyOf(settings.getStagingGroupsList()),
         settings.getStagingAll(),
+        settings.getStagingAhead(),
         facts.outlook().warnings(),
         facts.programsFailed().size(),
         facts.programsFailed().stream()

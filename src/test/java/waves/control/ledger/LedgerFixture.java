@@ -6,17 +6,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Attempt;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Exclude;
+import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
+import waves.control.proto.Listing;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
+import waves.control.proto.Proof;
+import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Settle;
 import waves.site.Evacuation;
@@ -44,23 +52,35 @@ final class LedgerFixture {
 
   final Ledger ledger = new Ledger();
   private long epochMs = 1_000;
+  private Format format;
 
   /** From before the last entry, so that an inventory reuses some records that are stale. */
   private Optional<Fleet.Copy> earlier = Optional.empty();
 
   LedgerFixture() {
     this(
+        Format.CURRENT,
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(SITE))));
   }
 
-  private LedgerFixture(Command.Builder first) {
+  private LedgerFixture(Format format, Command.Builder first) {
+    this.format = format;
     SITE.hosts().forEach(host -> restart(host.name()));
     command(first);
   }
 
   static LedgerFixture surveyed(Site site) {
-    return new LedgerFixture(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    return surveyed(site, Format.CURRENT);
+  }
+
+  static LedgerFixture surveyed(Site site, Format format) {
+    return new LedgerFixture(format, Command.newBuilder().setSurvey(Inventories.encode(site)));
+  }
+
+  void upgrade() {
+    format = Format.CURRENT;
+    apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
   }
 
   long nowMs() {
@@ -80,7 +100,7 @@ final class LedgerFixture {
   }
 
   Ledger.Applied apply(Entry.Builder record) {
-    Entry entry = record.setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs += 1_000).build();
+    Entry entry = record.setVersion(format.version()).setEpochMs(epochMs += 1_000).build();
     Ledger restored = Snapshots.restore(Snapshots.take(ledger));
     Intake intake = Intake.of(entry.getCommand());
     if (intake != null) {
@@ -107,6 +127,98 @@ final class LedgerFixture {
     return command(
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(site))));
+  }
+
+  Reply evacuate(Evacuate.Builder request) {
+    return command(Command.newBuilder().setEvacuate(request));
+  }
+
+  Reply survey(Site site) {
+    return command(Command.newBuilder().setSurvey(Inventories.encode(site)));
+  }
+
+  Reply move(String vm, boolean back) {
+    return command(Command.newBuilder().setMove(MoveVms.newBuilder().addVms(vm).setBack(back)));
+  }
+
+  Reply exclude(String vm, boolean excluded) {
+    return command(
+        Command.newBuilder().setExclude(Exclude.newBuilder().addVms(vm).setExcluded(excluded)));
+  }
+
+  /** All, if none is named. It is logged as a leader does. */
+  Reply cancel(String... vms) {
+    var cancel = Cancel.newBuilder().addAllVms(List.of(vms)).setEverything(vms.length == 0);
+    var command = Command.newBuilder().setId("command-" + epochMs).setCancel(cancel);
+    return Objects.requireNonNull(
+        apply(Entry.newBuilder().setCommand(command).setCancelsExcluded(true)).reply());
+  }
+
+  /** Takes one VM all the way. */
+  void cross(String vm, String destination, boolean staged) {
+    String source = hostOf(vm);
+    long attempt = admit(vm, destination, staged);
+    commit(attempt);
+    settle(attempt, destination, source);
+    assertThat(hostOf(vm)).isEqualTo(destination);
+  }
+
+  /** The host's agent lists just these guests. */
+  void list(String host, Vm... guests) {
+    Listing.Builder listing =
+        Listing.newBuilder()
+            .setAnswered(true)
+            .setIncarnation(ledger.agent(host).getIncarnation())
+            .setFinished(ledger.agent(host).getSettled());
+    for (Vm vm : guests) {
+      listing
+          .addGuestsBuilder()
+          .setVm(vm.name())
+          .setState(GuestState.RUNNING)
+          .setMemoryBytes(vm.memoryBytes())
+          .setVcpus(vm.vcpus());
+    }
+    if (Census.compare(ledger, host, listing.build()) instanceof Reconcile record) {
+      apply(Entry.newBuilder().setReconcile(record));
+    }
+  }
+
+  Tracked get(String vm) {
+    return ledger.fleet().get(vm);
+  }
+
+  static Vm row(String name) {
+    return SITE.vms().stream().filter(vm -> vm.name().equals(name)).findAny().orElseThrow();
+  }
+
+  /** The site with this row added, or in place of the one with its name. */
+  static Site with(Site site, Vm row) {
+    return site.withVms(
+        Stream.concat(without(site, row.name()).vms().stream(), Stream.of(row)).toList());
+  }
+
+  static Site with(Site site, Host row) {
+    return site.withHosts(
+        Stream.concat(
+                site.hosts().stream().filter(host -> !host.name().equals(row.name())),
+                Stream.of(row))
+            .toList());
+  }
+
+  /** The site without these VMs and hosts. */
+  static Site without(Site site, String... names) {
+    List<String> dropped = List.of(names);
+    return site.withVms(site.vms().stream().filter(vm -> !dropped.contains(vm.name())).toList())
+        .withHosts(site.hosts().stream().filter(host -> !dropped.contains(host.name())).toList());
+  }
+
+  static void assertRefused(Reply reply, String... words) {
+    assertThat(reply.getResult()).isEqualTo(Reply.Result.REFUSED);
+    assertThat(reply.getMessage()).contains(words);
+  }
+
+  static void assertAccepted(Reply reply) {
+    assertThat(reply.getResult()).as(reply.getMessage()).isEqualTo(Reply.Result.ACCEPTED);
   }
 
   void restart(String host) {

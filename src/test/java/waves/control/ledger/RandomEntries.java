@@ -33,7 +33,7 @@ final class RandomEntries {
 
   private final SplittableRandom random;
   private final Ledger ledger;
-  private final int version;
+  private int version;
   private long epochMs = 1_000_000;
   private int commands;
 
@@ -44,6 +44,10 @@ final class RandomEntries {
     random = new SplittableRandom(seed);
     this.ledger = ledger;
     this.version = version;
+  }
+
+  void upgrade() {
+    version = Ledger.FORMAT_VERSION;
   }
 
   Entry next() {
@@ -94,7 +98,17 @@ final class RandomEntries {
       Tracked known = ledger.fleet().find(vm);
       Goal goal = known == null ? null : ledger.fleet().goal(known);
       String host = goal == null ? any(HOSTS) : goal.hall() + random.nextInt(1, 4);
-      entry.getAdmitBuilder().addMovesBuilder().setVm(vm).setDestination(host).setStaged(oneIn(2));
+      var move =
+          entry
+              .getAdmitBuilder()
+              .addMovesBuilder()
+              .setVm(vm)
+              .setDestination(host)
+              .setStaged(oneIn(2));
+      if (version >= Format.V3.version()) {
+        move.setAttempt(
+            ledger.attempts().lastId() + entry.getAdmit().getMovesCount() - (oneIn(20) ? 1 : 0));
+      }
     }
   }
 
@@ -146,6 +160,9 @@ final class RandomEntries {
     var record = entry.getReconcileBuilder().setHost(host).setIncarnation(incarnation(host));
     record.setFinished(ledger.agent(host).getSettled());
     record.addSeen(any(VMS));
+    if (version >= Format.V3.version() && oneIn(4)) {
+      record.setExcessBytes(random.nextInt(3) * GIB);
+    }
     if (oneIn(3)) {
       record.addGone(any(VMS));
     } else {
@@ -205,8 +222,9 @@ final class RandomEntries {
   }
 
   private void setting(Command.Builder command) {
-    switch (random.nextInt(7)) {
+    switch (random.nextInt(8)) {
       case 0 -> command.setSetPaused(oneIn(2));
+      case 6 -> command.getAllowStagingBuilder().setEverything(true).setAllowed(!oneIn(3));
       case 1 -> command.getSetBudgetBuilder().setLink("ab").setBytesPerS(random.nextInt(7) * 1e9);
       case 2 -> command.getSetBudgetBuilder().setLink("ab");
       case 3 -> command.setRevoke("viewer:" + any(VMS));

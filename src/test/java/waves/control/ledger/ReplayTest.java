@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import waves.control.proto.Entry;
+import waves.control.proto.Proof;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
 
@@ -63,6 +64,25 @@ class ReplayTest {
     }
   }
 
+  /** The recording's digests show that the snapshots are those that its release took. */
+  @ParameterizedTest
+  @EnumSource(names = "V2")
+  void aSnapshotOfAnEarlierReleaseGoesOnAsItsLogDoes(Format format) throws IOException {
+    for (List<Recording.Step> log : Recording.read(file(format)).logs()) {
+      var ledger = new Ledger();
+      log.forEach(step -> ledger.apply(step.entry()));
+      Snapshot.Builder stored = Snapshots.take(ledger).toBuilder().clearBeforeFormat3();
+      Ledger restored = Snapshots.restore(stored.setVersion(format.version()).build());
+      var entries = new RandomEntries(log.getLast().digest(), ledger, Ledger.FORMAT_VERSION);
+      for (int i = 0; i < ENTRIES / 3; i++) {
+        Entry entry = entries.next();
+        assertThat(ledger.apply(entry).faults()).isEmpty();
+        restored.apply(entry);
+        assertThat(Snapshots.take(restored)).isEqualTo(Snapshots.take(ledger));
+      }
+    }
+  }
+
   /** {@code -Dreplay.seeds=N} runs more. */
   @Test
   void theLedgerStaysWholeAndASnapshotLosesNothing() {
@@ -75,12 +95,18 @@ class ReplayTest {
   private static void replayTwice(long seed) {
     var ledger = new Ledger();
     var restored = new Ledger();
-    var entries = new RandomEntries(seed, ledger, Ledger.FORMAT_VERSION);
     int upgradeAt = seed % 2 == 0 ? 0 : ENTRIES / 2;
     Format older = seed % 4 == 1 ? Format.V1 : Format.V2;
+    var entries = new RandomEntries(seed, ledger, older.version());
     for (int i = 0; i < ENTRIES; i++) {
-      int version = i < upgradeAt ? older.version() : Ledger.FORMAT_VERSION;
-      Entry entry = entries.next().toBuilder().setVersion(version).build();
+      if (i == upgradeAt) {
+        entries.upgrade();
+      }
+      Entry entry = entries.next();
+      if (i == upgradeAt) {
+        // A leader's first entry, which completes what the older format left out.
+        entry = entry.toBuilder().setProof(Proof.getDefaultInstance()).build();
+      }
       Intake intake = Intake.of(entry.getCommand());
       if (intake != null && ledger.hasInventory()) {
         intake.reuse(ledger.fleet().copy());

@@ -1,0 +1,184 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.GIB;
+import static waves.control.ledger.LedgerFixture.SITE;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.assertRefused;
+import static waves.control.ledger.LedgerFixture.row;
+import static waves.control.ledger.LedgerFixture.vm;
+import static waves.control.ledger.LedgerFixture.with;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.AllowStaging;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Outcome;
+import waves.site.Host;
+import waves.site.Vm;
+
+/** Only a command changes what was asked, whatever state the VM was in when it was given. */
+class StandingRequestsTest {
+  private final LedgerFixture log = LedgerFixture.surveyed(SITE);
+
+  private void evacuate() {
+    assertAccepted(log.evacuate(Evacuate.newBuilder().setAllowStaging(true)));
+  }
+
+  private void revert(long attempt) {
+    Entry.Builder entry = Entry.newBuilder();
+    entry.getRevertBuilder().setAttempt(attempt).setIncarnation(1);
+    log.apply(entry);
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.REVERTED);
+  }
+
+  private void assertCancelled(String... vms) {
+    assertThat(List.of(vms))
+        .allMatch(vm -> !log.get(vm).due() && log.get(vm).state().getCancelled());
+  }
+
+  @Test
+  void aCancelHoldsForAGuestThatIsThenReverted() {
+    evacuate();
+    long attempt = log.admit("lone", "b1", false);
+    log.commit(attempt);
+    log.cancel();
+    revert(attempt);
+    assertCancelled("lone");
+  }
+
+  @Test
+  void aCancelHoldsForAGuestThatHasMovedAndIsStartedInTheHallAgain() {
+    evacuate();
+    log.cross("lone", "b1", false);
+    log.cancel("lone");
+    log.list("b1");
+    log.list("a1", row("lone"), row("db1"));
+    assertCancelled("lone");
+  }
+
+  @Test
+  void aCancelHoldsForASplitGroupOnceItHasTurnedBack() {
+    evacuate();
+    log.cross("db1", "b1", true);
+    log.cancel();
+    assertThat(log.get("db2").due()).isTrue();
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    log.cross("db1", "a1", true);
+    assertCancelled("db1", "db2");
+  }
+
+  @Test
+  void aLaterRequestEndsACancelThatWaits() {
+    evacuate();
+    log.cross("db1", "b1", true);
+    log.cancel();
+    log.move("db1", false);
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    log.cross("db1", "a1", true);
+    assertThat(log.get("db1").due()).isTrue();
+  }
+
+  @Test
+  void aCancelHoldsForAVmThatWasExcludedBeforeItWasAskedFor() {
+    log.exclude("lone", true);
+    evacuate();
+    log.cancel("lone");
+    log.exclude("lone", false);
+    assertCancelled("lone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db1", "db2"})
+  void anyMemberIncludesItsGroupInARacksEvacuation(String named) {
+    log.exclude("db1", true);
+    log.evacuate(Evacuate.newBuilder().addHosts("a1"));
+    assertThat(log.get("db1").due()).isFalse();
+    log.exclude(named, false);
+    assertThat(List.of("db1", "db2")).allMatch(vm -> log.get(vm).due());
+  }
+
+  @Test
+  void aVmThatIsIncludedDuringAReturnGoesHome() {
+    log.move("lone", false);
+    log.move("spare", false);
+    log.cross("lone", "b1", false);
+    log.cross("spare", "b1", false);
+    log.exclude("lone", true);
+    log.evacuate(Evacuate.newBuilder().setBack(true));
+    log.exclude("lone", false);
+    log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void aGroupIsNotExcludedWhileARevertMaySplitIt() {
+    evacuate();
+    log.commit(log.admit("db1", "b1", false), log.admit("db2", "b2", false));
+    assertRefused(log.exclude("db1", true), "switching over");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEvacuationCallsOffAnEarlierMoveBack(boolean wholeHall) {
+    log.list("a1", row("lone"), row("db1"));
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    long back = log.admit("lone", "a1", false);
+    log.evacuate(wholeHall ? Evacuate.newBuilder() : Evacuate.newBuilder().addHosts("a1"));
+    assertThat(log.outcome(back)).isEqualTo(Outcome.ABORTED);
+    assertThat(log.get("lone").due()).isFalse();
+  }
+
+  @Test
+  void aGroupThatWasAlwaysInBothHallsCanBeCancelledAndExcluded() {
+    log.survey(with(SITE, row("db2").on("b2")));
+    evacuate();
+    assertAccepted(log.cancel("db1"));
+    assertCancelled("db1");
+    assertAccepted(log.exclude("db1", true));
+  }
+
+  @Test
+  void stagingThatIsAllowedAheadHoldsForTheNextEvacuationAlone() {
+    var all = AllowStaging.newBuilder().setEverything(true).setAllowed(true);
+    log.command(Command.newBuilder().setAllowStaging(all));
+    log.evacuate(SITE);
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    log.cancel();
+    log.evacuate(SITE);
+    assertThat(log.ledger.controls().stagingAll()).isFalse();
+    log.cancel();
+    log.command(Command.newBuilder().setAllowStaging(all));
+    log.evacuate(Evacuate.newBuilder().setBack(true));
+    assertThat(log.admit("db1", "a1", true)).isPositive();
+  }
+
+  @Test
+  void longRepliesDoNotFreeTheIdsOfEarlierCommands() {
+    List<Vm> group =
+        IntStream.range(0, 1_001)
+            .mapToObj(i -> vm("m" + i, "a1", "big", "").withMemory(1))
+            .toList();
+    var big =
+        LedgerFixture.surveyed(
+            with(SITE, new Host("a1", "old", "rack", GIB, 1_000, 3e9)).withVms(group));
+    big.command(
+        Command.newBuilder()
+            .setId("first")
+            .setEvacuate(Evacuate.newBuilder().setAllowStaging(true)));
+    big.cross("m0", "b1", true);
+    for (int i = 0; i < 101; i++) {
+      Entry.Builder cancel = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+      cancel.getCommandBuilder().setId("cancel-" + i).getCancelBuilder().setEverything(true);
+      big.ledger.apply(cancel.build());
+    }
+    assertThat(big.ledger.history().action("first")).isNotNull();
+  }
+}

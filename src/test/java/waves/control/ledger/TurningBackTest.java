@@ -1,0 +1,94 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.GIB;
+import static waves.control.ledger.LedgerFixture.SITE;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.assertRefused;
+import static waves.control.ledger.LedgerFixture.host;
+import static waves.control.ledger.LedgerFixture.row;
+import static waves.control.ledger.LedgerFixture.vm;
+import static waves.control.ledger.LedgerFixture.with;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Command;
+import waves.control.proto.Cordon;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.SetVmLimits;
+import waves.site.Host;
+import waves.site.Moment;
+import waves.site.VmRules;
+
+/** A split group keeps a way back, and that never leads into a rack that was called safe. */
+class TurningBackTest {
+  private final LedgerFixture log = LedgerFixture.surveyed(SITE);
+
+  private void split() {
+    log.evacuate(Evacuate.newBuilder().setAllowStaging(true));
+    log.cross("db1", "b1", true);
+  }
+
+  @Test
+  void filesDoNotChangeWhoIsInASplitGroup() {
+    split();
+    log.cross("spare", "b2", false);
+    assertRefused(log.survey(with(SITE, vm("spare", "a2", "db", ""))), "db is split", "add spare");
+    assertRefused(log.survey(with(SITE, vm("db1", "a1", "", "apart"))), "take db1 out");
+  }
+
+  @Test
+  void nothingClosesItsWayBack() {
+    split();
+    VmRules later = VmRules.NONE.withWindow(Moment.after(7_200), null);
+    VmRules sooner = VmRules.NONE.withWindow(null, Moment.after(60));
+    assertRefused(log.survey(with(SITE, row("db2").withRules(later))), "window");
+    assertRefused(log.survey(with(SITE, row("db1").withRules(sooner))), "window");
+    assertRefused(
+        log.survey(with(SITE, row("db1").withColdMoveReason("licence"))), "cannot move live");
+    assertRefused(log.survey(with(SITE, row("db1").withLimits(0.001, 0))), "pause");
+    assertRefused(log.survey(with(SITE, host("a1", "old").withMemory(6 * GIB))), "no room");
+    var limits = SetVmLimits.newBuilder().setVm("db1").setMaxDowntimeS(0.001);
+    assertRefused(log.command(Command.newBuilder().setSetVmLimits(limits)), "pause");
+    assertAccepted(
+        log.survey(
+            with(SITE, row("db2").withRules(VmRules.NONE.withWindow(Moment.after(1), null)))));
+  }
+
+  @Test
+  void aMemberThatRunsAgainHasNoClaimOnTheHostThatItLeft() {
+    log.survey(with(with(SITE, vm("lone", "a1", "db", "")), row("spare").on("b2")));
+    split();
+    log.cross("lone", "b1", true);
+    log.list("b1", row("db1"));
+    log.list("b1", row("db1"), row("lone"));
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    assertThat(log.admit("lone", "a1", true)).isZero();
+  }
+
+  @Test
+  void aGuestThatTurnsUpInAnEmptyRackDoesNotOpenIt() {
+    log.evacuate(Evacuate.newBuilder().setAllowStaging(true));
+    log.survey(with(SITE, new Host("a3", "old", "other", 8 * GIB, 8, 3e9)));
+    log.restart("a3");
+    log.cross("db1", "b1", true);
+    log.list("a3", vm("late", "a3", "", ""));
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    assertThat(log.admit("db1", "a3", true)).isZero();
+  }
+
+  @Test
+  void aHostThatFilesAddToASafeRackTakesNoVmThatWasAskedBackBefore() {
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    for (String host : List.of("a1", "a2")) {
+      log.command(
+          Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host).setCordoned(true)));
+    }
+    log.restart("a3");
+    assertThat(log.survey(with(SITE, host("a3", "old"))).getMessage()).contains("a3", "cordoned");
+    assertThat(log.admit("lone", "a3", false)).isZero();
+  }
+}
