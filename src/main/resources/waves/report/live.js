@@ -23,7 +23,7 @@ export class Feed {
   #view;
   #origins;
   #heardAtMs = Date.now();
-  #vmsRead = { atMs: 0, tookMs: 0 };
+  #vmsRead = { atMs: 0, lastMs: 0, tookMs: 0 };
   #trouble = "";
 
   constructor(view, origins) {
@@ -73,11 +73,14 @@ export class Feed {
       return false;
     }
     this.#view.show(answer.body, withVms);
-    this.#heardAtMs = Date.now();
+    // An answer may have been on its way ever since it was asked for.
+    this.#heardAtMs = askedAtMs;
     this.#trouble = "";
+    this.#checkAge();
     if (withVms) {
-      // The wait for a leader is no work, so only the time since the answer began counts.
-      this.#vmsRead = { atMs: askedAtMs, tookMs: Date.now() - answer.beganAtMs };
+      // The wait for a leader is no work, and nor is a stall, which one read alone would show.
+      const lastMs = Date.now() - answer.beganAtMs;
+      this.#vmsRead = { atMs: askedAtMs, lastMs, tookMs: Math.min(lastMs, this.#vmsRead.lastMs) };
     }
     return true;
   }

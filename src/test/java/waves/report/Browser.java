@@ -79,6 +79,11 @@ final class Browser implements AutoCloseable {
     return texts instanceof List<?> list ? list.stream().map(String::valueOf).toList() : List.of();
   }
 
+  /** Runs a script that ends by calling {@code done}, and returns what it passes. */
+  String run(String script) {
+    return String.valueOf(driver.executeAsyncScript("const done = arguments[0];\n" + script));
+  }
+
   /** What Ctrl-C would copy. */
   String selection() {
     return String.valueOf(driver.executeScript("return getSelection().toString()")).strip();

@@ -154,6 +154,40 @@ class PageIT {
     }
   }
 
+  @Test
+  void anAnswerThatWasHeldUpCallsNoRackSafeAndDoesNotPutOffTheVms() throws Exception {
+    try (var browser = new Browser();
+        var cluster = new LocalCluster(folder, 1).startAll(_ -> new StillDispatcher(60, Map.of()));
+        ApiClient client = cluster.client(OPERATOR);
+        var _ = new IdleAgent(cluster, "spare", List.of())) {
+      client.evacuate(OddNames.site());
+      String token =
+          ReadToken.issue(cluster.credentials(VIEWER), System.currentTimeMillis() + 3_600_000);
+      browser.open("https://" + cluster.file.schedulers().getFirst().api() + "/#token=" + token);
+      browser.awaitText(".rack-list", "Safe to power off: idle"::equals);
+      // The page's clock leaps an hour, and then another while the body of one answer arrives.
+      String seen =
+          browser.run(
+              """
+              const [realFetch, realNow] = [fetch, Date.now];
+              let racks;
+              Date.now = () => realNow() + 3600e3;
+              fetch = async (url, options) => {
+                if (racks) done(racks + ", then " + new URL(url).search);
+                const answer = await realFetch(url, options);
+                const body = await answer.json();
+                answer.json = () => {
+                  Date.now = () => realNow() + 7200e3;
+                  setTimeout(() => (racks = document.querySelector(".rack-list").textContent));
+                  return body;
+                };
+                return answer;
+              };
+              """);
+      assertThat(seen).isEqualTo("Unknown, so leave on: idle, then ?vms=true");
+    }
+  }
+
   private String saved(Site site) throws IOException {
     return ReportFiles.write(ReportTest.planned(site), folder).toUri().toString();
   }

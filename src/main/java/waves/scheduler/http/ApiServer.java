@@ -1,5 +1,7 @@
 package waves.scheduler.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.compression.Gzip;
@@ -14,6 +16,7 @@ import io.javalin.util.JavalinException;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -33,6 +36,7 @@ import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Role;
 import waves.scheduler.EventLog;
+import waves.scheduler.api.EventLine;
 import waves.scheduler.api.Problem;
 import waves.scheduler.api.Transport;
 import waves.site.BadInput;
@@ -46,6 +50,10 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FORWARD_PATIENCE = Duration.ofSeconds(10);
 
+  /** An eighth of the heap. One answer may always be sent alone. */
+  private static final int MOST_ANSWERS_KIB = (int) (Runtime.getRuntime().maxMemory() >> 13);
+
+  private final Quota answersKib = new Quota(MOST_ANSWERS_KIB, "KiB of answers");
   private final Credentials credentials;
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
@@ -97,6 +105,10 @@ public final class ApiServer implements AutoCloseable {
               .register(meters);
       config.routes.addHttpHandler(
           route.method(), route.path(), context -> serve(route, timer, context));
+      if (route.method().equals(HandlerType.GET)) {
+        // Javalin would answer 200 unasked.
+        config.routes.head(route.path(), context -> serveHead(route, timer, context));
+      }
     }
     page.addTo(config);
     config.routes.exception(
@@ -140,6 +152,13 @@ public final class ApiServer implements AutoCloseable {
     return connector;
   }
 
+  private void serveHead(Route route, Timer timer, Context context) throws IOException {
+    if (route.response() == EventLine.class) {
+      throw new Refusal(HttpStatus.METHOD_NOT_ALLOWED, "Read events with GET.");
+    }
+    serve(route, timer, context);
+  }
+
   private void serve(Route route, Timer timer, Context context) throws IOException {
     context.header(Header.CACHE_CONTROL, "no-store").header("X-Content-Type-Options", "nosniff");
     gate.admit(context, route.access());
@@ -148,9 +167,10 @@ public final class ApiServer implements AutoCloseable {
       try {
         Object result = route.handler().handle(context);
         if (result instanceof String text) {
-          context.contentType("text/plain; version=0.0.4; charset=utf-8").result(text);
+          context.contentType("text/plain; version=0.0.4; charset=utf-8");
+          send(route, context, text.getBytes(UTF_8));
         } else if (!(result instanceof Route.Streamed)) {
-          context.contentType(ContentType.JSON).result(Json.MAPPER.writeValueAsBytes(result));
+          send(route, context.contentType(ContentType.JSON), Json.MAPPER.writeValueAsBytes(result));
         }
       } catch (Refusal.NotLeader e) {
         passOn(route, context);
@@ -160,18 +180,32 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private void passOn(Route route, Context context) {
+  /**
+   * Returns once the reader has taken the answer, so that it counts against the limits for as long
+   * as it is held. Only a read is refused here, since anything else has already taken effect.
+   */
+  private void send(Route route, Context context, byte[] body) throws IOException {
+    boolean read = route.access() == Route.Access.READ;
+    try (Quota.Share _ = answersKib.take(read ? Math.min(body.length >> 10, MOST_ANSWERS_KIB) : 0);
+        OutputStream out = context.outputStream()) {
+      out.write(body);
+    }
+  }
+
+  private void passOn(Route route, Context context) throws IOException {
     String query = context.queryString();
     String target = route.path() + (query == null ? "" : "?" + query);
     if (route.method().equals(HandlerType.GET) && context.header(Transport.DIRECT_HEADER) == null) {
+      HttpResponse<byte[]> answer;
       try {
-        HttpResponse<byte[]> answer = forwarder.toLeader(target, HttpRequest.Builder::GET);
-        context.status(answer.statusCode()).contentType(ContentType.JSON).result(answer.body());
+        answer = forwarder.toLeader(target, HttpRequest.Builder::GET);
       } catch (IOException e) {
         refuse(context, HttpStatus.SERVICE_UNAVAILABLE, e.getMessage(), null);
+        return;
       } catch (IllegalArgumentException e) {
         throw new BadInput("The query is not URL-encoded.", e);
       }
+      send(route, context.status(answer.statusCode()).contentType(ContentType.JSON), answer.body());
       return;
     }
     String own = credentials.identity().name();

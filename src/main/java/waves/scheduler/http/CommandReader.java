@@ -1,10 +1,7 @@
 package waves.scheduler.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -29,16 +26,6 @@ final class CommandReader {
   private static final double MOST_DOWNTIME_S = 1e6;
 
   private CommandReader() {}
-
-  static byte[] toProtobuf(byte[] json) {
-    Command.Builder command = Command.newBuilder();
-    try {
-      JsonFormat.parser().merge(new String(json, UTF_8), command);
-    } catch (InvalidProtocolBufferException e) {
-      throw notACommand(e);
-    }
-    return command.build().toByteArray();
-  }
 
   static BadInput notACommand(IOException cause) {
     String why = Ascii.truncate(String.valueOf(cause.getMessage()), 1_000, "...");

@@ -86,6 +86,9 @@ final class Schemas {
             case STRING, ENUM, BYTE_STRING -> of(String.class);
           };
       properties.set(field.getName(), field.isRepeated() ? arrayOf(one) : one);
+      if (JsonCommand.REQUIRED.contains(field)) {
+        schema.withArrayProperty("required").add(field.getName());
+      }
     }
     return name(type.getName(), schema);
   }

@@ -56,7 +56,7 @@ final class Steering {
 
   private byte[] toProtobuf(byte[] json) {
     try (Quota.Share _ = bodies.admitParsed(CommandSize.ofJson(json))) {
-      return CommandReader.toProtobuf(json);
+      return JsonCommand.toProtobuf(json);
     }
   }
 

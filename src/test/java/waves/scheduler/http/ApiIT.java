@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -280,6 +282,39 @@ class ApiIT {
     assertThat(send(VIEWER, follower("/metrics")).body())
         .contains("waves_scheduler_leader 0.0")
         .doesNotContain("waves_vms");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'id': 'w', 'exclude': {'vms': ['mail']}}                       | exclude.excluded
+          {'id': 'w', 'cordon': {'host': 'b-1', 'cordoned': null}}        | cordon.cordoned
+          {'id': 'w', 'allowStaging': {'everything': true}}               | allow_staging.allowed
+          {'id': 'w', 'set_paused': false} {'id': 'x', 'set_paused': true} | more than one command
+          {'id': 'w', 'set_paused': true, 'set_paused': false}            | Duplicate field
+          """)
+  void aCommandIsTakenWholeOrNotAtAll(String body, String cause) throws Exception {
+    var answer = send(OPERATOR, post(leader("/v1/commands"), body.replace('\'', '"')));
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains(cause);
+  }
+
+  @Test
+  void headAnswersAsGetWould(@TempDir Path other) throws Exception {
+    assertThat(send(null, leader("/readyz").HEAD()).statusCode()).isEqualTo(200);
+    assertThat(send(null, leader("/v1/status").HEAD()).statusCode()).isEqualTo(401);
+    try (var minority = new LocalCluster(other, 3)) {
+      minority.start("s0", _ -> DISPATCHER);
+      var ready = URI.create("https://" + minority.file.scheduler("s0").api() + "/readyz");
+      var tls = minority.credentials(VIEWER).context(_ -> true);
+      try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+        var head = HttpRequest.newBuilder(ready).HEAD().build();
+        assertThat(http.send(head, BodyHandlers.discarding()).statusCode()).isEqualTo(503);
+      }
+    }
   }
 
   private static JsonNode description() throws Exception {

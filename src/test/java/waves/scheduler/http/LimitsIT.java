@@ -36,6 +36,7 @@ import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
 import waves.site.SiteReader;
+import waves.world.generate.Generator;
 
 /** One request past a limit is refused at once, and the others are served. */
 class LimitsIT {
@@ -85,6 +86,17 @@ class LimitsIT {
         .filteredOn(head -> head.startsWith("HTTP/1.1 200"))
         .hasSize(4);
     assertThat(client.vms()).hasSameSizeAs(site.vms());
+  }
+
+  @Test
+  void aReadCountsUntilItsReaderHasTakenTheAnswer() throws IOException {
+    freed.complete(true);
+    // Far more than the sockets' buffers hold.
+    client.survey(Generator.hall(40_000, 1).site());
+    for (int reader = 1; reader <= 5; reader++) {
+      assertThat(first(send(1, "GET /v1/vms HTTP/1.1\r\nHost: s\r\n\r\n")))
+          .startsWith(reader <= 4 ? "HTTP/1.1 200" : "HTTP/1.1 429");
+    }
   }
 
   @Test
