@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.stream.Stream;
 import waves.site.Times;
 
 /** Times of day, as an operator types and reads them, in this machine's time zone. */
@@ -31,11 +32,13 @@ final class When {
       return Math.round(now.toInstant().toEpochMilli() + Times.seconds(text.substring(1)) * 1000);
     } else if (text.matches("([01]?\\d|2[0-3]):[0-5]\\d")) {
       LocalTime time = LocalTime.parse(text, DateTimeFormatter.ofPattern("H:mm", Locale.ROOT));
-      int days = time.isAfter(now.toLocalTime()) ? 0 : 1;
-      return now.toLocalDate()
-          .plusDays(days)
-          .atTime(time)
-          .atZone(now.getZone())
+      // When the clocks go back, a time comes twice.
+      return Stream.of(0, 1)
+          .map(days -> now.toLocalDate().plusDays(days).atTime(time).atZone(now.getZone()))
+          .flatMap(first -> Stream.of(first, first.withLaterOffsetAtOverlap()))
+          .filter(now::isBefore)
+          .findFirst()
+          .orElseThrow()
           .toInstant()
           .toEpochMilli();
     }

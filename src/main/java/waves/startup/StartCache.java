@@ -72,7 +72,7 @@ public enum StartCache {
       if (!Files.exists(home.resolve("classes"))) {
         delete(home);
         dropOldBuilds(folder);
-        train(home, copyProduct(home));
+        train(home, copyProduct(ownJar(), home));
       }
     }
     return List.of(
@@ -87,17 +87,28 @@ public enum StartCache {
     return folder.toAbsolutePath().resolve(name().toLowerCase(Locale.ROOT));
   }
 
-  private Path copyProduct(Path home) throws IOException {
+  Path copyProduct(Path product, Path home) throws IOException {
     Path lib = Files.createDirectories(home.resolve("lib"));
     try (DirectoryStream<Path> jars =
-        Files.newDirectoryStream(ownJar().resolveSibling("lib"), "*.jar")) {
+        Files.newDirectoryStream(product.resolveSibling("lib"), "*.jar")) {
       for (Path jar : jars) {
         if (!unusedJars.matcher(jar.getFileName().toString()).matches()) {
-          Files.copy(jar, lib.resolve(jar.getFileName()));
+          sync(Files.copy(jar, lib.resolve(jar.getFileName())));
         }
       }
     }
-    return Files.copy(ownJar(), home.resolve("waves.jar"));
+    Path copy = sync(Files.copy(product, home.resolve("waves.jar")));
+    sync(lib);
+    sync(home);
+    return copy;
+  }
+
+  /** Once {@code classes} is there, every start relies on all the rest, also after a power cut. */
+  private static Path sync(Path fileOrFolder) throws IOException {
+    try (FileChannel written = FileChannel.open(fileOrFolder)) {
+      written.force(true);
+    }
+    return fileOrFolder;
   }
 
   private void train(Path home, Path jar) throws IOException, InterruptedException {
@@ -133,11 +144,7 @@ public enum StartCache {
       if (process.waitFor() != 0 || !Files.exists(draft)) {
         throw new IOException("could not make the start-up cache in " + home + ": see " + log);
       }
-      // The JVM would crash on a cache that a power cut had left with holes.
-      try (FileChannel written = FileChannel.open(draft)) {
-        written.force(true);
-      }
-      Files.move(draft, home.resolve("classes"), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(sync(draft), home.resolve("classes"), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       process.destroyForcibly();
       delete(scratch);

@@ -562,6 +562,20 @@ class ImportCommandTest {
   }
 
   @Test
+  void anEmptyHostOfTheDefaultZoneIsEmptiedWithIt() throws IOException {
+    writeCloud("'Flavor': 'plain', 'Availability Zone': 'nova'", "");
+    edit("hypervisors", "null", "1024");
+    write(
+        "aggregates",
+        "[{'Name': 'e', 'Availability Zone': 'e', 'Properties': {}, 'Hosts': ['c3']}]");
+    assertThat(waves(CLOUD + "nova --aggregates @aggregates")).isZero();
+    assertThat(site().hosts())
+        .filteredOn(host -> host.hall().equals("destination"))
+        .extracting(Host::name)
+        .containsExactly("c3");
+  }
+
+  @Test
   void longRecordsCoverTheTimeInsideThem() throws IOException {
     String records =
         IntStream.range(0, 80)

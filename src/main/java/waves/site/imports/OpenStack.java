@@ -135,6 +135,7 @@ public final class OpenStack {
     }
     if (aggregates != null) {
       rows(aggregates, AGGREGATES, problems).forEach(row -> aggregate(row, names));
+      addDefaultZone(machines, serverRows, names);
     }
     List<Guest> vms = serverRows.stream().map(row -> vm(row, names)).toList();
     specs.noteUnused(notes);
@@ -154,13 +155,41 @@ public final class OpenStack {
       List<String> hosts = names.of(member);
       if (hosts.size() == 1) {
         String host = hosts.getFirst();
-        withinByHost.putAll(host, List.of(row.text("name"), zone));
+        withinByHost.put(host, row.text("name"));
         labelsByHost.putAll(host, labels);
-        if (!zone.isEmpty()) {
-          zoneLabelByHost.put(host, ExtraSpecs.zone(zone));
-          labelsByHost.put(host, ExtraSpecs.zone(zone));
-        }
+        putInZone(host, zone);
       }
+    }
+  }
+
+  private void putInZone(String host, String zone) {
+    if (!zone.isEmpty()) {
+      withinByHost.put(host, zone);
+      zoneLabelByHost.put(host, ExtraSpecs.zone(zone));
+      labelsByHost.put(host, ExtraSpecs.zone(zone));
+    }
+  }
+
+  /** The hosts that no aggregate gives a zone are all in one, which only their servers name. */
+  private void addDefaultZone(List<Row> machines, List<Row> servers, HypervisorNames names) {
+    Set<String> hosts =
+        machines.stream()
+            .map(row -> row.text("hypervisor_hostname"))
+            .filter(host -> !zoneLabelByHost.containsKey(host))
+            .collect(Collectors.toSet());
+    List<String> zones =
+        servers.stream()
+            .filter(row -> hosts.containsAll(names.of(row.text("host"))))
+            .map(row -> row.text("availability_zone"))
+            .filter(zone -> !zone.isEmpty())
+            .distinct()
+            .toList();
+    if (zones.size() == 1) {
+      hosts.forEach(host -> putInZone(host, zones.getFirst()));
+    } else if (!hosts.isEmpty()) {
+      notes.accept(
+          "Hosts whose zone no aggregate gives: "
+              + SiteImport.some(hosts.stream().sorted().toList()));
     }
   }
 

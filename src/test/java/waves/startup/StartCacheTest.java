@@ -1,0 +1,30 @@
+package waves.startup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StartCacheTest {
+  @Test
+  void everyCopiedJarAndItsNameAreOnDisk(@TempDir Path folder) throws IOException {
+    Files.createFile(Files.createDirectory(folder.resolve("lib")).resolve("guava.jar"));
+    Path home = folder.resolve("cache");
+    Path events = folder.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      StartCache.AGENT.copyProduct(Files.createFile(folder.resolve("waves.jar")), home);
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> Path.of(event.getString("path")))
+        .contains(
+            home, home.resolve("waves.jar"), home.resolve("lib"), home.resolve("lib/guava.jar"));
+  }
+}
