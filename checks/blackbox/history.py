@@ -196,9 +196,9 @@ class History:
                 and all(vm in body["vms"] for body in bodies if body))
 
     def resolves(self, pause):
-        """The operator's accepted words on this guest or its destination, during this pause."""
-        return [command for command in self.sent("resolve_vm", "resolve_host_off")
-                if model.parts(command["request"])[1] in (pause.vm, pause.receiver)
+        """The operator's accepted words on this guest, during this pause."""
+        return [command for command in self.sent("resolve_vm")
+                if model.parts(command["request"])[1] == pause.vm
                 and command["sent"] <= pause.ended and command["done"] >= pause.began]
 
     def sent(self, *kinds):

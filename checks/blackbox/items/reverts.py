@@ -60,9 +60,9 @@ def resolve(h):
                      lambda: f"{vm} was resolved, and no destination had lost it {h.when(command['sent'])}")
 
 
-@item("host-off", forget_resolves("resolve_host_off"), only=["steering"])
+@item("host-off", forget_resolves("resolve_vm"), only=["steering"])
 def host_off(h):
-    """Once status has named the destination, silence is not enough: the source resumes only on the operator's word."""
+    """Once status has named the destination, even its being off is not enough: the word must be on the guest."""
     for pause in h.pauses:
         if pause.host == pause.source and any(
                 vm["vm"] == pause.vm and vm["host"] == pause.receiver and pause.began <= call["done"] <= pause.ended

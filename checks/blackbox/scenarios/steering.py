@@ -36,6 +36,8 @@ def lose_destination(night, held_s):
         if committed:
             operator.command(clients.host_off(destination))
             time.sleep(2)
+            operator.command(clients.resolve(TRIAL))
+            time.sleep(2)
         cluster.start(destination)
     wait_until(lambda: night.caller.vm(TRIAL)["state"] == "MOVED", SETTLE_LIMIT_S)
     operator.command(clients.move([TRIAL], back=True))

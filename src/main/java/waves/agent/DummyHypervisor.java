@@ -68,7 +68,15 @@ final class DummyHypervisor implements Hypervisor {
   }
 
   @Override
-  public void resume(String vm) {}
+  public boolean owns(String vm, long attempt) {
+    return true;
+  }
+
+  @Override
+  public void resume(String vm, long attempt) {}
+
+  @Override
+  public void pause(String vm, long attempt) {}
 
   @Override
   public Optional<Instant> turnedAt(String vm) {
@@ -76,7 +84,7 @@ final class DummyHypervisor implements Hypervisor {
   }
 
   @Override
-  public void destroy(String vm) {}
+  public void destroy(String vm, long attempt) {}
 
   @Override
   public void close() {

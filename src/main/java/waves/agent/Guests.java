@@ -2,11 +2,20 @@ package waves.agent;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.ResumeRefusedException;
+import waves.control.host.Answer;
+import waves.control.host.Holding;
 import waves.control.proto.Attempt;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
@@ -17,6 +26,7 @@ import waves.site.Addresses;
 /** The effects that look at guests or carry out an outcome, and so need no stream. */
 final class Guests {
   private static final Logger LOG = LoggerFactory.getLogger(Guests.class);
+  private static final int SETTLE_AGAIN_S = 2;
 
   private final Machinery machinery;
   private final Hypervisor hypervisor;
@@ -72,13 +82,21 @@ final class Guests {
         attempt.getVm(),
         () -> {
           GuestState state = stateOf(attempt.getVm());
-          if (state == GuestState.ABSENT
-              && hypervisor.neverResumed(attempt.getVm(), attempt.getId())) {
-            loop.post((core, _) -> core.neverResumed(attempt.getId()));
+          if (state == GuestState.ABSENT) {
+            passOnProof(attempt);
+            inspected(attempt, Holding.NOTHING);
+          } else {
+            inspected(
+                attempt, new Holding(state, hypervisor.owns(attempt.getVm(), attempt.getId())));
           }
-          inspected(attempt, state);
         },
-        _ -> inspected(attempt, GuestState.UNKNOWN));
+        _ -> inspected(attempt, Holding.UNKNOWN));
+  }
+
+  private void passOnProof(Attempt attempt) throws IOException {
+    if (hypervisor.neverResumed(attempt.getVm(), attempt.getId())) {
+      loop.post((core, _) -> core.neverResumed(attempt.getId()));
+    }
   }
 
   void release(Attempt attempt, boolean resume) {
@@ -110,11 +128,61 @@ final class Guests {
     carryOut(
         attempt,
         "resumed",
-        () -> machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId())));
+        () -> {
+          try {
+            machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId()));
+          } catch (ResumeRefusedException refusal) {
+            try {
+              passOnProof(attempt);
+            } catch (IOException e) {
+              refusal.addSuppressed(e);
+            }
+            throw refusal;
+          }
+        });
+  }
+
+  void pause(Attempt attempt) {
+    carryOut(
+        attempt, "paused a second copy", () -> hypervisor.pause(attempt.getVm(), attempt.getId()));
   }
 
   void destroy(Attempt attempt) {
     carryOut(attempt, "dropped", () -> hypervisor.destroy(attempt.getVm(), attempt.getId()));
+  }
+
+  void settle(Attempt attempt, Ending ending) {
+    carryOut(attempt, "settled", () -> hypervisor.settle(attempt.getVm(), attempt.getId(), ending));
+  }
+
+  /** The log no longer waits for this, so it is repeated from here. */
+  void settleArrival(String vm, long attempt) {
+    commands.inOrder(
+        vm,
+        () -> hypervisor.settle(vm, attempt, Ending.ARRIVED),
+        failure -> {
+          LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
+          later(() -> settleArrival(vm, attempt));
+        });
+  }
+
+  void settleEarlierArrivals() {
+    commands.aside(
+        () -> {
+          Map<String, Long> arrivals = hypervisor.unsettledArrivals();
+          loop.post((core, _) ->
+              arrivals.forEach((vm, attempt) -> {
+                if (!core.isOpen(attempt)) {
+                  settleArrival(vm, attempt);
+                }
+              }));
+        },
+        _ -> later(this::settleEarlierArrivals));
+  }
+
+  private void later(Runnable onLoop) {
+    CompletableFuture.delayedExecutor(SETTLE_AGAIN_S, TimeUnit.SECONDS, Thread::startVirtualThread)
+        .execute(() -> loop.post((_, _) -> onLoop.run()));
   }
 
   private void carryOut(Attempt attempt, String done, Command command) {
@@ -122,17 +190,27 @@ final class Guests {
         attempt.getVm(),
         () -> {
           command.run();
-          loop.post((core, nowS) -> core.carriedOut(attempt.getId(), true, nowS));
+          loop.post((core, nowS) -> core.carriedOut(attempt.getId(), Answer.DONE, nowS));
           LOG.info("{} {}", done, Transfer.id(attempt));
         },
         failure -> {
-          loop.post((core, nowS) -> core.carriedOut(attempt.getId(), false, nowS));
+          loop.post((core, nowS) -> core.carriedOut(attempt.getId(), answer(failure), nowS));
           LOG.warn("not {} {} cause=\"{}\"", done, Transfer.id(attempt), failure.toString());
         });
   }
 
-  private void inspected(Attempt attempt, GuestState state) {
-    loop.post((core, nowS) -> core.inspected(attempt.getId(), state, nowS));
+  private static Answer answer(IOException failure) {
+    Answer.Kind kind =
+        switch (failure) {
+          case ResumeRefusedException _ -> Answer.Kind.REFUSED;
+          case ForeignCopyException _ -> Answer.Kind.FOREIGN;
+          default -> Answer.Kind.UNSURE;
+        };
+    return new Answer(kind, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+  }
+
+  private void inspected(Attempt attempt, Holding holding) {
+    loop.post((core, nowS) -> core.inspected(attempt.getId(), holding, nowS));
   }
 
   private GuestState stateOf(String vm) throws IOException {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.Route;
 import waves.agent.stream.StreamServer;
@@ -23,6 +24,7 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
+import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
 import waves.net.Need;
@@ -291,6 +293,27 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void destroy(Attempt attempt) {
     guests.destroy(attempt);
+  }
+
+  @Override
+  public void pause(Attempt attempt) {
+    guests.pause(attempt);
+  }
+
+  @Override
+  public void settle(Attempt attempt, Outcome outcome) {
+    Ending atSource = outcome == Outcome.LANDED ? Ending.LEFT : Ending.STAYED;
+    guests.settle(attempt, attempt.getSource().equals(host) ? atSource : Ending.TURNED_BACK);
+  }
+
+  @Override
+  public void landed(Attempt attempt) {
+    guests.settleArrival(attempt.getVm(), attempt.getId());
+  }
+
+  @Override
+  public void joined() {
+    guests.settleEarlierArrivals();
   }
 
   private Sending sending(Attempt attempt) {

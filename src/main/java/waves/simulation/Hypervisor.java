@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
+import static waves.world.Defects.Kind.NO_RESUME;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
 import com.google.common.collect.Maps;
@@ -10,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
+import waves.control.host.Answer;
+import waves.control.host.Holding;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -31,12 +35,23 @@ final class Hypervisor {
     State state = new State(0, 0);
     boolean ranHere;
 
+    /** The last that sent it or received it, or 0. */
+    long attempt;
+
+    /** It was that attempt which stopped it. */
+    boolean held;
+
     Copy(String vm, long memoryBytes, double vcpus) {
       mac = Addresses.key(VirtualSwitches.macOf(vm));
       this.memoryBytes = memoryBytes;
       this.vcpus = vcpus;
     }
   }
+
+  private static final Answer FOREIGN = new Answer(Answer.Kind.FOREIGN, "it is another copy");
+
+  /** While above 0, no guest can be resumed. */
+  int storageCuts;
 
   private final Scene scene;
   private final Halls halls;
@@ -100,7 +115,30 @@ final class Hypervisor {
     return copy == null ? GuestState.ABSENT : copy.condition;
   }
 
-  /** Returns the state in which the guest stopped, or null if it was not running. */
+  Holding holding(Attempt attempt) {
+    return new Holding(condition(attempt.getVm()), own(attempt) != null);
+  }
+
+  private @Nullable Copy own(Attempt attempt) {
+    Copy copy = copies.get(attempt.getVm());
+    return copy != null && copy.attempt == attempt.getId() ? copy : null;
+  }
+
+  void beginSending(Attempt attempt) {
+    requireNonNull(copies.get(attempt.getVm())).attempt = attempt.getId();
+  }
+
+  /** Returns the state in which the attempt's copy stopped, or null if it was not running. */
+  @Nullable State stop(Attempt attempt) {
+    Copy copy = own(attempt);
+    if (copy == null || copy.condition != GuestState.RUNNING) {
+      return null;
+    }
+    copy.held = true;
+    return stop(attempt.getVm());
+  }
+
+  /** As anybody may. */
   @Nullable State stop(String vm) {
     Copy copy = copies.get(vm);
     if (copy == null || copy.condition != GuestState.RUNNING) {
@@ -114,7 +152,21 @@ final class Hypervisor {
     return copy.state;
   }
 
-  /** Returns whether the guest now runs. */
+  Answer resume(Attempt attempt) {
+    Copy copy = own(attempt);
+    if (copy == null && copies.containsKey(attempt.getVm())) {
+      return FOREIGN;
+    } else if (copy == null || copy.condition == GuestState.INCOMING) {
+      return new Answer(Answer.Kind.UNSURE, "there is no whole copy");
+    } else if (copy.held && (storageCuts > 0 || scene.has(NO_RESUME, host.name()))) {
+      return new Answer(Answer.Kind.REFUSED, NO_RESUME.words);
+    } else if (copy.held) {
+      resume(attempt.getVm());
+    }
+    return Answer.DONE;
+  }
+
+  /** As anybody may. Returns whether the guest now runs. */
   boolean resume(String vm) {
     Copy copy = copies.get(vm);
     if (copy != null && copy.condition == GuestState.PAUSED) {
@@ -130,8 +182,11 @@ final class Hypervisor {
   }
 
   /** Makes an empty copy, unless the host has one. */
-  boolean receive(String vm, long memoryBytes, double vcpus) {
-    if (copies.putIfAbsent(vm, new Copy(vm, memoryBytes, vcpus)) != null) {
+  boolean receive(Attempt attempt, long memoryBytes) {
+    String vm = attempt.getVm();
+    var copy = new Copy(vm, memoryBytes, attempt.getVcpus());
+    copy.attempt = attempt.getId();
+    if (copies.putIfAbsent(vm, copy) != null) {
       return false;
     }
     changed(new Event.Receiving(scene.nowS(), vm, host.name()));
@@ -142,9 +197,20 @@ final class Hypervisor {
     Copy copy = copies.get(vm);
     if (copy != null && copy.condition == GuestState.INCOMING) {
       copy.condition = GuestState.PAUSED;
+      copy.held = true;
       copy.state = state;
       changed();
     }
+  }
+
+  Answer destroy(Attempt attempt) {
+    GuestState condition = condition(attempt.getVm());
+    if (condition == GuestState.RUNNING
+        || (condition != GuestState.ABSENT && own(attempt) == null)) {
+      return FOREIGN;
+    }
+    destroy(attempt.getVm());
+    return Answer.DONE;
   }
 
   void destroy(String vm) {
@@ -181,6 +247,7 @@ final class Hypervisor {
   private void run(String vm, Copy copy) {
     copy.condition = GuestState.RUNNING;
     copy.ranHere = true;
+    copy.held = false;
     changed(
         new Event.Running(scene.nowS(), vm, host.name(), copy.state.run(), copy.state.checksum()));
   }

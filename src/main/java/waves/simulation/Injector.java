@@ -62,6 +62,19 @@ final class Injector {
     return end;
   }
 
+  /** Ends every copy of a VM that is in a move, at whatever step. */
+  void killCopies(Attempt attempt) {
+    last("kill-hypervisor", Scope.HYPERVISORS, ends(attempt), 0, () -> {});
+    ends(attempt).forEach(host -> halls.host(host).crash(attempt));
+  }
+
+  /** The host can resume no guest for a time. */
+  void cutStorage(String name, double forS) {
+    Hypervisor hypervisor = halls.host(name).hypervisor;
+    Runnable cure = undoable(sign -> hypervisor.storageCuts += sign);
+    last("storage-cut", Scope.HYPERVISORS, List.of(name), forS, cure);
+  }
+
   private void reached(Fault.Step step, Attempt attempt) {
     List<Fault> due = aimed.stream().filter(fault -> fault.step() == step).toList();
     aimed.removeAll(due);

@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import waves.control.host.Answer;
+import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
+import waves.control.proto.Outcome;
 import waves.control.proto.Progress;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
@@ -261,6 +264,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
         fail(attempt, UNMIGRATABLE.words);
       } else if (hypervisor.condition(attempt.getVm()) == GuestState.RUNNING
           && streamOf(attempt.getVm()) == null) {
+        hypervisor.beginSending(attempt);
         stream.start();
       } else {
         fail(attempt, "the hypervisor refused to send the guest");
@@ -322,7 +326,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
         stream.close();
       }
       boolean absent = hypervisor.condition(attempt.getVm()) == GuestState.ABSENT;
-      carriedOut(attempt, !resume || absent || resumed(attempt));
+      carriedOut(attempt, !resume || absent ? Answer.DONE : resumed(attempt));
     });
   }
 
@@ -333,7 +337,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
           attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
       if (scene.has(NO_START, node.name)) {
         fail(attempt, NO_START.words);
-      } else if (hypervisor.receive(attempt.getVm(), bootBytes, attempt.getVcpus())) {
+      } else if (hypervisor.receive(attempt, bootBytes)) {
         incoming.add(attempt.getId());
         halls.refreshStreamOf(attempt);
         tell(agent -> agent.prepared(attempt.getId(), node.nowS()));
@@ -346,8 +350,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
   @Override
   public void inspect(Attempt attempt) {
     command(() -> {
-      GuestState condition = hypervisor.condition(attempt.getVm());
-      tell(agent -> agent.inspected(attempt.getId(), condition, node.nowS()));
+      Holding holding = hypervisor.holding(attempt);
+      tell(agent -> agent.inspected(attempt.getId(), holding, node.nowS()));
     });
   }
 
@@ -360,7 +364,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
       if (life == node.life()) {
         node.run(() -> carriedOut(attempt, resumed(attempt)));
       } else if (scene.random.nextBoolean()) {
-        hypervisor.resume(attempt.getVm());
+        hypervisor.resume(attempt);
       }
     });
   }
@@ -369,17 +373,30 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void destroy(Attempt attempt) {
     command(() -> {
       closeStream(attempt);
-      hypervisor.destroy(attempt.getVm());
-      carriedOut(attempt, true);
+      carriedOut(attempt, hypervisor.destroy(attempt));
     });
   }
 
-  /** Returns whether the guest now runs. */
-  private boolean resumed(Attempt attempt) {
-    if (hypervisor.condition(attempt.getVm()) == GuestState.PAUSED) {
+  @Override
+  public void pause(Attempt attempt) {
+    command(() -> {
+      hypervisor.stop(attempt);
+      carriedOut(attempt, Answer.DONE);
+    });
+  }
+
+  @Override
+  public void settle(Attempt attempt, Outcome outcome) {
+    carriedOut(attempt, Answer.DONE);
+  }
+
+  private Answer resumed(Attempt attempt) {
+    GuestState before = hypervisor.condition(attempt.getVm());
+    Answer answer = hypervisor.resume(attempt);
+    if (hypervisor.condition(attempt.getVm()) != before) {
       turned(attempt);
     }
-    return hypervisor.resume(attempt.getVm());
+    return answer;
   }
 
   /** The hypervisor dates each stop and resume, as QEMU's events do. */
@@ -416,8 +433,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
     return null;
   }
 
-  private void carriedOut(Attempt attempt, boolean ok) {
-    tell(agent -> agent.carriedOut(attempt.getId(), ok, node.nowS()));
+  private void carriedOut(Attempt attempt, Answer answer) {
+    tell(agent -> agent.carriedOut(attempt.getId(), answer, node.nowS()));
   }
 
   private void fail(Attempt attempt, String why) {

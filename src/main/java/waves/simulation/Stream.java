@@ -174,7 +174,7 @@ final class Stream {
       return false;
     }
     pass();
-    lastState = source.hypervisor.stop(attempt.getVm());
+    lastState = source.hypervisor.stop(attempt);
     if (lastState != null) {
       copy.stop();
       refresh();

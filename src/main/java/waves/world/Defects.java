@@ -32,6 +32,8 @@ public record Defects(Map<Defect, Double> mendedAtS) {
     MISMATCHED("the destination lacks one of the guest's devices"),
     /** A host on which no guest starts. */
     NO_START("the guest's disk cannot be opened"),
+    /** A host that refuses to resume any guest, which shows only once that guest has stopped. */
+    NO_RESUME("the guest's disk cannot be written"),
     /** A host whose virtual switch gives no flow samples. */
     NO_FLOW_SAMPLES("");
 
@@ -88,7 +90,7 @@ public record Defects(Map<Defect, Double> mendedAtS) {
                 Arrays.stream(Kind.values()).map(Fault::word).toList());
             return;
           }
-          boolean ofHost = kind.get() == Kind.NO_START || kind.get() == Kind.NO_FLOW_SAMPLES;
+          boolean ofHost = kind.get() != Kind.UNMIGRATABLE && kind.get() != Kind.MISMATCHED;
           if (!(ofHost ? hosts : vms).contains(target)) {
             problems.unknown(row.place(), ofHost ? "host" : "vm", target, ofHost ? hosts : vms);
           }

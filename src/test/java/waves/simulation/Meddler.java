@@ -85,7 +85,7 @@ final class Meddler {
 
   /** Gives any other command, or has the hall or the cluster change under the operator. */
   void upset() {
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(23)) {
       case 0, 1, 2 -> ask(Command.newBuilder().setSurvey(files.rewritten()));
       case 3, 4 -> evacuate();
       case 5 -> swapHalls();
@@ -94,6 +94,9 @@ final class Meddler {
       case 10, 11 -> upheavals.stopOrBootAGuest();
       case 12 -> upheavals.failOverFromASnapshot();
       case 13 -> exclude();
+      case 20 -> upheavals.cutPowerAtNextResume();
+      case 21 -> upheavals.cutStorage();
+      case 22 -> upheavals.rebootAMovingGuest();
       default -> ask(rareCommand());
     }
   }
@@ -178,7 +181,9 @@ final class Meddler {
       case 5 -> command.getCancelBuilder().addGroups(vm.affinityGroup());
       case 6 ->
           command.getSetVmLimitsBuilder().setVm(vm.name()).setWithGroup(true).setMaxDowntimeS(0.5);
-      case 7 -> command.setResolveVm(vm.name());
+      case 7 ->
+          command.setResolveVm(
+              upheavals.hasOutdatedCopy(vm.name()) ? SiteFiles.GHOST_VM : vm.name());
       case 8 -> command.setResolveGone(SiteFiles.GHOST_VM);
       case 9 -> command.setResolveHostOff(SiteFiles.GHOST_HOST);
       case 10 -> command.setRevoke("viewer:" + vm.name());
@@ -188,7 +193,7 @@ final class Meddler {
   }
 
   void restorePower() {
-    upheavals.hostsOff().forEach(upheavals::restorePower);
+    upheavals.end();
   }
 
   /** Puts the files right, takes back every restriction, and asks for every VM again. */

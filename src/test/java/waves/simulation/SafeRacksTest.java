@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -124,7 +125,7 @@ class SafeRacksTest {
 
     assertThat(drill.pass(740).ledger().fleet().vmsLeft()).isEqualTo(5);
     drill.finish();
-    assertThat(drill.events(Event.RacksRead.class).getLast().safe()).hasSize(6);
+    assertThat(status(drill.pass(1)).racks().safe()).hasSize(6);
   }
 
   @Test
@@ -223,7 +224,7 @@ class SafeRacksTest {
   void aGuestThatTheLogDoesNotExplainIsNamedUntilItEnds(String vm, GuestState state, String why) {
     Drill drill = emptied();
     Hypervisor host = drill.simulation.halls.host("a2").hypervisor;
-    host.receive(vm, 1L << 30, 1);
+    host.receive(Attempt.newBuilder().setVm(vm).setVcpus(1).build(), 1L << 30);
     if (state == GuestState.PAUSED) {
       host.fill(vm, new Hypervisor.State(0, 0));
     }
@@ -244,7 +245,7 @@ class SafeRacksTest {
     Hypervisor host = drill.simulation.halls.host(drill.runs("vm0").getLast()).hypervisor;
     host.delete("vm0");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
-    host.receive("vm0", 1L << 30, 1);
+    host.receive(Attempt.newBuilder().setVm("vm0").setVcpus(1).build(), 1L << 30);
     host.fill("vm0", new Hypervisor.State(0, 0));
     assertThat(status(drill.pass(30)).vms().gone()).isZero();
     assertThat(status(drill).hosts().strays()).isEmpty();

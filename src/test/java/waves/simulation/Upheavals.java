@@ -6,12 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
+import waves.control.host.Holding;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
-import waves.control.proto.Outcome;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -29,12 +30,19 @@ final class Upheavals {
   private final Map<String, Double> bootedAtS = new HashMap<>();
   private final Map<String, Runnable> off = new LinkedHashMap<>();
 
+  /** Their guests ran at the destination, and died there before the log knew of it. */
+  private final List<Attempt> diedUnheard = new ArrayList<>();
+
+  private boolean cutsAtResume;
+  private boolean over;
+
   Upheavals(Simulation simulation, SplittableRandom random, SiteFiles files, Hearsay hearsay) {
     this.hearsay = hearsay;
     this.simulation = simulation;
     this.random = random;
     this.files = files;
     site = simulation.scene.world.site();
+    simulation.halls.watchSteps(this::reached);
   }
 
   List<String> hostsOff() {
@@ -44,7 +52,7 @@ final class Upheavals {
   /** Most often of a host that has a move to settle. */
   void cutPower() {
     Ledger ledger = simulation.ledger();
-    if (ledger == null || off.size() == MOST_HOSTS_OFF) {
+    if (ledger == null) {
       return;
     }
     List<String> hosts = new ArrayList<>(List.of(any(site.hosts()).name()));
@@ -52,8 +60,33 @@ final class Upheavals {
       String owner = ledger.fleet().get(attempt.getVm()).host().name();
       hosts.addAll(List.of(attempt.getDestination(), owner));
     }
-    String host = any(hosts);
-    if (off.containsKey(host) || host.equals(SiteFiles.GHOST_HOST)) {
+    cutPower(any(hosts));
+  }
+
+  /** Of the next destination to resume a guest, before or just after its report of that. */
+  void cutPowerAtNextResume() {
+    cutsAtResume = true;
+  }
+
+  private void reached(Fault.Step step, Attempt attempt) {
+    if (step == Fault.Step.RESUME && cutsAtResume) {
+      cutsAtResume = false;
+      simulation.scene.agenda.after(
+          random.nextDouble(2 * Delays.COMMAND_S),
+          () -> {
+            if (!over) {
+              cutPower(attempt.getDestination());
+            }
+          });
+    }
+  }
+
+  private void cutPower(String host) {
+    Ledger ledger = simulation.ledger();
+    if (ledger == null
+        || off.size() == MOST_HOSTS_OFF
+        || off.containsKey(host)
+        || host.equals(SiteFiles.GHOST_HOST)) {
       return;
     }
     List<Attempt> incoming =
@@ -61,17 +94,78 @@ final class Upheavals {
             .filter(attempt -> attempt.getDestination().equals(host))
             .toList();
     List<Vm> guests = site.vms().stream().filter(vm -> files.lastHost(vm).equals(host)).toList();
-    // To resume the source's copy of a guest that has run here would lose its work.
-    if (incoming.stream().noneMatch(this::ranUnbeknown)) {
-      guests.forEach(vm -> noteDeath(ledger, vm));
-      simulation.halls.stillborn.addAll(incoming);
-      off.put(host, simulation.injector.cutPower(host));
+    guests.forEach(vm -> noteDeath(ledger, vm));
+    for (Attempt attempt : incoming) {
+      if (hypervisor(host).holding(attempt).equals(Holding.own(GuestState.RUNNING))) {
+        diedUnheard.add(attempt);
+      } else {
+        simulation.halls.stillborn.add(attempt);
+      }
+    }
+    off.put(host, simulation.injector.cutPower(host));
+  }
+
+  /** Whether `resolve` would be a false word, since the source's copy is older than the disks. */
+  boolean hasOutdatedCopy(String vm) {
+    return diedUnheard.stream().anyMatch(attempt -> attempt.getVm().equals(vm));
+  }
+
+  /** As the runbook says for a guest in doubt whose disks may have changed. */
+  private void endOutdatedCopies() {
+    for (Attempt attempt : diedUnheard) {
+      if (hypervisor(attempt.getSource()).holding(attempt).equals(Holding.own(GuestState.PAUSED))) {
+        hypervisor(attempt.getSource()).delete(attempt.getVm());
+      }
+    }
+    diedUnheard.clear();
+  }
+
+  /** Of a host that has a move to settle, which then refuses to resume its guest. */
+  void cutStorage() {
+    if (anyAttempt() instanceof Attempt attempt) {
+      String host = random.nextBoolean() ? attempt.getSource() : attempt.getDestination();
+      simulation.injector.cutStorage(host, random.nextDouble(0.1, 10));
     }
   }
 
-  private boolean ranUnbeknown(Attempt attempt) {
-    return attempt.getOutcome() != Outcome.LANDED
-        && hypervisor(attempt.getDestination()).condition(attempt.getVm()) == GuestState.RUNNING;
+  /** A guest that is in a move, at any step, dies and is booted on either of its two hosts. */
+  void rebootAMovingGuest() {
+    Ledger ledger = simulation.ledger();
+    Attempt attempt = anyAttempt();
+    if (ledger == null || attempt == null) {
+      return;
+    }
+    Vm vm =
+        site.vms().stream()
+            .filter(one -> one.name().equals(attempt.getVm()))
+            .findAny()
+            .orElseThrow();
+    String name = random.nextBoolean() ? attempt.getSource() : attempt.getDestination();
+    noteDeath(ledger, vm);
+    simulation.injector.killCopies(attempt);
+    if (!files.anyCopyOf(vm)) {
+      boot(
+          ledger,
+          vm,
+          site.hosts().stream().filter(host -> host.name().equals(name)).findAny().orElseThrow());
+    }
+  }
+
+  private @Nullable Attempt anyAttempt() {
+    Ledger ledger = simulation.ledger();
+    List<Attempt> real =
+        ledger == null
+            ? List.of()
+            : ledger.attempts().all().stream()
+                .filter(attempt -> !attempt.getVm().equals(SiteFiles.GHOST_VM))
+                .toList();
+    return real.isEmpty() ? null : any(real);
+  }
+
+  /** Mends all that is still broken, and breaks nothing more. */
+  void end() {
+    over = true;
+    hostsOff().forEach(this::restorePower);
   }
 
   private void noteDeath(Ledger ledger, Vm vm) {
@@ -92,6 +186,7 @@ final class Upheavals {
     Runnable restore = off.remove(host);
     if (restore != null) {
       restore.run();
+      endOutdatedCopies();
     }
   }
 
@@ -106,9 +201,13 @@ final class Upheavals {
     if (files.anyCopyOf(vm)) {
       noteDeath(ledger, vm);
       hypervisor(files.lastHost(vm)).delete(vm.name());
-    } else if (!files.haveHidden(vm)
-        && !off.containsKey(host.name())
-        && !files.everLeftOut(host.name())) {
+    } else {
+      boot(ledger, vm, host);
+    }
+  }
+
+  private void boot(Ledger ledger, Vm vm, Host host) {
+    if (!files.haveHidden(vm) && !off.containsKey(host.name()) && !files.everLeftOut(host.name())) {
       hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(

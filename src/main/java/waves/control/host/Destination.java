@@ -7,27 +7,25 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 
-/** The receiving side. It runs the guest only on a commit, and never after saying it will not. */
+/**
+ * The receiving side. It runs its own copy only on a commit, and never after a refusal, or after a
+ * report on which the source's copy may be resumed.
+ */
 final class Destination extends Side {
   private boolean receiving;
-
-  /** The stopped guest of this name here was made for this attempt. */
-  private boolean ours;
-
   private double arrivedAtS = NEVER;
   private boolean mayHaveRun;
-  private boolean destroying;
+  private boolean mayHaveRunBeforeResume;
+  private String refusal = "";
   private double doneAtS = NEVER;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
     receiving = adopted;
-    ours = adopted;
     mayHaveRun = adopted;
   }
 
   void prepared() {
-    ours = true;
     if (step == Step.ASSIGNED) {
       step = Step.PREPARED;
     }
@@ -46,6 +44,18 @@ final class Destination extends Side {
     return arrivedAtS < NEVER && outcome == Outcome.UNDECIDED;
   }
 
+  boolean keepsGuest() {
+    return outcome == Outcome.COMMITTED || outcome == Outcome.LANDED;
+  }
+
+  /** A guest that was in doubt may be seen to run while the operator's word is on its way. */
+  @Override
+  void learnt() {
+    if (step == Step.DONE && outcome == Outcome.REVERTED) {
+      step = Step.IN_DOUBT;
+    }
+  }
+
   @Override
   void act(double nowS) {
     if (outcome == Outcome.UNDECIDED) {
@@ -55,69 +65,90 @@ final class Destination extends Side {
       }
     } else if (!receiving) {
       step = Step.DONE;
-    } else if (outcome != Outcome.COMMITTED || (step != Step.LOST && step != Step.IN_DOUBT)) {
-      if (!keepsGuest()) {
-        effects.closeStream(attempt);
-      }
-      busy = true;
-      effects.inspect(attempt);
+    } else if (!keepsGuest()) {
+      effects.closeStream(attempt);
+      giveUpCopy();
+    } else if (step != Step.LOST) {
+      ask(Task.INSPECT);
     }
-  }
-
-  private boolean keepsGuest() {
-    return outcome == Outcome.COMMITTED || outcome == Outcome.LANDED;
   }
 
   @Override
-  void inspected(GuestState state, double nowS) {
-    busy = false;
+  void inspected(Holding holding, double nowS) {
     if (keepsGuest()) {
-      land(state, nowS);
-    } else if (state == GuestState.UNKNOWN) {
-      retryLater(nowS);
-    } else if (isLeftover(state)) {
-      busy = true;
-      destroying = true;
-      effects.destroy(attempt);
+      land(holding, nowS);
     } else {
-      finish(nowS);
+      // After an abort no source is resumed against it, so it may be the guest's last copy.
+      dropCopy(outcome == Outcome.REVERTED, nowS);
     }
   }
 
-  private void land(GuestState state, double nowS) {
-    if (state == GuestState.RUNNING) {
+  /** A guest that was booted here in the copy's place has its disks, so it is the VM now. */
+  private void land(Holding holding, double nowS) {
+    if (holding.state() == GuestState.RUNNING) {
       finish(nowS);
-    } else if (state == GuestState.PAUSED) {
-      busy = true;
+    } else if (copy == GuestState.ABSENT && holding.state() != GuestState.ABSENT) {
+      doubt("another guest of that name has taken its place", nowS);
+    } else if (step == Step.IN_DOUBT) {
+      retryAt(nowS + WATCH_S);
+    } else if (copy == GuestState.PAUSED && !refusal.isEmpty()) {
+      doubt(refusal, nowS);
+    } else if (copy == GuestState.PAUSED) {
+      mayHaveRunBeforeResume = mayHaveRun;
       mayHaveRun = true;
-      effects.resume(attempt);
+      ask(Task.RESUME);
     } else if (!mayHaveRun) {
       step = Step.LOST;
-      failure = "the destination lost the guest before resuming it";
-    } else if (state == GuestState.UNKNOWN) {
-      retryLater(nowS);
+    } else if (copy == GuestState.ABSENT) {
+      doubt("", nowS);
     } else {
-      step = Step.IN_DOUBT;
-      failure = "the guest is gone from the destination, and may have run there";
+      retryLater(nowS);
     }
   }
 
-  /** A guest that was here before the attempt, against the inventory, is never destroyed. */
-  private boolean isLeftover(GuestState state) {
-    return state == GuestState.INCOMING
-        || (state == GuestState.PAUSED && ours)
-        || (state == GuestState.RUNNING && outcome == Outcome.REVERTED);
+  private void doubt(String why, double nowS) {
+    step = Step.IN_DOUBT;
+    trouble = why;
+    retryAt(nowS + WATCH_S);
   }
 
   @Override
-  void carriedOut(boolean ok, double nowS) {
-    busy = false;
-    if (!ok) {
-      retryLater(nowS);
-    } else if (destroying || keepsGuest()) {
+  void carriedOut(Task task, Answer answer, double nowS) {
+    if (task == Task.RESUME) {
+      resumed(answer, nowS);
+    } else if (keepsGuest()) {
+      droppedRefusedCopy(answer, nowS);
+    } else if (gaveUpCopy(task, answer, nowS)) {
       finish(nowS);
-    } else {
+    }
+  }
+
+  private void resumed(Answer answer, double nowS) {
+    if (answer.kind() == Answer.Kind.REFUSED || answer.kind() == Answer.Kind.FOREIGN) {
+      mayHaveRun &= mayHaveRunBeforeResume;
+    }
+    if (answer.kind() == Answer.Kind.REFUSED) {
+      refusal = "its hypervisor refused to run the guest: " + answer.cause();
+    }
+    if (!keepsGuest()) {
       advance(nowS);
+    } else if (answer.kind() == Answer.Kind.DONE) {
+      finish(nowS);
+    } else if (answer.kind() == Answer.Kind.REFUSED && !mayHaveRun) {
+      // The source needs whatever locks this copy has taken on the disks.
+      ask(Task.DESTROY);
+    } else {
+      retryLater(nowS);
+    }
+  }
+
+  private void droppedRefusedCopy(Answer answer, double nowS) {
+    if (answer.kind() == Answer.Kind.FOREIGN) {
+      mayHaveRun = true;
+      advance(nowS);
+    } else {
+      step = Step.LOST;
+      failure = refusal;
     }
   }
 

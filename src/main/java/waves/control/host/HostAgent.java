@@ -14,7 +14,6 @@ import waves.control.proto.CompressionSampled;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
-import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
 import waves.control.proto.Order;
@@ -78,6 +77,11 @@ public final class HostAgent {
 
   public boolean joined() {
     return member != null;
+  }
+
+  /** Whether this host's side of the attempt is not known to be settled. */
+  public boolean isOpen(long attempt) {
+    return sides.get(attempt) != null;
   }
 
   public boolean idle() {
@@ -151,6 +155,7 @@ public final class HostAgent {
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);
       }
+      effects.joined();
     } else if (incarnation > join.getFollows()) {
       join = join.toBuilder().setFollows(incarnation).build();
       joinAtS = nowS;
@@ -333,8 +338,8 @@ public final class HostAgent {
     answer(attempt, side -> side.failed(why, nowS), nowS);
   }
 
-  public void inspected(long attempt, GuestState state, double nowS) {
-    answer(attempt, side -> side.inspected(state, nowS), nowS);
+  public void inspected(long attempt, Holding holding, double nowS) {
+    answer(attempt, side -> side.hear(holding, nowS), nowS);
   }
 
   /** The hypervisor's own time for the attempt's stop or resume, on the agent's clock. */
@@ -345,8 +350,8 @@ public final class HostAgent {
     }
   }
 
-  public void carriedOut(long attempt, boolean ok, double nowS) {
-    answer(attempt, side -> side.carriedOut(ok, nowS), nowS);
+  public void carriedOut(long attempt, Answer answer, double nowS) {
+    answer(attempt, side -> side.hear(answer, nowS), nowS);
   }
 
   private void answer(long attempt, Consumer<Side> event, double nowS) {
@@ -366,10 +371,10 @@ public final class HostAgent {
   private void noteStep(Side side, Step before, double nowS) {
     if (side.step != before && member != null) {
       member.reporter().reportNow(nowS);
-      if (side.step == Step.DONE) {
+      if (side.step == Step.DONE && !side.counted) {
+        side.counted = true;
         member.census().attemptFinished(nowS);
-        if (side instanceof Destination
-            && (side.outcome == Outcome.COMMITTED || side.outcome == Outcome.LANDED)) {
+        if (side instanceof Destination destination && destination.keepsGuest()) {
           programs.owe(side.attempt.getVm());
         } else if (side.outcome == Outcome.LANDED) {
           programs.forget(side.attempt.getVm());

@@ -3,6 +3,7 @@ package waves.control.host;
 import java.util.List;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
+import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
 
 /**
@@ -88,8 +89,8 @@ public interface HostEffects {
 
   /**
    * Ends whatever migration the source's guest has, and its throttle. With {@code resume}, also
-   * runs the guest if it is stopped. Answered by {@link HostAgent#carriedOut}; a guest that is
-   * absent counts as success.
+   * undoes the attempt's own stop. Answered by {@link HostAgent#carriedOut}; a guest that is absent
+   * counts as success.
    */
   void release(Attempt attempt, boolean resume);
 
@@ -102,9 +103,27 @@ public interface HostEffects {
   /** Answered by {@link HostAgent#inspected}. */
   void inspect(Attempt attempt);
 
-  /** Runs the destination's guest. Answered by {@link HostAgent#carriedOut}. */
+  /** Runs the destination's own copy. Answered by {@link HostAgent#carriedOut}. */
   void resume(Attempt attempt);
 
-  /** Drops this host's copy, if it has one. Answered by {@link HostAgent#carriedOut}. */
+  /** Stops the attempt's own copy. Answered by {@link HostAgent#carriedOut}. */
+  void pause(Attempt attempt);
+
+  /** Drops the attempt's own copy, unless it runs. Answered by {@link HostAgent#carriedOut}. */
   void destroy(Attempt attempt);
+
+  /**
+   * Tells the hypervisor the final outcome, once the copy has been dealt with. Answered by {@link
+   * HostAgent#carriedOut}.
+   */
+  void settle(Attempt attempt, Outcome outcome);
+
+  /** The same for a guest that has arrived, which the log has settled. It is not answered. */
+  default void landed(Attempt attempt) {}
+
+  /**
+   * From now on, an arrival that is not {@linkplain HostAgent#isOpen open} has landed, though an
+   * earlier incarnation may not have lived to say so.
+   */
+  default void joined() {}
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import waves.control.proto.Outcome;
 import waves.control.proto.ProgramResult;
+import waves.control.proto.Step;
 
 /**
  * Decides when the operator's program runs for a guest that has arrived, and keeps the results for
@@ -57,7 +58,10 @@ final class ResumePrograms {
 
   private static boolean awaitsResume(Side side) {
     return side.holdsStoppedGuest()
-        || (side instanceof Destination && side.outcome == Outcome.COMMITTED && side.busy);
+        || (side instanceof Destination
+            && side.outcome == Outcome.COMMITTED
+            && side.busy()
+            && side.step != Step.IN_DOUBT);
   }
 
   /** Starts what may start, and returns when to try again. */

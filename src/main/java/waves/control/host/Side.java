@@ -1,5 +1,6 @@
 package waves.control.host;
 
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.GuestState;
@@ -8,11 +9,26 @@ import waves.control.proto.Step;
 
 /**
  * One host's part in one attempt. It has at most one hypervisor command that changes the guest's
- * fate outstanding, and works out the next from the outcome alone, so a repeat does no harm.
+ * fate outstanding, and works out the next from the outcome alone, so a repeat does no harm. An
+ * outcome may be days old, so it touches only a copy that the hypervisor proves the attempt's own.
  */
 abstract sealed class Side permits Source, Destination {
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double RETRY_S = 0.25;
+
+  /** How often a copy whose fate is open is looked at. */
+  static final double WATCH_S = 0.5;
+
+  /** A command to the hypervisor. */
+  enum Task {
+    INSPECT,
+    /** At a source: end the sending, and undo its stop. */
+    RELEASE,
+    RESUME,
+    PAUSE,
+    DESTROY,
+    SETTLE
+  }
 
   final Attempt attempt;
   final HostEffects effects;
@@ -24,8 +40,19 @@ abstract sealed class Side permits Source, Destination {
   Outcome outcome;
   String failure = "";
 
-  /** A command's answer is awaited. */
-  boolean busy;
+  /** What is last known of the attempt's own copy here. */
+  GuestState copy = GuestState.UNKNOWN;
+
+  /** Why the outcome has yet to be carried out, if something is in the way. */
+  String trouble = "";
+
+  /** It has been counted among the attempts that this incarnation has finished. */
+  boolean counted;
+
+  private @Nullable Task awaited;
+
+  /** Nothing more is to be done to the copy that this host gives up. */
+  private boolean gaveUp;
 
   /** When the stop at a source or the resume at a destination took effect, if that is known. */
   double turnedAtS = NEVER;
@@ -44,9 +71,12 @@ abstract sealed class Side permits Source, Destination {
     if (rank(news) > rank(outcome)) {
       outcome = news;
       retryAtS = NEVER;
+      learnt();
       advance(nowS);
     }
   }
+
+  void learnt() {}
 
   static int rank(Outcome outcome) {
     return switch (outcome) {
@@ -57,9 +87,81 @@ abstract sealed class Side permits Source, Destination {
   }
 
   final void advance(double nowS) {
-    if (!busy && step != Step.DONE) {
+    if (!busy() && step != Step.DONE) {
       act(nowS);
     }
+  }
+
+  final boolean busy() {
+    return awaited != null;
+  }
+
+  final void ask(Task task) {
+    awaited = task;
+    switch (task) {
+      case INSPECT -> effects.inspect(attempt);
+      case RELEASE -> effects.release(attempt, mayHaveStopped());
+      case RESUME -> effects.resume(attempt);
+      case PAUSE -> effects.pause(attempt);
+      case DESTROY -> effects.destroy(attempt);
+      case SETTLE -> effects.settle(attempt, outcome);
+    }
+  }
+
+  final boolean awaits(Task task) {
+    return awaited == task;
+  }
+
+  final void hear(Holding holding, double nowS) {
+    awaited = null;
+    copy = holding.copy();
+    inspected(holding, nowS);
+  }
+
+  final void hear(Answer answer, double nowS) {
+    Task task = awaited;
+    awaited = null;
+    trouble = answer.kind() == Answer.Kind.FOREIGN ? "" : answer.cause();
+    if (task != null) {
+      carriedOut(task, answer, nowS);
+    }
+  }
+
+  /** Begins, or goes on, to clear up for a VM that the log has on the other host. */
+  final void giveUpCopy() {
+    ask(gaveUp ? Task.SETTLE : Task.INSPECT);
+  }
+
+  /**
+   * Follows that inspection. A copy that runs holds work that no other has, so it is never
+   * destroyed, and the host's listing reports it as a stray.
+   *
+   * @param isSecond such a copy runs beside another, and must be paused
+   */
+  final void dropCopy(boolean isSecond, double nowS) {
+    if (copy == GuestState.UNKNOWN) {
+      retryLater(nowS);
+    } else if (copy == GuestState.PAUSED || copy == GuestState.INCOMING) {
+      ask(Task.DESTROY);
+    } else if (copy == GuestState.RUNNING && isSecond) {
+      ask(Task.PAUSE);
+    } else {
+      gaveUp = true;
+      advance(nowS);
+    }
+  }
+
+  /** Takes an answer in that clearing up, and returns whether it is over. */
+  final boolean gaveUpCopy(Task task, Answer answer, double nowS) {
+    if (answer.kind() != Answer.Kind.DONE) {
+      retryLater(nowS);
+    } else if (task == Task.SETTLE) {
+      return true;
+    } else {
+      gaveUp = true;
+      advance(nowS);
+    }
+    return false;
   }
 
   final void retryLater(double nowS) {
@@ -87,6 +189,8 @@ abstract sealed class Side permits Source, Destination {
         .setStep(step)
         .setOutcome(outcome)
         .setFailure(failure)
+        .setCopy(copy)
+        .setTrouble(trouble)
         .setCanCompress(true);
   }
 
@@ -95,13 +199,18 @@ abstract sealed class Side permits Source, Destination {
 
   abstract void failed(String why, double nowS);
 
-  abstract void carriedOut(boolean ok, double nowS);
+  abstract void inspected(Holding holding, double nowS);
+
+  abstract void carriedOut(Task task, Answer answer, double nowS);
+
+  /** Whether the attempt may have stopped a running guest here. */
+  boolean mayHaveStopped() {
+    return false;
+  }
 
   void turned(double atS) {
     turnedAtS = atS;
   }
-
-  void inspected(GuestState state, double nowS) {}
 
   /** Whether its guest stands still until this host hears the outcome. */
   abstract boolean holdsStoppedGuest();

@@ -54,6 +54,8 @@ final class Sides {
         || attempt.getId() <= lastAttemptByVm.getOrDefault(attempt.getVm(), 0L)) {
       return null;
     }
+    // A VM's next attempt shows that the log has settled this host's side of the last.
+    forget(lastAttemptByVm.getOrDefault(attempt.getVm(), 0L));
     lastAttemptByVm.put(attempt.getVm(), attempt.getId());
     Side side =
         sending
@@ -67,6 +69,9 @@ final class Sides {
     Side side = get(attempt);
     if (side != null && side.step == Step.DONE) {
       all.remove(side);
+      if (side instanceof Destination destination && destination.keepsGuest()) {
+        effects.landed(side.attempt);
+      }
     }
   }
 }

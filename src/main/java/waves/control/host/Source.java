@@ -9,6 +9,7 @@ import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Grant;
+import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
 import waves.control.proto.Order;
@@ -18,12 +19,16 @@ import waves.control.proto.Step;
 
 /**
  * The sending side. Until it is {@code READY} it answers any trouble by running the guest on. From
- * then on only an outcome from the log releases the guest.
+ * then on only an outcome from the log releases the guest, and it sees to it that its copy stays
+ * stopped.
  */
 final class Source extends Side {
   private static final double URGENT_REPORT_S = 0.05;
   private static final double URGENT_FOR_S = 2;
   private static final double LEAST_POLL_S = 0.002;
+
+  /** The hypervisor checks the guest's disks each time that it is asked again. */
+  private static final double AFTER_REFUSAL_S = 1;
 
   private List<Lane> lanes = List.of();
   private double bytesPerS;
@@ -43,6 +48,7 @@ final class Source extends Side {
   private double readyAtS = NEVER;
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
+  private double watchAtS = Double.NEGATIVE_INFINITY;
 
   final Meter meter;
 
@@ -204,6 +210,8 @@ final class Source extends Side {
       readyAtS = nowS;
       countFinalCopy();
       closeStream();
+      watchAtS = nowS + WATCH_S;
+      retryAt(watchAtS);
     }
   }
 
@@ -238,20 +246,60 @@ final class Source extends Side {
     if (outcome == Outcome.LANDED) {
       closeStream();
       if (hasPaid(nowS)) {
-        busy = true;
-        effects.destroy(attempt);
+        giveUpCopy();
       }
-    } else if (outcome == Outcome.ABORTED || outcome == Outcome.REVERTED || step == Step.FAILED) {
+    } else if (awaitsLog()) {
+      watch(nowS);
+    } else if (outcome != Outcome.UNDECIDED || step == Step.FAILED) {
       meter.setThrottle(0, nowS);
       // The guest comes first, since closing a stream waits for its connections.
-      busy = started && !released;
-      if (busy) {
-        effects.release(attempt, adopted || stoppedAtS < NEVER);
+      if (started && !released) {
+        ask(adopted ? Task.INSPECT : Task.RELEASE);
       }
       closeStream();
-      if (!busy && outcome != Outcome.UNDECIDED && hasPaid(nowS)) {
-        step = Step.DONE;
+      if (!busy() && outcome != Outcome.UNDECIDED && hasPaid(nowS)) {
+        ask(Task.SETTLE);
       }
+    }
+  }
+
+  /** Whether the destination may run the guest, or may yet be told to. */
+  private boolean awaitsLog() {
+    return outcome == Outcome.COMMITTED || holdsStoppedGuest();
+  }
+
+  private void watch(double nowS) {
+    if (nowS >= watchAtS) {
+      watchAtS = nowS + WATCH_S;
+      ask(Task.INSPECT);
+    } else {
+      retryAt(watchAtS);
+    }
+  }
+
+  @Override
+  boolean mayHaveStopped() {
+    return adopted || stoppedAtS < NEVER;
+  }
+
+  @Override
+  void inspected(Holding holding, double nowS) {
+    if (outcome == Outcome.LANDED) {
+      dropCopy(true, nowS);
+    } else if (awaitsLog() && copy == GuestState.RUNNING) {
+      if (outcome == Outcome.UNDECIDED) {
+        step = Step.FAILED;
+        failure = "something else resumed the guest at its source after the final copy";
+      }
+      ask(Task.PAUSE);
+    } else if (awaitsLog() || !adopted) {
+      advance(nowS);
+    } else if (copy == GuestState.UNKNOWN) {
+      retryLater(nowS);
+    } else if (copy == GuestState.ABSENT) {
+      released(nowS);
+    } else {
+      ask(Task.RELEASE);
     }
   }
 
@@ -265,7 +313,7 @@ final class Source extends Side {
 
   @Override
   void turned(double atS) {
-    if (busy) {
+    if (awaits(Task.RELEASE)) {
       // Of two answers that follow the order to release, the first was for the stop.
       turnedAtS = Math.min(turnedAtS, resumedAtS);
       resumedAtS = atS;
@@ -275,17 +323,45 @@ final class Source extends Side {
   }
 
   @Override
-  void carriedOut(boolean ok, double nowS) {
-    busy = false;
-    if (!ok) {
-      retryLater(nowS);
+  void carriedOut(Task task, Answer answer, double nowS) {
+    if (task == Task.RELEASE) {
+      hearRelease(answer, nowS);
     } else if (outcome == Outcome.LANDED) {
+      step = gaveUpCopy(task, answer, nowS) ? Step.DONE : step;
+    } else if (task != Task.SETTLE) {
+      advance(nowS);
+    } else if (answer.kind() == Answer.Kind.DONE) {
       step = Step.DONE;
     } else {
-      released = true;
-      meter.resumed(Math.min(resumedAtS, nowS), nowS);
-      advance(nowS);
+      retryLater(nowS);
     }
+  }
+
+  private void hearRelease(Answer answer, double nowS) {
+    switch (answer.kind()) {
+      case DONE -> {
+        copy = GuestState.RUNNING;
+        released(nowS);
+      }
+      case FOREIGN -> {
+        copy = GuestState.ABSENT;
+        released(nowS);
+      }
+      case REFUSED -> {
+        copy = GuestState.PAUSED;
+        retryAt(nowS + AFTER_REFUSAL_S);
+      }
+      case UNSURE -> {
+        copy = stoppedAtS < NEVER ? GuestState.PAUSED : copy;
+        retryLater(nowS);
+      }
+    }
+  }
+
+  private void released(double nowS) {
+    released = true;
+    meter.resumed(Math.min(resumedAtS, nowS), nowS);
+    advance(nowS);
   }
 
   @Override
@@ -309,7 +385,7 @@ final class Source extends Side {
 
   @Override
   boolean holdsStoppedGuest() {
-    return step == Step.READY && outcome == Outcome.UNDECIDED;
+    return readyAtS < NEVER && outcome == Outcome.UNDECIDED;
   }
 
   @Override

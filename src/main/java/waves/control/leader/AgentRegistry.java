@@ -14,6 +14,7 @@ import waves.control.flows.FlowSummaries;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
+import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
@@ -81,6 +82,17 @@ final class AgentRegistry {
   boolean reachable(String host) {
     Session session = sessions.get(host);
     return session != null && session.connected && session.listing != null;
+  }
+
+  /** Its agent may have yet to join, or to list its guests. */
+  boolean isConnected(String host) {
+    Session session = sessions.get(host);
+    return session != null && session.connected;
+  }
+
+  /** Whether some agent of an earlier leader may yet be heard. */
+  boolean isCallingRoll() {
+    return !unheard.isEmpty();
   }
 
   /** Whether a listing is due and not overdue: the leader is new, or a move outdated the last. */
@@ -210,7 +222,7 @@ final class AgentRegistry {
   void applied(Entry entry, double nowS) {
     impediments.applied(entry, nowS);
     if (entry.getCommand().hasSurvey()) {
-      sessions.values().forEach(session -> relist(session, entry.getEpochMs()));
+      relistAll(entry.getEpochMs());
     }
     for (String vm : entry.getCommand().getMove().getVmsList()) {
       Tracked tracked = ledger.fleet().find(vm);
@@ -218,6 +230,10 @@ final class AgentRegistry {
         relist(session(tracked.host().name()), entry.getEpochMs());
       }
     }
+  }
+
+  void relistAll(long number) {
+    sessions.values().forEach(session -> relist(session, number));
   }
 
   private void relist(Session session, long number) {
@@ -268,15 +284,20 @@ final class AgentRegistry {
     if (!unlisted.contains(session)) {
       session.relist = 0;
     }
-    Reconcile record = Census.compare(ledger, session.host, listing);
-    if (record != null) {
-      session.reconciling = true;
-      outbox.submit(
-          Entry.newBuilder().setReconcile(record),
-          (_, _) -> {
-            session.reconciling = false;
-            toCheck.add(session);
-          });
+    if (Census.compare(ledger, session.host, listing) instanceof Reconcile record) {
+      correct(session, Entry.newBuilder().setReconcile(record));
+    } else if (Census.orphans(ledger, session.host, listing) instanceof Abort abort) {
+      correct(session, Entry.newBuilder().setAbort(abort));
     }
+  }
+
+  private void correct(Session session, Entry.Builder entry) {
+    session.reconciling = true;
+    outbox.submit(
+        entry,
+        (_, _) -> {
+          session.reconciling = false;
+          toCheck.add(session);
+        });
   }
 }

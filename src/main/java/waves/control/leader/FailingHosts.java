@@ -59,7 +59,7 @@ final class FailingHosts {
     }
   }
 
-  void committed(String vm, String destination, double nowS) {
+  void landed(String vm, String destination, double nowS) {
     proven.add(destination);
     forget(destination);
     streaks.forEach((host, streak) -> {

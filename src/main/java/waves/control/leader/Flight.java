@@ -56,6 +56,9 @@ final class Flight implements Move {
   boolean sourceSettling;
   boolean destinationSettling;
 
+  /** How many of the operator's words on it are on their way through the log. */
+  int resolving;
+
   Flight(
       Attempt attempt,
       Vm vm,

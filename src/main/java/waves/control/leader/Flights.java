@@ -16,6 +16,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Report;
 import waves.control.proto.Revert;
@@ -107,6 +108,9 @@ final class Flights {
         registry.impediments.decided(flight, undecided, nowS);
       }
     }
+    if (before == Outcome.COMMITTED && attempt.getOutcome() != before) {
+      registry.impediments.concluded(flight, nowS);
+    }
     if (attempt.getSourceSettled() && attempt.getDestinationSettled()) {
       all.remove(attempt.getId());
       flight.sender.metered.remove(flight);
@@ -189,6 +193,13 @@ final class Flights {
       double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
       settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? pauseS : 0));
     }
+    if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
+      revert(
+          flight,
+          revertOf(flight)
+              .setGone(true)
+              .setReason("both of its copies were lost in the switchover"));
+    }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;
     }
@@ -209,18 +220,51 @@ final class Flights {
     boolean committed = flight.attempt.getOutcome() == Outcome.COMMITTED;
     if (part.getStep() == Step.DONE) {
       settleDestination(flight, part, settle, nowS);
-    } else if (part.getStep() == Step.LOST && committed && !flight.switchover.isDeciding()) {
-      flight.switchover.submitted();
-      Revert.Builder revert =
-          Revert.newBuilder()
-              .setAttempt(flight.attempt())
-              .setIncarnation(flight.receiver.incarnation);
-      outbox.submit(Entry.newBuilder().setRevert(revert), (_, _) -> flight.switchover.applied());
+    } else if (part.getStep() == Step.LOST && committed) {
+      revert(flight, revertOf(flight).setReason(lossReason(flight)));
     }
     if (flight.undecided() && (isNews(flight, before) || flight.reports.failed())) {
       return Urgency.STEER;
     }
     return rightOfWay.isHeldBy(flight) ? Urgency.FOLLOW_UP : Urgency.NONE;
+  }
+
+  /** Why the destination gave its guest back. */
+  private static String lossReason(Flight flight) {
+    String failure = flight.reports.destination().getFailure();
+    return failure.isEmpty()
+        ? flight.receiver.host + " lost the guest before resuming it"
+        : "on %s, %s".formatted(flight.receiver.host, failure);
+  }
+
+  /** Whether the guest may have run at its destination, and is said not to run there now. */
+  boolean isInDoubt(Flight flight) {
+    return flight.attempt.getOutcome() == Outcome.COMMITTED
+        && !flight.destinationSettling
+        && (flight.reports.destinationStep() == Step.IN_DOUBT || isOff(flight.receiver));
+  }
+
+  private boolean isLostAtBothEnds(Flight flight) {
+    return isInDoubt(flight)
+        && (isOff(flight.receiver) || flight.reports.destination().getCopy() == GuestState.ABSENT);
+  }
+
+  private boolean isOff(Session session) {
+    return ledger.agent(session.host).getOff();
+  }
+
+  /** It counts only for as long as the destination has the agent that it has now. */
+  Revert.Builder revertOf(Flight flight) {
+    return Revert.newBuilder()
+        .setAttempt(flight.attempt())
+        .setIncarnation(flight.receiver.incarnation);
+  }
+
+  private void revert(Flight flight, Revert.Builder revert) {
+    if (!flight.switchover.isDeciding()) {
+      flight.switchover.submitted();
+      outbox.submit(Entry.newBuilder().setRevert(revert), (_, _) -> flight.switchover.applied());
+    }
   }
 
   /** The destination may have had the outcome from another replica, before this one applied it. */
@@ -230,7 +274,12 @@ final class Flights {
     boolean stopUnknown =
         (!flight.reports.sourceHeard() || (flight.reports.stopped() && !flight.pause.dated()))
             && nowS - flight.seenAtS < SOURCE_AWAITED_S;
-    if (flight.destinationSettling || (resumed && stopUnknown)) {
+    // A revert that overtakes this report leaves the destination more to do.
+    boolean overtaken =
+        flight.resolving > 0
+            || flight.attempt.getOutcome() == Outcome.REVERTED
+            || (flight.attempt.getOutcome() == Outcome.COMMITTED && flight.switchover.isDeciding());
+    if (flight.destinationSettling || (resumed && (stopUnknown || overtaken))) {
       return;
     }
     double resumedAtS = nowS - part.getDoneForS();

@@ -128,10 +128,9 @@ final class ImpedimentTracker {
     String vm = flight.vm.name();
     String to = flight.destination().name();
     if (flight.attempt.getOutcome() != Outcome.ABORTED) {
-      guests.forget(vm);
-      guests.vindicated(to);
-      hosts.committed(vm, to, nowS);
-    } else if (destinationFailure(flight, nowS) instanceof String reason) {
+      return;
+    }
+    if (destinationFailure(flight, nowS) instanceof String reason) {
       if (!guests.isSuspect(vm)) {
         boolean receivesOthers =
             others.stream()
@@ -145,6 +144,24 @@ final class ImpedimentTracker {
     } else if (flight.reports.sourceStep() == Step.FAILED
         && !flight.reports.source().getOverran()) {
       guests.failed(vm, to, flight.reports.source().getFailure(), wasCopied(flight), nowS);
+    }
+  }
+
+  /** Takes a committed attempt that has just landed, or been reverted. */
+  void concluded(Flight flight, double nowS) {
+    String vm = flight.vm.name();
+    String to = flight.destination().name();
+    if (flight.attempt.getOutcome() == Outcome.LANDED) {
+      guests.forget(vm);
+      guests.vindicated(to);
+      hosts.landed(vm, to, nowS);
+    } else if (flight.reports.destinationStep() == Step.LOST) {
+      String failure = flight.reports.destination().getFailure();
+      String reason = failure.isEmpty() ? "the guest was lost before it could run" : failure;
+      if (!guests.isSuspect(vm)) {
+        hosts.failed(to, vm, reason, false, false, nowS);
+      }
+      guests.failed(vm, to, reason, true, nowS);
     }
   }
 

@@ -118,7 +118,7 @@ public final class Leader {
     switchovers =
         new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
     steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
-    resolutions = new Resolutions(registry, flights, nowS);
+    resolutions = new Resolutions(ledger, registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
@@ -295,11 +295,11 @@ public final class Leader {
           unanswered.remove(giveUp);
           replyTo.accept(Objects.requireNonNull(applied.reply()));
         };
-    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), nowS);
+    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), effects.epochMs(), nowS);
   }
 
-  private void submit(Entry.Builder entry, Outbox.Then answer, double nowS) {
-    resolutions.objection(entry.getCommand()).ifPresent(entry::setVeto);
+  private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
+    Outbox.Then answer = resolutions.check(entry, reply, nowS);
     if (!isHeavy(entry.getCommand())) {
       outbox.submit(entry, answer);
       return;

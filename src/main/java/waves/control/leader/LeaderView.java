@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import waves.control.flows.TrafficEstimate;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
+import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
@@ -29,7 +31,23 @@ public final class LeaderView {
    *
    * @param stoppedForS how long its guest has been stopped and is not yet known to run again, or 0
    */
-  public record Unsettled(Attempt attempt, Step source, Step destination, double stoppedForS) {}
+  public record Unsettled(
+      Attempt attempt, Step source, Step destination, double stoppedForS, Hindrance hindrance) {}
+
+  /**
+   * What keeps a host from carrying out an outcome.
+   *
+   * @param words names the host, and quotes its hypervisor; empty if nothing is in the way
+   * @param sourceCopy what the source last knew of its own copy
+   */
+  public record Hindrance(String words, GuestState sourceCopy) {
+    public static final Hindrance NONE = new Hindrance("", GuestState.UNKNOWN);
+
+    /** Whether the source has tried to resume its guest, and failed. */
+    public boolean keepsStopped() {
+      return !words.isEmpty() && sourceCopy == GuestState.PAUSED;
+    }
+  }
 
   /** What is leased on a link, and what is carried. */
   public record LinkLeases(
@@ -98,11 +116,13 @@ public final class LeaderView {
 
   private Unsettled unsettled(Flight flight) {
     Attempt attempt = flight.attempt;
+    Hindrance hindrance = hindrance(flight);
     boolean stopped =
         switch (attempt.getOutcome()) {
           case COMMITTED -> true;
           case REVERTED -> !attempt.getSourceSettled();
-          case UNDECIDED, ABORTED -> flight.reports.stopped() && !attempt.getSourceSettled();
+          case UNDECIDED, ABORTED ->
+              (flight.reports.stopped() || hindrance.keepsStopped()) && !attempt.getSourceSettled();
           case LANDED, UNRECOGNIZED -> false;
         };
     double sinceS =
@@ -112,8 +132,24 @@ public final class LeaderView {
     return new Unsettled(
         attempt,
         flight.reports.sourceStep(),
-        flight.reports.destinationStep(),
-        stopped ? nowS - sinceS : 0);
+        flights.isInDoubt(flight) ? Step.IN_DOUBT : flight.reports.destinationStep(),
+        stopped ? nowS - sinceS : 0,
+        hindrance);
+  }
+
+  /** That of the host which should run the guest comes first. */
+  private static Hindrance hindrance(Flight flight) {
+    String source = flight.reports.source().getTrouble();
+    String destination = flight.reports.destination().getTrouble();
+    GuestState copy = flight.reports.source().getCopy();
+    if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
+      return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy);
+    } else if (!destination.isEmpty()) {
+      return new Hindrance(
+          "On %s: %s".formatted(flight.receiver.host, destination),
+          copy == GuestState.PAUSED ? GuestState.UNKNOWN : copy);
+    }
+    return new Hindrance("", copy);
   }
 
   /** Whether the host's agent has joined, is connected, and has answered this leader. */

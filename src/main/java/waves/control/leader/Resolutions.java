@@ -2,67 +2,146 @@ package waves.control.leader;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Ledger;
 import waves.control.proto.Command;
-import waves.control.proto.Step;
+import waves.control.proto.Entry;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+import waves.site.Host;
 
 /** Checks the operator's word in a {@code resolve} against what the agents say. */
 final class Resolutions {
-  private record Held(Command command, DoubleConsumer submit) {}
+  /** The longest that a word on a VM waits for the hosts to list their guests afresh. */
+  private static final double RELISTING_S = 2;
 
+  /** A stream that was answered so lately has a live host at its far end. */
+  private static final double ANSWERED_S = 3;
+
+  private record Held(Command command, DoubleConsumer submit, double untilS) {}
+
+  private final Ledger ledger;
   private final AgentRegistry registry;
   private final Flights flights;
   private final double rollCallEndsAtS;
   private final List<Held> held = new ArrayList<>();
 
-  Resolutions(AgentRegistry registry, Flights flights, double electedAtS) {
+  Resolutions(Ledger ledger, AgentRegistry registry, Flights flights, double electedAtS) {
+    this.ledger = ledger;
     this.registry = registry;
     this.flights = flights;
     rollCallEndsAtS = electedAtS + AgentRegistry.ROLL_CALL_S;
   }
 
-  /** Submits at once, unless a new leader cannot yet tell a dead host from one it has not heard. */
-  void whenKnown(Command command, DoubleConsumer submit, double nowS) {
-    if (isKnown(command, nowS)) {
-      submit.accept(nowS);
-    } else {
-      held.add(new Held(command, submit));
+  /** Submits once the agents have had their chance to contradict the command. */
+  void whenKnown(Command command, DoubleConsumer submit, long epochMs, double nowS) {
+    boolean relists = inDoubt(command) != null;
+    if (relists) {
+      registry.relistAll(epochMs);
     }
+    submitIfKnown(new Held(command, submit, relists ? nowS + RELISTING_S : nowS), nowS);
   }
 
   void tick(double nowS) {
     if (!held.isEmpty()) {
       List<Held> earlier = List.copyOf(held);
       held.clear();
-      earlier.forEach(each -> whenKnown(each.command, each.submit, nowS));
+      earlier.forEach(each -> submitIfKnown(each, nowS));
     }
   }
 
-  /** Why the command is to be refused, if the agents contradict it. */
-  Optional<String> objection(Command command) {
-    if (command.hasResolveVm() && !isInDoubt(command.getResolveVm())) {
-      return Optional.of(
-          "the destination of %s has not reported it gone; if that host is off, resolve the host"
-              .formatted(command.getResolveVm()));
+  private void submitIfKnown(Held each, double nowS) {
+    // A new leader cannot yet tell a dead host from one that it has not heard.
+    boolean unheard =
+        each.command.hasResolveHostOff()
+            && nowS < rollCallEndsAtS
+            && !registry.isConnected(each.command.getResolveHostOff());
+    boolean unlisted = nowS < each.untilS && (registry.relisting() > 0 || registry.isCallingRoll());
+    if (unheard || unlisted) {
+      held.add(each);
+    } else {
+      each.submit.accept(nowS);
     }
-    if (command.hasResolveHostOff() && registry.reachable(command.getResolveHostOff())) {
-      return Optional.of(
-          "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
-              .formatted(command.getResolveHostOff()));
-    }
-    return Optional.empty();
   }
 
-  private boolean isKnown(Command command, double nowS) {
-    return !command.hasResolveHostOff()
-        || nowS >= rollCallEndsAtS
-        || registry.reachable(command.getResolveHostOff());
+  /**
+   * Vetoes a command that the agents contradict, and ties a word on a VM to the attempt in doubt.
+   *
+   * @return what must follow the entry, in place of {@code answer}
+   */
+  Outbox.Then check(Entry.Builder entry, Outbox.Then answer, double nowS) {
+    Command command = entry.getCommand();
+    Flight flight = inDoubt(command);
+    String objection =
+        switch (command.getBodyCase()) {
+          case RESOLVE_VM -> againstResuming(command.getResolveVm(), flight);
+          case RESOLVE_HOST_OFF -> againstOff(command.getResolveHostOff(), nowS);
+          default -> null;
+        };
+    if (objection != null) {
+      entry.setVeto(objection);
+    } else if (flight != null) {
+      entry.setResolves(flights.revertOf(flight));
+      flight.resolving++;
+      return (applied, atS) -> {
+        flight.resolving--;
+        answer.run(applied, atS);
+      };
+    }
+    return answer;
   }
 
-  private boolean isInDoubt(String vm) {
+  private @Nullable Flight inDoubt(Command command) {
+    if (!command.hasResolveVm()) {
+      return null;
+    }
     return flights.all().stream()
-        .anyMatch(flight ->
-            flight.vm.name().equals(vm) && flight.reports.destinationStep() == Step.IN_DOUBT);
+        .filter(flight -> flight.vm.name().equals(command.getResolveVm()))
+        .filter(flights::isInDoubt)
+        .findAny()
+        .orElse(null);
+  }
+
+  private @Nullable String againstResuming(String vm, @Nullable Flight flight) {
+    if (flight == null) {
+      return "the destination of %s has not reported it gone; if that host is off, resolve the host"
+          .formatted(vm);
+    }
+    String source = flight.sender.host;
+    if (ledger.agent(source).getOff()) {
+      return null;
+    }
+    // The source's own report says what it holds, and its listing may be from before the stop.
+    return ledger.fleet().site().hosts().stream()
+        .map(Host::name)
+        .filter(host -> !host.equals(source) && runs(vm, registry.currentListing(host)))
+        .findFirst()
+        .map(host ->
+            "%s runs on %s, so it would run twice; end either that guest or the stopped copy on %s"
+                .formatted(vm, host, source))
+        .orElse(null);
+  }
+
+  private static boolean runs(String vm, @Nullable Listing listing) {
+    return listing != null
+        && listing.getGuestsList().stream()
+            .anyMatch(guest -> guest.getVm().equals(vm) && guest.getState() == GuestState.RUNNING);
+  }
+
+  private @Nullable String againstOff(String host, double nowS) {
+    if (registry.isConnected(host)) {
+      return "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
+          .formatted(host);
+    }
+    return flights.undecided().stream()
+        .filter(flight -> flight.receiver.host.equals(host) && flight.round() > 0)
+        .filter(flight ->
+            nowS - flight.measuredAtS() + flight.reports.progress().getPeerSilentS() < ANSWERED_S)
+        .findAny()
+        .map(flight ->
+            "%s still answers %s, which is sending it a guest; if it has just lost power, repeat this in a few seconds"
+                .formatted(host, flight.sender.host))
+        .orElse(null);
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
@@ -114,6 +115,23 @@ public final class Census {
             && fleet.all().size() + foundAlready
                 < Math.min(
                     SiteCheck.MOST_VMS, 2 * fleet.site().vms().size() + InventoryChange.SPARE_VMS));
+  }
+
+  /**
+   * The abort of the moves whose guests their source no longer has, or null. A copy that has not
+   * begun would not notice, and would hide its VM from every listing.
+   */
+  public static @Nullable Abort orphans(Ledger ledger, String host, Listing listing) {
+    Abort.Builder abort = Abort.newBuilder().setReason(host + " no longer has the guest");
+    for (Attempt attempt : ledger.attempts().awaiting(host)) {
+      if (MoveRecords.undecided(attempt)
+          && attempt.getSource().equals(host)
+          && listing.getGuestsList().stream()
+              .noneMatch(guest -> guest.getVm().equals(attempt.getVm()))) {
+        abort.addAttemptsBuilder().setAttempt(attempt.getId()).setThrottleSoFar(true);
+      }
+    }
+    return abort.getAttemptsCount() > 0 && isCurrent(ledger, host, listing) ? abort.build() : null;
   }
 
   /** Whether the result is of a run that the host owes, and differs from the last. */

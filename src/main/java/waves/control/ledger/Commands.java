@@ -17,6 +17,7 @@ import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
+import waves.control.proto.Revert;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
 import waves.planner.Controls;
@@ -74,7 +75,12 @@ final class Commands {
       if (!entry.getVeto().isEmpty()) {
         throw new Refusal(entry.getVeto());
       }
+      Fleet before = ledger.hasInventory() ? ledger.fleet() : null;
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
+      if (ledger.format().atLeast(Format.V3) && before != null && !before.equals(ledger.fleet())) {
+        new OffHosts(ledger, moves, hosts)
+            .follow(before, intake != null && !command.getEvacuate().getBack());
+      }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();
       }
@@ -173,7 +179,7 @@ final class Commands {
       case CORDON -> cordon(command.getCordon());
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> hosts.powerOff(knownHost(command.getResolveHostOff()));
-      case RESOLVE_VM -> resolve(command.getResolveVm(), command.getUser());
+      case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
       case RESOLVE_GONE ->
           hosts.confirmGone(requests.lookUp(List.of(command.getResolveGone())).getFirst());
       case REVOKE -> revoke(command.getRevoke());
@@ -310,12 +316,16 @@ final class Commands {
     }
   }
 
-  private void resolve(String vm, String user) throws Refusal {
+  private void resolve(String vm, Revert doubted, String user) throws Refusal {
     Attempt attempt =
         ledger.attempts().ofVm(vm).stream()
             .filter(candidate -> candidate.getOutcome() == Outcome.COMMITTED)
             .findAny()
             .orElseThrow(() -> new Refusal(vm + " has no switchover in doubt"));
+    if (ledger.format().atLeast(Format.V3) && !attempt.equals(moves.revertible(doubted))) {
+      throw new Refusal(
+          "the switchover of %s has changed meanwhile; see `waves status`".formatted(vm));
+    }
     moves.revert(
         attempt, "%s lost the guest; resolved by %s".formatted(attempt.getDestination(), user));
   }

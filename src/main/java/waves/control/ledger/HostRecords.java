@@ -1,6 +1,8 @@
 package waves.control.ledger;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
@@ -49,20 +51,42 @@ final class HostRecords {
     }
   }
 
-  /** The host's sides stay unsettled, so that it clears what is left of them if it comes back. */
+  /**
+   * The host's sides stay unsettled, so that it clears what is left of them if it comes back. A
+   * guest that was committed to it may have run there, and so stays in doubt.
+   */
   void powerOff(String host) {
     String reason = "the operator said that " + host + " is off";
     succeed(host, AgentState.newBuilder().setOff(true), reason);
+    Set<String> inDoubt = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host)) {
       if (attempt.getOutcome() == Outcome.COMMITTED && attempt.getDestination().equals(host)) {
-        moves.revert(attempt, reason);
+        if (ledger.format().atLeast(Format.V3)) {
+          inDoubt.add(attempt.getVm());
+        } else {
+          moves.revert(attempt, reason);
+        }
       }
     }
-    List.copyOf(ledger.fleet().residents(host)).forEach(vm -> setPresence(vm, host, false));
+    List.copyOf(ledger.fleet().residents(host)).stream()
+        .filter(vm -> !inDoubt.contains(vm))
+        .forEach(vm -> setPresence(vm, host, false));
     for (Tracked vm : ledger.fleet().missing()) {
       if (vm.host().name().equals(host)) {
         ledger.fleet().update(vm.name(), VmState.Builder::clearMissing);
       }
+    }
+  }
+
+  /**
+   * Files that put a guest on a host outdate the word that it is off, and what followed from it.
+   */
+  void listedOnOffHost(String vm, String host) {
+    ledger.putAgent(ledger.agent(host).toBuilder().clearOff().build());
+    Fleet fleet = ledger.fleet();
+    if (!fleet.get(vm).present() && fleet.get(vm).host().name().equals(host)) {
+      setPresence(vm, host, true);
+      requestIfLeaving(fleet.get(vm));
     }
   }
 

@@ -67,12 +67,23 @@ final class InventoryChange {
   }
 
   private void check(Fleet old) throws Refusal {
-    if (!sameHalls && (old.vmsLeft() > 0 || !ledger.attempts().all().isEmpty())) {
+    List<Attempt> underWay = OffHosts.underWay(ledger);
+    if (!sameHalls
+        && old.vmsLeft() == 0
+        && !underWay.isEmpty()
+        && ledger.format().atLeast(Format.V3)) {
+      Attempt last = underWay.getFirst();
+      String host = last.getDestinationSettled() ? last.getSource() : last.getDestination();
+      throw new Refusal(
+          "%s has yet to finish a move of %s; wait for it, start its agent, or, if it is off, say so with `waves resolve`"
+              .formatted(host, last.getVm()));
+    }
+    if (!sameHalls && (old.vmsLeft() > 0 || !underWay.isEmpty())) {
       throw new Refusal(
           "VMs are still to move between %s and %s; wait for them or cancel them"
               .formatted(old.inventory().getFromHall(), old.inventory().getToHall()));
     }
-    for (Attempt attempt : ledger.attempts().all()) {
+    for (Attempt attempt : underWay) {
       requireKept(old, attempt.getSource());
       requireKept(old, attempt.getDestination());
     }

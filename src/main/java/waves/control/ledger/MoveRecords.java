@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Abort;
 import waves.control.proto.Admitted;
 import waves.control.proto.AgentState;
@@ -101,14 +102,8 @@ final class MoveRecords {
     if (named.isEmpty() || !keepsGroupsWhole(named)) {
       return;
     }
-    if (!Admissions.window(
-            ledger, fleet.get(named.getFirst().getVm()).vm(), named.getFirst().getStaged())
-        .allowsCommit(epochMs)) {
-      abort(
-          Abort.newBuilder()
-              .addAllAttempts(commit.getAttemptsList())
-              .setReason("its switchover would have fallen outside its window")
-              .build());
+    if (whyNotNow(named.getFirst()) instanceof String reason) {
+      abort(Abort.newBuilder().addAllAttempts(commit.getAttemptsList()).setReason(reason).build());
       return;
     }
     Set<String> groups = new TreeSet<>();
@@ -135,6 +130,19 @@ final class MoveRecords {
       groups.add(fleet.get(attempt.getVm()).group());
     }
     groups.forEach(group -> review(group, named.getFirst()));
+  }
+
+  /** Any time may have passed since the guest was told to stop. */
+  private @Nullable String whyNotNow(Attempt attempt) {
+    Tracked vm = ledger.fleet().get(attempt.getVm());
+    if (!Admissions.window(ledger, vm.vm(), attempt.getStaged()).allowsCommit(epochMs)) {
+      return "its switchover would have fallen outside its window";
+    }
+    boolean held =
+        ledger.format().atLeast(Format.V3)
+            && ledger.controls().holds(epochMs)
+            && !ledger.fleet().isCrossing(vm.group());
+    return held ? "the evacuation was held back during its switchover" : null;
   }
 
   private boolean keepsGroupsWhole(List<Attempt> named) {
@@ -237,30 +245,56 @@ final class MoveRecords {
   }
 
   void revert(Revert revert) {
-    Attempt attempt = attempts.find(revert.getAttempt());
-    if (attempt != null
-        && attempt.getOutcome() == Outcome.COMMITTED
-        && ledger.agent(attempt.getDestination()).getIncarnation() == revert.getIncarnation()) {
-      revert(attempt, attempt.getDestination() + " lost the guest before resuming it");
+    Attempt attempt = revertible(revert);
+    if (attempt == null) {
+      return;
+    }
+    boolean explained = ledger.format().atLeast(Format.V3) && !revert.getReason().isEmpty();
+    String reason =
+        explained
+            ? Ascii.truncate(revert.getReason(), MOST_REASON_CHARS, "...")
+            : attempt.getDestination() + " lost the guest before resuming it";
+    if (explained && revert.getGone()) {
+      revert(attempt, attempt.getDestination(), true, reason);
+    } else {
+      revert(attempt, reason);
     }
   }
 
+  /** The attempt, unless it has ended or its destination has another agent by now. */
+  @Nullable Attempt revertible(Revert revert) {
+    Attempt attempt = attempts.find(revert.getAttempt());
+    return attempt != null
+            && attempt.getOutcome() == Outcome.COMMITTED
+            && ledger.agent(attempt.getDestination()).getIncarnation() == revert.getIncarnation()
+        ? attempt
+        : null;
+  }
+
   void revert(Attempt attempt, String reason) {
+    revert(attempt, attempt.getSource(), ledger.agent(attempt.getSource()).getOff(), reason);
+  }
+
+  private void revert(Attempt attempt, String host, boolean gone, String reason) {
     Fleet fleet = ledger.fleet();
     put(attempt.toBuilder().setOutcome(Outcome.REVERTED));
-    boolean sourceOff = ledger.agent(attempt.getSource()).getOff();
     fleet.update(
         attempt.getVm(),
         state ->
             state
-                .setHost(attempt.getSource())
-                .setGone(sourceOff)
+                .setHost(host)
+                .setGone(gone)
                 .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));
     told.ofMove(Kind.REVERTED, attempt, reason);
     review(fleet.get(attempt.getVm()).group(), attempt);
     ledger.revise();
+  }
+
+  /** Nobody will be told of the attempt again. */
+  void forget(Attempt attempt) {
+    put(attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true));
   }
 
   void retreat(String group) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.world.GuestMemory;
 
@@ -58,7 +59,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
         return Reply.done(request.id(), stop(vm));
       }
       case RESUME -> {
-        return Reply.done(request.id(), resume(vm));
+        return Reply.done(request.id(), resume(vm, request.attempt()));
       }
       case AWAIT_FULL_STATE -> awaitFullState(vm);
       default -> {
@@ -91,10 +92,31 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
             copy.endSending();
           }
         }
-        case DESTROY -> machine.destroy(request.vm());
+        case OWNS -> {
+          Copy copy = machine.find(request.vm());
+          return Reply.done(
+              request.id(), copy != null && copy.belongsTo(request.attempt()) ? 1 : 0);
+        }
+        case PAUSE -> {
+          Copy copy = machine.copy(request.vm());
+          copy.requireOwner(request.attempt());
+          copy.stop();
+        }
+        case DESTROY -> destroy(request.vm(), request.attempt());
         default -> throw new IOException(request.verb() + " needs a connection of its own");
       }
       return Reply.done(request.id());
+    }
+  }
+
+  private void destroy(String vm, long attempt) throws IOException {
+    Copy copy = machine.find(vm);
+    if (copy != null) {
+      copy.requireOwner(attempt);
+      if (copy.is(Guest.State.RUNNING)) {
+        throw new ForeignCopyException(vm + " runs");
+      }
+      machine.destroy(vm);
     }
   }
 
@@ -142,13 +164,14 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
     }
   }
 
-  private double resume(String vm) throws IOException, InterruptedException {
+  private double resume(String vm, long attempt) throws IOException, InterruptedException {
     Copy copy = copy(vm);
     if (machine.hasAny(other -> other.equals(copy) && other.is(Guest.State.RECEIVED))) {
       traps.pass(Traps.Step.RESUME, vm, machine.name);
     }
     synchronized (machine) {
       requireStill(copy);
+      copy.requireOwner(attempt);
       copy.resume();
       return copy.turnedAtS();
     }

@@ -1,6 +1,7 @@
 package waves.lab.hypervisor;
 
 import static waves.world.Defects.Kind.MISMATCHED;
+import static waves.world.Defects.Kind.NO_RESUME;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -11,8 +12,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
 import waves.world.GuestMemory;
@@ -30,6 +33,7 @@ final class Copy {
   private final Consumer<Event> evidence;
   private final List<Writer> writers = new ArrayList<>();
   private Guest.State state = Guest.State.RECEIVING;
+  private long attempt;
   private long run;
   private long checksum;
   private double throttle;
@@ -77,6 +81,21 @@ final class Copy {
     return sending != null;
   }
 
+  /** The attempt has begun to send it or to receive it. */
+  void belongTo(long attempt) {
+    this.attempt = attempt;
+  }
+
+  boolean belongsTo(long attempt) {
+    return this.attempt == attempt;
+  }
+
+  void requireOwner(long attempt) throws ForeignCopyException {
+    if (!belongsTo(attempt)) {
+      throw new ForeignCopyException("this copy of %s is not attempt %d's".formatted(vm, attempt));
+    }
+  }
+
   void boot() {
     checksum = HashCommon.murmurHash3((long) vm.hashCode());
     run();
@@ -88,6 +107,9 @@ final class Copy {
     }
     if (!is(Guest.State.RUNNING)) {
       endSending();
+      if (workloads.has(NO_RESUME, host)) {
+        throw new ResumeRefusedException(NO_RESUME.words);
+      }
       catchUp();
       completed = null;
       run++;

@@ -7,23 +7,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.ResumeRefusedException;
 
 /**
  * The answer to a {@link Request}.
  *
  * @param refusal empty if it was carried out
- * @param numbers as many as the request calls for
+ * @param numbers as many as the request calls for; with a refusal, its kind
  */
 record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) {
+  private static final List<Double> FOREIGN = List.of(1.0);
+  private static final List<Double> NOT_RESUMED = List.of(2.0);
+
   static Reply done(long id, double... numbers) {
     return new Reply(id, "", Arrays.stream(numbers).boxed().toList(), List.of());
   }
 
   static Reply refused(long id, Exception why) {
+    List<Double> kind =
+        switch (why) {
+          case ForeignCopyException _ -> FOREIGN;
+          case ResumeRefusedException _ -> NOT_RESUMED;
+          default -> List.of();
+        };
     return new Reply(
-        id, Objects.requireNonNullElse(why.getMessage(), why.toString()), List.of(), List.of());
+        id, Objects.requireNonNullElse(why.getMessage(), why.toString()), kind, List.of());
   }
 
   static Reply of(long id, Progress progress) {
@@ -44,10 +55,14 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) 
   }
 
   Reply orThrow() throws IOException {
-    if (!refusal.isEmpty()) {
-      throw new IOException(refusal);
+    if (refusal.isEmpty()) {
+      return this;
+    } else if (numbers.equals(FOREIGN)) {
+      throw new ForeignCopyException(refusal);
     }
-    return this;
+    throw numbers.equals(NOT_RESUMED)
+        ? new ResumeRefusedException(refusal)
+        : new IOException(refusal);
   }
 
   static Reply read(DataInput in) throws IOException {

@@ -9,9 +9,10 @@ import java.io.IOException;
  * ATTACH} makes it carry commands, {@code SEND} and {@code RECEIVE} make it a stream.
  *
  * @param id pairs a command with its reply; for a stream, the attachment that opens it
+ * @param attempt for which it is asked, or 0
  * @param value a window, a throttle or a memory size
  */
-record Request(long id, Verb verb, String host, String vm, double value) {
+record Request(long id, Verb verb, String host, String vm, long attempt, double value) {
   enum Verb {
     ATTACH,
     SEND,
@@ -24,13 +25,20 @@ record Request(long id, Verb verb, String host, String vm, double value) {
     STOP,
     CANCEL,
     AWAIT_FULL_STATE,
+    OWNS,
     RESUME,
+    PAUSE,
     DESTROY
   }
 
   static Request read(DataInput in) throws IOException {
     return new Request(
-        in.readLong(), Verb.valueOf(in.readUTF()), in.readUTF(), in.readUTF(), in.readDouble());
+        in.readLong(),
+        Verb.valueOf(in.readUTF()),
+        in.readUTF(),
+        in.readUTF(),
+        in.readLong(),
+        in.readDouble());
   }
 
   void write(DataOutput out) throws IOException {
@@ -38,6 +46,7 @@ record Request(long id, Verb verb, String host, String vm, double value) {
     out.writeUTF(verb.name());
     out.writeUTF(host);
     out.writeUTF(vm);
+    out.writeLong(attempt);
     out.writeDouble(value);
   }
 }

@@ -38,7 +38,7 @@ final class StandInClient implements Hypervisor {
   StandInClient(UnixDomainSocketAddress address, String host, Runnable onLost) throws IOException {
     this.address = address;
     this.host = host;
-    Opened opened = open(new Request(0, Request.Verb.ATTACH, host, "", 0));
+    Opened opened = open(new Request(0, Request.Verb.ATTACH, host, "", 0, 0));
     commands = opened.wire();
     attachment = opened.reply().whole(0);
     Thread.ofVirtual().name("hypervisor replies").start(() -> readReplies(onLost));
@@ -80,7 +80,7 @@ final class StandInClient implements Hypervisor {
   @Override
   public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
     return new StreamEnd.Source(
-        open(new Request(attachment, Request.Verb.SEND, host, vm, 0)).wire());
+        open(new Request(attachment, Request.Verb.SEND, host, vm, attempt, 0)).wire());
   }
 
   @Override
@@ -95,7 +95,7 @@ final class StandInClient implements Hypervisor {
 
   @Override
   public void stopAndFinish(String vm) throws IOException {
-    turn(Request.Verb.STOP, vm);
+    turn(Request.Verb.STOP, vm, 0);
   }
 
   @Override
@@ -107,7 +107,7 @@ final class StandInClient implements Hypervisor {
   public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
       throws IOException {
     return new StreamEnd.Destination(
-        open(new Request(attachment, Request.Verb.RECEIVE, host, vm, memoryBytes)).wire());
+        open(new Request(attachment, Request.Verb.RECEIVE, host, vm, attempt, memoryBytes)).wire());
   }
 
   @Override
@@ -116,8 +116,18 @@ final class StandInClient implements Hypervisor {
   }
 
   @Override
-  public void resume(String vm) throws IOException {
-    turn(Request.Verb.RESUME, vm);
+  public boolean owns(String vm, long attempt) throws IOException {
+    return call(Request.Verb.OWNS, vm, attempt, 0).whole(0) == 1;
+  }
+
+  @Override
+  public void resume(String vm, long attempt) throws IOException {
+    turn(Request.Verb.RESUME, vm, attempt);
+  }
+
+  @Override
+  public void pause(String vm, long attempt) throws IOException {
+    call(Request.Verb.PAUSE, vm, attempt, 0);
   }
 
   @Override
@@ -126,8 +136,8 @@ final class StandInClient implements Hypervisor {
   }
 
   @Override
-  public void destroy(String vm) throws IOException {
-    call(Request.Verb.DESTROY, vm, 0);
+  public void destroy(String vm, long attempt) throws IOException {
+    call(Request.Verb.DESTROY, vm, attempt, 0);
     turnedAt.remove(vm);
   }
 
@@ -137,8 +147,8 @@ final class StandInClient implements Hypervisor {
     commands.close();
   }
 
-  private void turn(Request.Verb verb, String vm) throws IOException {
-    double epochS = call(verb, vm, 0).numbers().getFirst();
+  private void turn(Request.Verb verb, String vm, long attempt) throws IOException {
+    double epochS = call(verb, vm, attempt, 0).numbers().getFirst();
     turnedAt.put(vm, Instant.EPOCH.plusNanos(Math.round(epochS * 1e9)));
   }
 
@@ -154,12 +164,16 @@ final class StandInClient implements Hypervisor {
   }
 
   private Reply call(Request.Verb verb, String vm, double value) throws IOException {
+    return call(verb, vm, 0, value);
+  }
+
+  private Reply call(Request.Verb verb, String vm, long attempt, double value) throws IOException {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<Reply>();
     unanswered.put(id, reply);
     try {
       // On a thread of its own, since an interrupted write would close the socket for all callers.
-      Thread.startVirtualThread(() -> send(new Request(id, verb, host, vm, value), reply));
+      Thread.startVirtualThread(() -> send(new Request(id, verb, host, vm, attempt, value), reply));
       return reply.get().orThrow();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

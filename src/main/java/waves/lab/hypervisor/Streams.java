@@ -41,6 +41,7 @@ record Streams(Machine machine, Wire wire, Traps traps) {
         copy = machine.addIncoming(request.vm(), (long) request.value());
         copy.startReceiving(wire);
       }
+      copy.belongTo(request.attempt());
       return copy;
     }
   }

@@ -44,7 +44,9 @@ record LiveState(
   static LiveState guessed(Ledger ledger) {
     List<LeaderView.Unsettled> unsettled =
         ledger.attempts().all().stream()
-            .map(attempt -> new LeaderView.Unsettled(attempt, Step.COPYING, Step.PREPARED, 0))
+            .map(attempt ->
+                new LeaderView.Unsettled(
+                    attempt, Step.COPYING, Step.PREPARED, 0, LeaderView.Hindrance.NONE))
             .toList();
     return new LiveState(
         ledger,

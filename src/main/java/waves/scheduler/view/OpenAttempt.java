@@ -1,6 +1,8 @@
 package waves.scheduler.view;
 
+import waves.control.leader.LeaderView.Hindrance;
 import waves.control.proto.Attempt;
+import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.scheduler.api.VmStatus;
@@ -17,7 +19,8 @@ record OpenAttempt(
     boolean ordered,
     boolean stalled,
     boolean deferred,
-    VmStatus.Copy copy) {
+    VmStatus.Copy copy,
+    Hindrance hindrance) {
 
   boolean undecided() {
     return attempt.getOutcome() == Outcome.UNDECIDED;
@@ -29,12 +32,13 @@ record OpenAttempt(
 
   /** Whether the guest is not known to run anywhere. */
   boolean stopped() {
-    boolean held = source == Step.STOPPED || source == Step.READY;
+    boolean held = source == Step.STOPPED || source == Step.READY || hindrance.keepsStopped();
+    boolean released = attempt.getSourceSettled() || hindrance.sourceCopy() == GuestState.RUNNING;
     return switch (attempt.getOutcome()) {
       case UNDECIDED -> held || (ordered && stalled);
       case COMMITTED -> destination != Step.DONE;
-      case ABORTED -> held && !attempt.getSourceSettled();
-      case REVERTED -> source != Step.DONE && !attempt.getSourceSettled();
+      case ABORTED -> held && !released;
+      case REVERTED -> source != Step.DONE && !released;
       case LANDED, UNRECOGNIZED -> false;
     };
   }

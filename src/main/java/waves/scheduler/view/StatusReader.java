@@ -215,7 +215,8 @@ public final class StatusReader {
         ordered,
         move != null && move.stalled(),
         move != null && move.deferred(),
-        copy);
+        copy,
+        one.hindrance());
   }
 
   /** As the dispatcher sees each link, or by its latest reading where it has yet to. */

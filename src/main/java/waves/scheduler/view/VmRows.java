@@ -154,6 +154,11 @@ record VmRows(
       return new Reason(
           "Its last attempt has ended, but %s has yet to confirm that.".formatted(other));
     }
+    if (earlier != null && !earlier.hindrance().words().isEmpty()) {
+      return new Reason(
+          "Its last attempt has ended, but is not cleared up. %s."
+              .formatted(earlier.hindrance().words()));
+    }
     return dispatched(vm, QUEUED);
   }
 
@@ -237,11 +242,7 @@ record VmRows(
               Reason.option("waves resolve --gone", vm.name()));
       case MOVING -> moving(vm, requireNonNull(flight));
       case STOPPED -> stopped(requireNonNull(flight));
-      case IN_DOUBT ->
-          new Reason(
-              "%s lost it after the commit, and it may have run there. Its source keeps a stopped copy, which lacks whatever it did since."
-                  .formatted(vm.host().name()),
-              Shell.command("waves resolve", vm.name()));
+      case IN_DOUBT -> inDoubt(vm, requireNonNull(flight));
     };
   }
 
@@ -284,12 +285,35 @@ record VmRows(
     return held != null ? held : dispatched(vm, PARKED);
   }
 
+  private Reason inDoubt(Tracked vm, OpenAttempt flight) {
+    String host = vm.host().name();
+    String cause = flight.hindrance().words();
+    String what =
+        controls.off().contains(host)
+            ? "%s was declared off after the commit, and it may have run there.".formatted(host)
+            : cause.isEmpty()
+                ? "%s lost it after the commit, and it may have run there.".formatted(host)
+                : "%s. It may have run there since the commit.".formatted(cause);
+    return new Reason(
+        "%s Its source keeps a stopped copy, which lacks whatever it did since. If its disks may have changed, end that copy and boot it instead."
+            .formatted(what),
+        Shell.command("waves resolve", vm.name()));
+  }
+
   private Reason stopped(OpenAttempt flight) {
     VmStatus.Copy copy = flight.copy();
     String since =
         copy.stoppedForS() > 0 ? "Stopped for " + Times.words(copy.stoppedForS()) : "Stopped";
     String needed = flight.committed() ? copy.destination() : copy.source();
-    if (!silent.contains(needed)) {
+    if (!silent.contains(needed) && !flight.hindrance().words().isEmpty()) {
+      String wayOut =
+          flight.committed()
+              ? "end its copy on %s, and this will say how to go on".formatted(needed)
+              : "end its copy on %s and boot it again".formatted(needed);
+      return new Reason(
+          "%s. %s. The agent keeps trying. If that cannot be mended, %s."
+              .formatted(since, flight.hindrance().words(), wayOut));
+    } else if (!silent.contains(needed)) {
       String step =
           flight.undecided() ? "its final copy is under way" : needed + " has been told to run it";
       return new Reason(since + ": " + step + ".");

@@ -82,17 +82,17 @@ public abstract class HypervisorContract {
     copyAndHold(source, destination);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     assertThat(states(destination)).containsExactly(Guest.State.RECEIVING);
-    assertThatIOException().isThrownBy(() -> destination.resume(VM));
+    assertThatIOException().isThrownBy(() -> destination.resume(VM, 1));
 
     source.stopAndFinish(VM);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
     destination.awaitFullState(VM);
     assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
 
-    destination.resume(VM);
-    destination.resume(VM);
-    source.destroy(VM);
-    source.destroy(VM);
+    destination.resume(VM, 1);
+    destination.resume(VM, 1);
+    source.destroy(VM, 1);
+    source.destroy(VM, 1);
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
     assertThat(source.guests()).isEmpty();
   }
@@ -108,9 +108,9 @@ public abstract class HypervisorContract {
   @Test
   final void fencesNothing() throws Exception {
     copyWhole(source, destination);
-    destination.resume(VM);
+    destination.resume(VM, 1);
     source.cancel(VM);
-    source.resume(VM);
+    source.resume(VM, 1);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
   }
@@ -124,7 +124,7 @@ public abstract class HypervisorContract {
     source.cancel(VM);
     assertThatIOException().isThrownBy(() -> destination.awaitFullState(VM));
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
-    destination.destroy(VM);
+    destination.destroy(VM, 1);
     move(source, destination);
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
   }
@@ -138,7 +138,7 @@ public abstract class HypervisorContract {
     }
     source.cancel(VM);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
-    source.resume(VM);
+    source.resume(VM, 1);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
   }
 
@@ -152,7 +152,7 @@ public abstract class HypervisorContract {
   final void destroyingACopyEndsTheWaitForIt() throws Exception {
     try (WritableByteChannel _ = receive(source, destination)) {
       Future<?> waiting = beside(() -> destination.awaitFullState(VM));
-      destination.destroy(VM);
+      destination.destroy(VM, 1);
       assertFails(waiting);
     }
   }
@@ -161,12 +161,12 @@ public abstract class HypervisorContract {
   final void aNewAttachmentCutsOffTheOld() throws Exception {
     Future<?> relay = copyAndHold(source, destination);
     try (Hypervisor successor = attach(SOURCE, () -> {})) {
-      assertThatIOException().isThrownBy(() -> source.destroy(VM));
+      assertThatIOException().isThrownBy(() -> source.destroy(VM, 1));
       assertThatIOException().isThrownBy(() -> source.startSending(VM, 2));
       await().untilTrue(sourceLost);
       await().until(relay::isDone);
       assertThat(states(successor)).containsExactly(Guest.State.RUNNING);
-      destination.destroy(VM);
+      destination.destroy(VM, 1);
       move(successor, destination);
     }
   }
@@ -181,13 +181,13 @@ public abstract class HypervisorContract {
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
     if (keepsReceivedCopies()) {
       assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
-      destination.resume(VM);
+      destination.resume(VM, 1);
     } else {
       assertThat(destination.guests()).isEmpty();
       assertThat(destination.neverResumed(VM, 1)).isTrue();
       assertThat(destination.neverResumed(VM, 2)).isFalse();
       source.cancel(VM);
-      source.resume(VM);
+      source.resume(VM, 1);
       move(source, destination);
     }
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
@@ -240,8 +240,8 @@ public abstract class HypervisorContract {
 
   protected final void move(Hypervisor from, Hypervisor to) throws IOException {
     copyWhole(from, to);
-    to.resume(VM);
-    from.destroy(VM);
+    to.resume(VM, 1);
+    from.destroy(VM, 1);
   }
 
   protected static List<Guest.State> states(Hypervisor hypervisor) throws IOException {

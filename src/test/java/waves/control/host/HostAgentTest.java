@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Grant;
@@ -21,6 +23,12 @@ class HostAgentTest {
   private static final long NONCE = 77;
   private static final long INCARNATION = 2;
   private static final long ID = 5;
+  private static final Holding OWN_PAUSED = Holding.own(GuestState.PAUSED);
+  private static final Holding OWN_RUNNING = Holding.own(GuestState.RUNNING);
+  private static final Holding OTHER_PAUSED = new Holding(GuestState.PAUSED, false);
+  private static final Holding OTHER_RUNNING = new Holding(GuestState.RUNNING, false);
+  private static final Answer UNANSWERED = new Answer(Answer.Kind.UNSURE, "no answer");
+  private static final Answer REFUSED = new Answer(Answer.Kind.REFUSED, "no disk");
 
   private final Transcript did = new Transcript();
   private final HostAgent agent = new HostAgent("me", NONCE, Map.of(), false, did);
@@ -144,7 +152,7 @@ class HostAgentTest {
     agent.failed(ID, "the stream broke", 1.125);
     agent.turned(ID, 1.25);
     agent.wake(5);
-    agent.carriedOut(ID, true, 5);
+    agent.carriedOut(ID, Answer.DONE, 5);
     agent.wake(6);
     assertThat(did.report.getAttempts(0).getStoppedForS()).isEqualTo(0.25);
   }
@@ -152,9 +160,9 @@ class HostAgentTest {
   @Test
   void aDestinationDatesItsResumeByItsHypervisor() {
     committedHere();
-    agent.inspected(ID, GuestState.PAUSED, 1);
+    agent.inspected(ID, OWN_PAUSED, 1);
     agent.turned(ID, 1.25);
-    agent.carriedOut(ID, true, 2);
+    agent.carriedOut(ID, Answer.DONE, 2);
     assertThat(did.report.getAttempts(0).getDoneForS()).isEqualTo(0.75);
   }
 
@@ -183,8 +191,10 @@ class HostAgentTest {
     agent.wake(1_000);
     tell(true, Outcome.COMMITTED, 1_001);
     tell(true, Outcome.ABORTED, 1_002);
-    assertThat(did.take()).isEmpty();
+    agent.inspected(ID, OWN_PAUSED, 1_002);
+    assertThat(did.take()).containsOnly("inspect");
     tell(true, Outcome.LANDED, 1_003);
+    agent.inspected(ID, OWN_PAUSED, 1_003);
     assertThat(did.take()).containsExactly("destroy");
   }
 
@@ -200,11 +210,12 @@ class HostAgentTest {
   void aFinishedAttemptCannotBeBegunAgain() {
     copying();
     tell(true, Outcome.ABORTED, 2);
-    agent.carriedOut(ID, true, 2);
+    agent.carriedOut(ID, Answer.DONE, 2);
+    agent.carriedOut(ID, Answer.DONE, 2);
     tell(Assignments.newBuilder().addSettled(ID), 2);
     tell(true, Outcome.UNDECIDED, 3);
     order(Order.newBuilder(), 3, 3);
-    assertThat(did.take()).containsExactly("cancel");
+    assertThat(did.take()).containsExactly("cancel", "settle");
     assertThat(agent.idle()).isTrue();
   }
 
@@ -242,34 +253,35 @@ class HostAgentTest {
   @Test
   void theWelcomeHandsOverAnAbortedGuestToResume() {
     welcome(attempt(true, 1, Outcome.ABORTED));
-    assertThat(did.take()).containsExactly("cancel and resume");
+    agent.inspected(ID, OWN_PAUSED, 0);
+    assertThat(did.take()).containsExactly("inspect", "cancel and resume");
   }
 
   @Test
   void aDestinationThatGaveItsWordNeverResumes() {
     committedHere();
-    agent.inspected(ID, GuestState.UNKNOWN, 1);
+    agent.inspected(ID, Holding.UNKNOWN, 1);
     assertThat(step()).isEqualTo(Step.LOST);
     agent.wake(100);
     tell(false, Outcome.REVERTED, 101);
-    agent.inspected(ID, GuestState.PAUSED, 101);
+    agent.inspected(ID, OWN_PAUSED, 101);
     assertThat(did.take()).containsExactly("inspect", "destroy");
   }
 
   @Test
   void aGuestLostAfterAResumeWasSentIsInDoubt() {
     committedHere();
-    agent.inspected(ID, GuestState.PAUSED, 1);
-    agent.carriedOut(ID, false, 1);
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.carriedOut(ID, UNANSWERED, 1);
     agent.wake(2);
-    agent.inspected(ID, GuestState.ABSENT, 2);
+    agent.inspected(ID, Holding.NOTHING, 2);
     assertThat(step()).isEqualTo(Step.IN_DOUBT);
   }
 
   @Test
   void aSuccessorCannotGiveItsPredecessorsWord() {
     welcome(attempt(false, 1, Outcome.COMMITTED));
-    agent.inspected(ID, GuestState.ABSENT, 0);
+    agent.inspected(ID, Holding.NOTHING, 0);
     assertThat(step()).isEqualTo(Step.IN_DOUBT);
   }
 
@@ -279,8 +291,9 @@ class HostAgentTest {
     tell(false, Outcome.UNDECIDED, 0);
     agent.failed(ID, "a guest of that name exists", 0);
     tell(false, Outcome.ABORTED, 1);
-    agent.inspected(ID, GuestState.RUNNING, 1);
-    assertThat(did.take()).containsExactly("receive", "inspect");
+    agent.inspected(ID, OTHER_RUNNING, 1);
+    agent.carriedOut(ID, Answer.DONE, 1);
+    assertThat(did.take()).containsExactly("receive", "inspect", "settle");
     assertThat(step()).isEqualTo(Step.DONE);
   }
 
@@ -303,7 +316,136 @@ class HostAgentTest {
     tell(true, Outcome.LANDED, 1.02);
     assertThat(did.take()).isEmpty();
     agent.wake(1.031);
-    assertThat(did.take()).containsExactly("destroy");
+    agent.inspected(ID, OWN_PAUSED, 1.031);
+    assertThat(did.take()).containsExactly("inspect", "destroy");
     assertThat(did.report.getAttempts(0).getOwesRate()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, LANDED, RUNNING", "true, LANDED, PAUSED", "true, ABORTED, PAUSED",
+        "true, REVERTED, PAUSED",
+    "false, ABORTED, PAUSED", "false, ABORTED, INCOMING", "false, REVERTED, RUNNING",
+        "false, REVERTED, PAUSED"
+  })
+  void anOldOutcomeLeavesANamesakeAlone(boolean sending, Outcome outcome, GuestState state) {
+    welcome(attempt(sending, 1, outcome));
+    agent.inspected(ID, new Holding(state, false), 0);
+    agent.carriedOut(ID, Answer.DONE, 0);
+    assertThat(did.take()).containsExactly("inspect", "settle");
+    assertThat(step()).isEqualTo(Step.DONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, LANDED", "false, REVERTED"})
+  void aSecondCopyThatRunsIsPausedAndKept(boolean sending, Outcome outcome) {
+    welcome(attempt(sending, 1, outcome));
+    agent.inspected(ID, OWN_RUNNING, 0);
+    agent.carriedOut(ID, Answer.DONE, 0);
+    agent.carriedOut(ID, Answer.DONE, 0);
+    assertThat(did.take()).containsExactly("inspect", "pause", "settle");
+    assertThat(step()).isEqualTo(Step.DONE);
+  }
+
+  @Test
+  void aCommitDoesNotResumeANamesake() {
+    committedHere();
+    agent.inspected(ID, OTHER_PAUSED, 1);
+    assertThat(did.take()).isEmpty();
+    assertThat(step()).isEqualTo(Step.IN_DOUBT);
+  }
+
+  @Test
+  void aGuestInDoubtIsLookedForAndNeverResumed() {
+    welcome(attempt(false, 1, Outcome.COMMITTED));
+    agent.inspected(ID, Holding.NOTHING, 0);
+    agent.wake(1);
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.wake(2);
+    agent.inspected(ID, OTHER_RUNNING, 2);
+    assertThat(did.take()).containsExactly("inspect", "inspect", "inspect");
+    assertThat(step()).isEqualTo(Step.DONE);
+  }
+
+  @Test
+  void aRevertThatOvertakesALandingIsStillCarriedOut() {
+    welcome(attempt(false, 1, Outcome.COMMITTED));
+    agent.inspected(ID, OWN_RUNNING, 0);
+    tell(false, Outcome.REVERTED, 1);
+    agent.inspected(ID, OWN_RUNNING, 1);
+    assertThat(did.take()).containsExactly("inspect", "inspect", "pause");
+  }
+
+  @Test
+  void aRefusedResumeDropsTheCopyAndGivesTheGuestBack() {
+    committedHere();
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.carriedOut(ID, REFUSED, 1);
+    agent.carriedOut(ID, Answer.DONE, 1);
+    agent.wake(100);
+    assertThat(did.take()).containsExactly("resume", "destroy");
+    assertThat(step()).isEqualTo(Step.LOST);
+    assertThat(did.report.getAttempts(0).getFailure()).contains("no disk");
+  }
+
+  @Test
+  void aRefusalAfterAnUnansweredResumeProvesNothing() {
+    committedHere();
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.carriedOut(ID, UNANSWERED, 1);
+    agent.wake(2);
+    agent.inspected(ID, OWN_PAUSED, 2);
+    agent.carriedOut(ID, REFUSED, 2);
+    agent.wake(3);
+    agent.inspected(ID, OWN_PAUSED, 3);
+    assertThat(did.take()).containsExactly("resume", "inspect", "resume", "inspect");
+    assertThat(step()).isEqualTo(Step.IN_DOUBT);
+    assertThat(did.report.getAttempts(0).getTrouble()).contains("no disk");
+  }
+
+  @Test
+  void aSlowResumeIsWaitedFor() {
+    committedHere();
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.carriedOut(ID, UNANSWERED, 36);
+    agent.wake(37);
+    agent.inspected(ID, Holding.own(GuestState.INCOMING), 37);
+    assertThat(step()).isEqualTo(Step.PREPARED);
+    agent.wake(38);
+    agent.inspected(ID, OWN_PAUSED, 38);
+    assertThat(did.take()).containsExactly("resume", "inspect", "inspect", "resume");
+  }
+
+  @Test
+  void aSourceThatIsRefusedSaysWhyAndIsNotDone() {
+    stopped();
+    tell(true, Outcome.ABORTED, 1.1);
+    agent.carriedOut(ID, REFUSED, 1.1);
+    agent.wake(1.9);
+    agent.wake(2);
+    assertThat(did.take()).containsExactly("cancel and resume");
+    assertThat(did.report.getAttempts(0).getTrouble()).isEqualTo("no disk");
+    assertThat(did.report.getAttempts(0).getCopy()).isEqualTo(GuestState.PAUSED);
+  }
+
+  @Test
+  void aReadySourcePausesACopyThatSomethingResumedAndStillWaitsForTheLog() {
+    stopped();
+    agent.confirmed(ID, 1.1);
+    agent.wake(2);
+    agent.inspected(ID, OWN_RUNNING, 2);
+    agent.carriedOut(ID, Answer.DONE, 2);
+    assertThat(did.take()).containsExactly("inspect", "pause");
+    assertThat(step()).isEqualTo(Step.FAILED);
+  }
+
+  @Test
+  void theHypervisorHearsOfAnArrivalOnlyOnceTheLogHasIt() {
+    committedHere();
+    agent.inspected(ID, OWN_PAUSED, 1);
+    agent.carriedOut(ID, Answer.DONE, 1);
+    assertThat(did.take()).containsExactly("resume");
+    tell(Assignments.newBuilder().addSettled(ID), 2);
+    assertThat(did.take()).containsExactly("landed");
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
+import waves.control.proto.Outcome;
 import waves.control.proto.Report;
 import waves.control.proto.ToScheduler;
 
@@ -81,6 +82,21 @@ final class Transcript implements HostEffects {
   @Override
   public void destroy(Attempt attempt) {
     lines.add("destroy");
+  }
+
+  @Override
+  public void pause(Attempt attempt) {
+    lines.add("pause");
+  }
+
+  @Override
+  public void settle(Attempt attempt, Outcome outcome) {
+    lines.add("settle");
+  }
+
+  @Override
+  public void landed(Attempt attempt) {
+    lines.add("landed");
   }
 
   @Override

@@ -259,8 +259,34 @@ class LedgerTest {
         Entry.newBuilder().setRevert(Revert.newBuilder().setAttempt(attempt).setIncarnation(1)));
     assertThat(f.outcome(attempt)).isEqualTo(Outcome.COMMITTED);
     f.command(Command.newBuilder().setResolveHostOff("b1"));
+    assertThat(f.outcome(attempt)).isEqualTo(Outcome.COMMITTED);
+    f.apply(
+        Entry.newBuilder().setRevert(Revert.newBuilder().setAttempt(attempt).setIncarnation(3)));
     assertThat(f.outcome(attempt)).isEqualTo(Outcome.REVERTED);
     assertThat(f.hostOf("lone")).isEqualTo("a1");
+  }
+
+  @Test
+  void aResolveCountsOnlyForTheAgentThatWasInDoubt() {
+    long attempt = f.admit("lone", "b1", false);
+    f.commit(attempt);
+    f.restart("b1");
+    for (long incarnation : List.of(1L, 2L)) {
+      assertThat(f.outcome(attempt)).isEqualTo(Outcome.COMMITTED);
+      f.apply(
+          Entry.newBuilder()
+              .setCommand(Command.newBuilder().setResolveVm("lone"))
+              .setResolves(Revert.newBuilder().setAttempt(attempt).setIncarnation(incarnation)));
+    }
+    assertThat(f.outcome(attempt)).isEqualTo(Outcome.REVERTED);
+  }
+
+  @Test
+  void aCommitThatFollowsAPauseIsAnAbort() {
+    long attempt = f.admit("lone", "b1", false);
+    f.command(Command.newBuilder().setSetPaused(true));
+    f.commit(attempt);
+    assertThat(f.outcome(attempt)).isEqualTo(Outcome.ABORTED);
   }
 
   @Test

@@ -123,6 +123,8 @@ final class RandomEntries {
       case 4 ->
           entry
               .getRevertBuilder()
+              .setReason(version >= 3 && oneIn(2) ? "drawn" : "")
+              .setGone(version >= 3 && oneIn(3))
               .setAttempt(attempt.getId())
               .setIncarnation(incarnation(attempt.getDestination()));
       case 5 ->
@@ -185,11 +187,23 @@ final class RandomEntries {
       case 14 -> command.getCordonBuilder().setHost(any(HOSTS)).setCordoned(oneIn(4));
       case 15 -> command.getAllowStagingBuilder().setGroup(any(GROUPS)).setAllowed(!oneIn(3));
       case 16 -> command.setResolveHostOff(oneIn(2) ? any(HOSTS) : ownerOfAnUnsettledVm());
-      case 17 -> command.setResolveVm(any(VMS));
+      case 17 -> resolve(entry, any(VMS));
       case 18, 19 -> schedule(command);
       default -> setting(command);
     }
     entry.setCancelsExcluded(command.hasCancel() && !oneIn(5)).setVeto(oneIn(40) ? "no" : "");
+  }
+
+  private void resolve(Entry.Builder entry, String vm) {
+    entry.getCommandBuilder().setResolveVm(vm);
+    List<Attempt> attempts = ledger.attempts().ofVm(vm);
+    if (version >= 3 && !attempts.isEmpty()) {
+      Attempt attempt = any(attempts);
+      entry
+          .getResolvesBuilder()
+          .setAttempt(attempt.getId())
+          .setIncarnation(incarnation(attempt.getDestination()));
+    }
   }
 
   private void evacuate(Command.Builder command) {

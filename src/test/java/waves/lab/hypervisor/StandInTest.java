@@ -24,8 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.compression.CompressionStage;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
 import waves.world.Defects;
@@ -89,6 +91,34 @@ class StandInTest extends HypervisorContract {
     assertThatIOException()
         .isThrownBy(() -> copyWhole(source, destination))
         .withMessageContaining(Defects.Kind.MISMATCHED.words);
+  }
+
+  @Test
+  void aHostThatCannotResumeSaysThatTheGuestHasNotRun() throws Exception {
+    give(Defects.Kind.NO_RESUME, DESTINATION);
+    copyWhole(source, destination);
+    assertThatIOException()
+        .isThrownBy(() -> destination.resume(VM, 1))
+        .isInstanceOf(ResumeRefusedException.class);
+    assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
+  }
+
+  @Test
+  void anAttemptTouchesNoCopyButItsOwn() throws Exception {
+    copyWhole(source, destination);
+    assertThat(source.owns(VM, 1)).isTrue();
+    assertThat(source.owns(VM, 2)).isFalse();
+    for (Call call :
+        List.<Call>of(
+            () -> source.resume(VM, 2), () -> source.destroy(VM, 2), () -> source.pause(VM, 2))) {
+      assertThatIOException().isThrownBy(call::run).isInstanceOf(ForeignCopyException.class);
+    }
+    source.resume(VM, 1);
+    assertThatIOException()
+        .isThrownBy(() -> source.destroy(VM, 1))
+        .isInstanceOf(ForeignCopyException.class);
+    source.pause(VM, 1);
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
   }
 
   private void give(Defects.Kind defect, String target) {
@@ -177,7 +207,7 @@ class StandInTest extends HypervisorContract {
   void aHostDiesAfterConfirmingAndComesBackEmpty() throws IOException {
     console.obey("trap confirmed");
     copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM));
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
     await().until(() -> told.contains("trapped confirmed vm-1 host-b"));
     console.obey("die host-b 1000");
     assertFails(resume);
@@ -194,7 +224,7 @@ class StandInTest extends HypervisorContract {
   void aResumeThatWasHeldDoesNotOutliveItsAgent() throws IOException {
     console.obey("trap resume");
     copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM));
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
     await().until(() -> told.contains("trapped resume vm-1 host-b"));
     destination = attach(DESTINATION, () -> {});
     console.obey("go vm-1");

@@ -12,12 +12,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
+import waves.control.host.Answer;
+import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
+import waves.control.proto.Outcome;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.Connection;
@@ -221,20 +224,31 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   public void inspect(Attempt attempt) {
     Guest guest = guests.get(attempt.getVm());
     GuestState state = guest == null ? GuestState.ABSENT : guest.getState();
-    soon(nowS -> agent.inspected(attempt.getId(), state, nowS));
+    soon(nowS -> agent.inspected(attempt.getId(), Holding.own(state), nowS));
   }
 
   @Override
   public void resume(Attempt attempt) {
     crowd.resumed(attempt);
     house(attempt, GuestState.RUNNING);
-    soon(nowS -> agent.carriedOut(attempt.getId(), true, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
   }
 
   @Override
   public void destroy(Attempt attempt) {
     guests.remove(attempt.getVm());
-    soon(nowS -> agent.carriedOut(attempt.getId(), true, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+  }
+
+  @Override
+  public void pause(Attempt attempt) {
+    house(attempt, GuestState.PAUSED);
+    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+  }
+
+  @Override
+  public void settle(Attempt attempt, Outcome outcome) {
+    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
   }
 
   private FluidCopy copy(Attempt attempt) {

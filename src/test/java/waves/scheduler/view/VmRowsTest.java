@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import waves.control.leader.LeaderView.Hindrance;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
@@ -43,6 +44,7 @@ class VmRowsTest {
   private final Set<String> silent = new HashSet<>();
   private final VmRows rows =
       rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of()), Waits.NONE);
+  private Hindrance hindrance = Hindrance.NONE;
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
@@ -227,7 +229,8 @@ class VmRowsTest {
             .setOutcome(outcome)
             .build();
     var copy = new VmStatus.Copy(1, "a-1", "b-1", 2, 0, 0, 0, 0, 0, 0, stoppedForS);
-    flights.put(vm, new OpenAttempt(attempt, source, destination, false, false, false, copy));
+    flights.put(
+        vm, new OpenAttempt(attempt, source, destination, false, false, false, copy, hindrance));
   }
 
   private static Tracked vm(String name, Host host) {
