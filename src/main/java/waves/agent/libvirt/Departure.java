@@ -68,9 +68,10 @@ final class Departure implements ReadableByteChannel {
   }
 
   void stopAndFinish() throws IOException {
-    copy.expectStop();
-    stopped = true;
-    libvirt.suspend(domain);
+    copy.stop(() -> {
+      stopped = true;
+      libvirt.suspend(domain);
+    });
   }
 
   boolean hasStopped() {

@@ -11,16 +11,19 @@ final class Capabilities {
   private Capabilities() {}
 
   static boolean isOn(QemuCommands qmp, String name) throws IOException {
-    for (JsonNode each : qmp.call("query-migrate-capabilities")) {
-      if (each.path("capability").asText().equals(name)) {
-        return each.path("state").asBoolean();
-      }
-    }
-    return false;
+    return on(qmp).contains(name);
+  }
+
+  static List<String> on(QemuCommands qmp) throws IOException {
+    return qmp.call("query-migrate-capabilities")
+        .valueStream()
+        .filter(each -> each.path("state").asBoolean())
+        .map(each -> each.path("capability").asText())
+        .toList();
   }
 
   /** Turns these on, and every other one off. */
-  static void only(Qmp qmp, List<String> wanted) throws IOException {
+  static void only(QemuCommands qmp, List<String> wanted) throws IOException {
     List<Map<String, Object>> all = new ArrayList<>();
     for (JsonNode each : qmp.call("query-migrate-capabilities")) {
       String name = each.path("capability").asText();

@@ -28,11 +28,6 @@ public final class Claim {
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Whether any agent has attached to that folder. */
-  static boolean isMadeOn(Path folder) {
-    return Files.exists(folder.resolve(FILE));
-  }
-
   public void require() throws IOException {
     if (!holds()) {
       throw new IOException("this agent no longer has charge of " + file.getParent());

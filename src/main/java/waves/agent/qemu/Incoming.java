@@ -11,19 +11,24 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
-final class Incoming extends MigrationSocket implements WritableByteChannel {
+final class Incoming implements WritableByteChannel {
+  static final List<String> CAPABILITIES = List.of("events");
+
   final long memoryBytes;
 
+  private final SocketChannel socket = SocketChannel.open(StandardProtocolFamily.UNIX);
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+  private final AtomicBoolean toldToRun = new AtomicBoolean();
   private volatile boolean hasRun;
 
   Incoming(Monitor monitor, Qmp qmp, QemuLog log, long memoryBytes) throws IOException {
-    super(SocketChannel.open(StandardProtocolFamily.UNIX));
     this.memoryBytes = memoryBytes;
     this.monitor = monitor;
     this.qmp = qmp;
@@ -33,7 +38,7 @@ final class Incoming extends MigrationSocket implements WritableByteChannel {
 
   void open(Path path) throws IOException {
     try {
-      Capabilities.only(qmp, List.of("events"));
+      Capabilities.only(qmp, CAPABILITIES);
       qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
       socket.connect(UnixDomainSocketAddress.of(path));
     } catch (IOException e) {
@@ -58,6 +63,11 @@ final class Incoming extends MigrationSocket implements WritableByteChannel {
     return line.equals(qmp) && arrived.getNow(false) && !hasRun;
   }
 
+  /** True once. */
+  boolean isFirstResume() {
+    return !toldToRun.getAndSet(true);
+  }
+
   void awaitFullState() throws IOException {
     if (!arrived.join()) {
       throw notLoaded();
@@ -66,6 +76,16 @@ final class Incoming extends MigrationSocket implements WritableByteChannel {
 
   private IOException notLoaded() throws IOException {
     return new IOException(monitor + " did not load the whole state: " + log.lastWords());
+  }
+
+  @Override
+  public boolean isOpen() {
+    return socket.isOpen();
+  }
+
+  @Override
+  public void close() {
+    SecureSocket.closeQuietly(socket);
   }
 
   @Override

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Monitor {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
+  private static final Duration FENCE_LIMIT = Duration.ofSeconds(3);
   private static final Duration EXIT_POLL = Duration.ofMillis(50);
   private static final int EXIT_POLLS = 20;
 
@@ -24,9 +24,17 @@ final class Monitor {
   private final QemuFolder folder;
   private final Claim claim;
   private final Consumer<JsonNode> onEvent;
+  private final Greeter onConnect;
   private volatile @Nullable Qmp line;
 
-  Monitor(String vm, QemuFolder folder, Claim claim, Consumer<JsonNode> onEvent) {
+  /** Has each new connection before anybody else. */
+  interface Greeter {
+    void accept(Qmp qmp) throws IOException;
+  }
+
+  Monitor(
+      String vm, QemuFolder folder, Claim claim, Greeter onConnect, Consumer<JsonNode> onEvent) {
+    this.onConnect = onConnect;
     this.vm = vm;
     this.folder = folder;
     this.claim = claim;
@@ -57,9 +65,12 @@ final class Monitor {
     return qmp;
   }
 
-  /** Whether a QEMU has either of the VM's sockets open. */
+  /** Whether a QEMU has either of the VM's sockets open, even one whose file is gone. */
   boolean listens() throws IOException {
-    return listensAt(QemuFolder.FENCE) || listensAt(QemuFolder.MONITOR);
+    Qmp known = line;
+    return (known != null && known.isOpen())
+        || listensAt(QemuFolder.FENCE)
+        || listensAt(QemuFolder.MONITOR);
   }
 
   boolean listensAt(String kind) throws IOException {
@@ -98,46 +109,60 @@ final class Monitor {
 
   /**
    * A monitor serves one client at a time, and a frozen agent never hangs up. Whoever holds the
-   * second monitor may yank the first one's connection, and the migration's with it.
+   * second monitor may yank the first one's connection. A frozen watchdog may hold the second, so
+   * the first is tried in any case.
    */
   private @Nullable Qmp connect() throws IOException {
     claim.require();
-    try (Qmp fence = open(QemuFolder.FENCE, _ -> {})) {
-      if (fence != null) {
-        yank(fence);
+    Qmp fence = null;
+    boolean fenceListens = true;
+    try {
+      fence = open(QemuFolder.FENCE, FENCE_LIMIT, _ -> {});
+      fenceListens = fence != null;
+    } catch (IOException e) {
+      LOG.debug("the second monitor of {} does not answer", vm, e);
+    }
+    try (Qmp held = fence) {
+      if (held != null) {
+        yank(held, Map.of("type", "chardev", "id", QemuFolder.chardev(QemuFolder.MONITOR)));
       }
-      Qmp opened = open(QemuFolder.MONITOR, onEvent);
-      if (opened != null && fence == null) {
+      Qmp opened = open(QemuFolder.MONITOR, ANSWER_LIMIT, onEvent);
+      if (opened == null) {
+        return null;
+      }
+      try {
+        if (!fenceListens) {
+          throw new IOException(
+              "%s does not listen at %s".formatted(this, folder.file(vm, QemuFolder.FENCE)));
+        }
+        onConnect.accept(opened);
+      } catch (IOException e) {
         opened.close();
-        throw new IOException(
-            "%s does not listen at %s".formatted(this, folder.file(vm, QemuFolder.FENCE)));
+        throw e;
       }
-      if (opened != null) {
-        opened.ended().thenRun(claim::holds);
-        opened.version().objection().ifPresent(why -> LOG.warn("{} is under {}", vm, why));
-        line = opened;
-      }
+      opened.ended().thenRun(claim::holds);
+      opened.version().objection().ifPresent(why -> LOG.warn("{} is under {}", vm, why));
+      line = opened;
       return opened;
     }
   }
 
-  private static void yank(Qmp fence) throws IOException {
-    List<JsonNode> instances = new ArrayList<>();
-    for (JsonNode instance : fence.call("query-yank")) {
-      if (instance.path("type").asText().equals("migration")
-          || instance.path("id").asText().equals(QemuFolder.chardev(QemuFolder.MONITOR))) {
-        instances.add(instance);
-      }
+  /** Cuts one of QEMU's connections, if it has it. */
+  static void yank(Qmp qmp, Map<String, String> instance) throws IOException {
+    try {
+      qmp.call("yank", Map.of("instances", List.of(instance)));
+    } catch (QemuCommands.Refusal absent) {
+      LOG.debug("{} has no {}", qmp, instance, absent);
     }
-    fence.call("yank", Map.of("instances", instances));
   }
 
-  private @Nullable Qmp open(String kind, Consumer<JsonNode> listener) throws IOException {
+  private @Nullable Qmp open(String kind, Duration patience, Consumer<JsonNode> listener)
+      throws IOException {
     SocketChannel socket = folder.connect(vm, kind);
     if (socket == null) {
       return null;
     }
-    Qmp qmp = Qmp.over(socket, toString(), ANSWER_LIMIT, listener);
+    Qmp qmp = Qmp.over(socket, toString(), patience, listener);
     try {
       claim.require();
       return qmp;

@@ -3,22 +3,17 @@ package waves.agent.qemu;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
 
@@ -26,16 +21,14 @@ import waves.agent.hypervisor.Progress;
  * A stream out of a QEMU.
  *
  * <p>With {@code switchover-ack}, QEMU does not stop a running guest until the return path says so,
- * and needs no such word for a guest that is already stopped. The return path is therefore ended at
- * once. QEMU then never stops or restarts the guest by itself, and completes after the agent's
- * stop.
+ * which it never does. It needs no such word for a guest that is stopped or has suspended itself,
+ * and makes the final copy unasked. So the {@link SourceSocket} lets only the agent's own stop
+ * finish the migration. Any other fails, and QEMU leaves the guest as it was. A suspended guest
+ * could never be woken at a source that had finished.
  */
-public final class Outgoing extends MigrationSocket implements ReadableByteChannel {
+public final class Outgoing implements ReadableByteChannel {
   static final String AUTO_CONVERGE = "auto-converge";
   static final String SWITCHOVER_ACK = "switchover-ack";
-
-  /** The return path's last message: type SHUT, four bytes long, no error. */
-  private static final byte[] END_OF_RETURN_PATH = {0, 1, 0, 4, 0, 0, 0, 0};
 
   /** QEMU looks for dirty pages at every turn once it could send what it knows of in this time. */
   private static final int NEAR_MS = 1000;
@@ -64,22 +57,36 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
   private static final int SCRAPS_BEFORE_REST = 8;
 
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
-  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
   private final QemuCommands qmp;
+  private final SourceSocket socket;
+  private final Path path;
   private final Rounds rounds;
   private final AtomicLong readBytes = new AtomicLong();
   private final CountDownLatch stopOrdered = new CountDownLatch(1);
+
+  /** Why it was closed. */
+  private final CompletableFuture<String> closed = new CompletableFuture<>();
+
+  /** QEMU's socket is closed, and no command for this migration is still to be given. */
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
   private volatile boolean stopping;
   private int scraps;
   private volatile int throttlePct;
   private volatile boolean sparing;
   private volatile @Nullable Process watchdog;
 
-  private Outgoing(QemuCommands qmp, SocketChannel socket, Rounds rounds) {
-    super(socket);
+  private Outgoing(QemuCommands qmp, SourceSocket socket, Path path, Rounds rounds) {
     this.qmp = qmp;
+    this.socket = socket;
+    this.path = path;
     this.rounds = rounds;
+  }
+
+  /** Stops the guest. It throws unless it is what stopped it. */
+  public interface Stop {
+    void run() throws IOException;
   }
 
   /** Has QEMU begin a migration to a socket. */
@@ -89,6 +96,18 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
 
     /** Throws if the migration is known to have failed since. */
     default void check() throws IOException {}
+  }
+
+  /** A launch by QEMU's own commands. */
+  static Launch launch(QemuCommands qmp, Path path) {
+    return mayThrottle -> {
+      List<String> wanted = new ArrayList<>(List.of("return-path", SWITCHOVER_ACK));
+      if (mayThrottle) {
+        wanted.add(AUTO_CONVERGE);
+      }
+      Capabilities.only(qmp, wanted);
+      qmp.call("migrate", Map.of("uri", "unix:" + path));
+    };
   }
 
   /**
@@ -107,7 +126,8 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
       throws IOException {
     boolean canThrottle = pacing.expectsThrottle();
     Rounds rounds = pacing.rounds(memoryBytes);
-    var outgoing = new Outgoing(qmp, accept(qmp, path, launch, canThrottle), rounds);
+    var outgoing =
+        new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, canThrottle), path, rounds);
     try {
       if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
         throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
@@ -115,9 +135,8 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
       setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
       setThrottle(qmp, 1, 1);
-      outgoing.socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
       if (canThrottle) {
-        outgoing.guardWith(watchdog.start());
+        outgoing.guardWith(watchdog.start(path));
       }
     } catch (IOException e) {
       outgoing.close();
@@ -134,8 +153,12 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
       return rounds.afterStop(readBytes.get());
     }
     JsonNode migration = qmp.call("query-migrate");
-    if (migration.path("status").asText().startsWith("cancel")) {
+    String status = migration.path("status").asText();
+    if (status.startsWith("cancel")) {
       throw ended("QEMU's migration was cancelled");
+    } else if (status.equals("device")) {
+      abandon("the guest was stopped, or suspended itself, during its copy");
+      requireOpen();
     }
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
     prime(migration);
@@ -192,16 +215,29 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
     setThrottle(qmp, throttlePct, 1);
   }
 
-  /** Comes just before the guest is stopped. The stream may then end. */
-  public void expectStop() throws IOException {
+  /** Has the guest stopped, and then lets the stream end. If that fails, so does the copy. */
+  public void stop(Stop stop) throws IOException {
     requireOpen();
     stopping = true;
     stopOrdered.countDown();
+    try {
+      stop.run();
+      requireOpen();
+      socket.release();
+    } catch (IOException e) {
+      abandon(String.valueOf(e.getMessage()));
+      throw e;
+    }
   }
 
-  void stopAndFinish() throws IOException {
-    expectStop();
-    qmp.call("stop");
+  /** Takes in one of QEMU's events. Those from before a stop must come before its answer. */
+  void heard(JsonNode event) {
+    String name = event.path("event").asText();
+    if (name.equals("SUSPEND")) {
+      abandon("the guest suspended itself during its copy");
+    } else if (name.equals("STOP") && !stopping) {
+      abandon("the guest was stopped during its copy");
+    }
   }
 
   @Override
@@ -218,35 +254,67 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
       requireOpen();
       throw e;
     }
-    if (read < 0 && !stopping) {
-      close();
+    if (read < 0 && !socket.isReleased()) {
+      requireOpen();
+      socket.close();
       String cause = qmp.call("query-migrate").path("error-desc").asText();
-      throw ended("QEMU ended the migration" + (cause.isEmpty() ? "" : ": " + cause));
+      IOException ended = ended("QEMU ended the migration" + (cause.isEmpty() ? "" : ": " + cause));
+      abandon(String.valueOf(ended.getMessage()));
+      throw ended;
     }
     readBytes.addAndGet(Math.max(0, read));
     return read;
   }
 
-  private static SocketChannel accept(
-      QemuCommands qmp, Path path, Launch launch, boolean mayThrottle) throws IOException {
-    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-      server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
-      // QEMU may run as another user of the folder's group.
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
-      launch.begin(mayThrottle);
-      var accepted = new AtomicReference<SocketChannel>();
-      Polling.await(
-          CONNECT_LIMIT,
-          qmp,
-          "connect to " + path,
-          () -> {
-            launch.check();
-            accepted.set(server.accept());
-            return accepted.get() != null;
-          });
-      return Objects.requireNonNull(accepted.get());
-    } finally {
-      Files.deleteIfExists(path);
+  @Override
+  public boolean isOpen() {
+    return !closed.isDone();
+  }
+
+  @Override
+  public void close() {
+    abandon("the stream is closed");
+  }
+
+  /**
+   * Closes it, with a cause for whoever uses it next. It does not wait. While the {@link SyncTimer}
+   * runs, the socket must neither block nor break. So it is drained until QEMU, awake, has taken a
+   * cancel, or has at least been seen to send.
+   */
+  public void abandon(String why) {
+    if (!closed.complete(why)) {
+      return;
+    } else if (!canThrottle() || socket.isReleased()) {
+      socket.close();
+      over.complete(true);
+      return;
+    }
+    socket.shut();
+    Thread drain = Thread.startVirtualThread(socket::drain);
+    Thread.startVirtualThread(() -> {
+      try {
+        qmp.call("migrate_cancel");
+      } catch (IOException unheard) {
+        // The drain ends it.
+      }
+      Uninterruptibles.joinUninterruptibly(drain);
+      over.complete(true);
+    });
+  }
+
+  /** Whether it is closed, and can do nothing more to QEMU. */
+  public boolean isOver() {
+    return over.isDone();
+  }
+
+  /**
+   * Takes over from the watchdog, and makes sure that the migration has left no {@link SyncTimer}.
+   * It is for when the migration has ended, and the guest is this host's again.
+   */
+  public void disarm(QemuCommands line) throws IOException {
+    if (watchdog instanceof Process process) {
+      process.destroyForcibly().onExit().join();
+      SyncTimer.disarm(line, path);
     }
   }
 
@@ -273,14 +341,30 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
         .onExit()
         .thenRun(() -> {
           if (!stopping) {
-            close();
+            abandon(String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
           }
         });
+    Thread.startVirtualThread(this::watchForStall);
+  }
+
+  /** The watchdog needs QEMU to answer. This needs nothing, but the agent to be awake. */
+  private void watchForStall() {
+    long seenBytes = -1;
+    double seenAtS = nowS();
+    while (isOpen() && !socket.isReleased()) {
+      if (readBytes.get() != seenBytes) {
+        seenBytes = readBytes.get();
+        seenAtS = nowS();
+      } else if (1000 * (nowS() - seenAtS) > Watchdog.LONGEST_STALL.toMillis()) {
+        abandon(Watchdog.STOOD_STILL);
+      }
+      Uninterruptibles.sleepUninterruptibly(Watchdog.POLL);
+    }
   }
 
   private void requireOpen() throws IOException {
     if (!isOpen()) {
-      throw ended("the stream is closed");
+      throw new IOException(closed.join());
     }
   }
 
@@ -294,11 +378,7 @@ public final class Outgoing extends MigrationSocket implements ReadableByteChann
                     .completeOnTimeout(0, WATCHDOG_EXIT.toSeconds(), TimeUnit.SECONDS)
                     .join()
                 == Watchdog.CANCELLED;
-    return new IOException(
-        stalled
-            ? "a throttled copy stood still for %.1f s, and any longer would freeze the guest"
-                .formatted((double) Watchdog.LONGEST_STALL.toMillis() / 1000)
-            : otherwise);
+    return new IOException(stalled ? Watchdog.STOOD_STILL : otherwise);
   }
 
   static double nowS() {

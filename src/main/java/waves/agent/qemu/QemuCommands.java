@@ -7,6 +7,23 @@ import java.util.Map;
 
 /** A way to give one QEMU its monitor's commands, directly or through libvirt. */
 public interface QemuCommands extends Closeable {
+  /** QEMU has answered a command with an error. After any other failure, it may yet obey. */
+  final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final String reason;
+
+    Refusal(String who, String command, String reason) {
+      super("%s refused %s: %s".formatted(who, command, reason));
+      this.reason = reason;
+    }
+
+    /** In QEMU's words. */
+    public String reason() {
+      return reason;
+    }
+  }
+
   /** Returns what the command returns, and throws if QEMU refuses it. */
   JsonNode call(String command, Map<String, ?> arguments) throws IOException;
 
@@ -22,8 +39,7 @@ public interface QemuCommands extends Closeable {
   /** The result in a reply. {@code who} names the QEMU in an error. */
   static JsonNode result(JsonNode reply, String who, String command) throws IOException {
     if (reply.has("error")) {
-      throw new IOException(
-          "%s refused %s: %s".formatted(who, command, reply.at("/error/desc").asText()));
+      throw new Refusal(who, command, reply.at("/error/desc").asText());
     }
     return reply.path("return");
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketException;
+import java.net.StandardProtocolFamily;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.net.UnixDomainSocketAddress;
@@ -23,6 +24,7 @@ public record QemuFolder(Path path) {
   public static final String MONITOR = "qmp";
   public static final String LOG = "log";
   static final String FENCE = "fence";
+  static final String ENCODED = "([^%]|%\\p{XDigit}{2})+";
 
   /** The options that make a QEMU one of this folder's guests. */
   public List<String> monitorOptions(String vm) {
@@ -54,28 +56,49 @@ public record QemuFolder(Path path) {
 
   /** The VMs that have a file of this kind here, whether or not their QEMU still lives. */
   public List<String> vms(String kind) throws IOException {
+    return files(kind).stream().map(QemuFolder::vmOf).distinct().sorted().toList();
+  }
+
+  /** A QEMU whose socket has a name that is not URL-encoded is one that the agent cannot drive. */
+  private List<Path> files(String kind) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
           .filter(file -> file.toString().endsWith("." + kind))
-          .map(QemuFolder::vmOf)
-          .sorted()
+          .filter(file -> file.getFileName().toString().matches(ENCODED))
           .toList();
-    } catch (IllegalArgumentException e) {
-      throw new IOException("a socket in " + path + " has a name that is not URL-encoded", e);
     }
   }
 
-  /** Returns null if nothing listens there. */
+  /**
+   * Returns null if nothing listens there. Encoders differ, so whoever started the QEMU may have
+   * spelt the name in another way.
+   */
   @Nullable SocketChannel connect(String vm, String kind) throws IOException {
-    Path socket = file(vm, kind);
+    SocketChannel socket = connect(file(vm, kind));
+    for (Path other : socket == null ? files(kind) : List.<Path>of()) {
+      if (socket == null && vmOf(other).equals(vm)) {
+        socket = connect(other);
+      }
+    }
+    return socket;
+  }
+
+  /** It fails, and does not wait, if a hung QEMU has no room for another connection. */
+  private static @Nullable SocketChannel connect(Path socket) throws IOException {
     if (Files.notExists(socket)) {
       return null;
     }
+    SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX);
     try {
-      return SocketChannel.open(UnixDomainSocketAddress.of(socket));
+      channel.configureBlocking(false);
+      channel.connect(UnixDomainSocketAddress.of(socket));
+      channel.configureBlocking(true);
+      return channel;
     } catch (ConnectException refused) {
+      channel.close();
       return null;
     } catch (SocketException e) {
+      channel.close();
       if (Files.notExists(socket)) {
         return null;
       }

@@ -14,22 +14,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
+import waves.agent.qemu.Note.Phase;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
 final class QemuGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
   private static final Pattern MAC = Pattern.compile("macaddr=([\\p{XDigit}:]{17})");
   private static final int MOST_REASONS = 3;
-  private static final Set<String> NOT_MIGRATING = Set.of("", "completed", "failed", "cancelled");
 
-  /** The guest has ended by itself, and {@code cont} is refused. */
-  private static final Set<String> NEEDS_RESET =
-      Set.of("shutdown", "guest-panicked", "internal-error");
+  /**
+   * A guest in a listing.
+   *
+   * @param thread the id of one of its QEMU's threads, or 0
+   */
+  record Sighting(Guest guest, long thread) {}
 
   private final String vm;
   private final QemuFolder folder;
@@ -37,6 +43,11 @@ final class QemuGuest {
   private final Pacing pacing = new Pacing();
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
+  private volatile @Nullable Custody custody;
+  private volatile @Nullable Sighting lastSeen;
+
+  /** The latest sending, until it has been cleared up after. */
+  private volatile @Nullable Outgoing ended;
 
   /** The copy whose QEMU is being started, and may answer nothing until it has its memory. */
   private volatile @Nullable Guest starting;
@@ -49,14 +60,30 @@ final class QemuGuest {
   QemuGuest(String vm, QemuFolder folder, Claim claim) {
     this.vm = vm;
     this.folder = folder;
-    monitor = new Monitor(vm, folder, claim, this::heard);
+    monitor = new Monitor(vm, folder, claim, this::takeOver, this::heard);
   }
 
-  /** Ends whatever an earlier agent was doing with it. */
-  void takeOver() throws IOException {
-    if (describe().filter(guest -> guest.state() != State.RECEIVING).isPresent()) {
-      cancel();
+  /**
+   * Ends the migration that an earlier connection began, which may be an earlier agent's. One that
+   * somebody else began is left alone.
+   */
+  private void takeOver(Qmp qmp) throws IOException {
+    var taken = new Custody(vm, qmp);
+    custody = taken;
+    maySend = true;
+    if (taken.isOfAnAttempt()) {
+      Monitor.yank(qmp, Map.of("type", "migration"));
+      endMigration(qmp);
+      disarm(qmp);
     }
+  }
+
+  private Custody custody(Qmp qmp) throws IOException {
+    Custody held = custody;
+    if (held == null || !held.isOn(qmp)) {
+      throw new IOException(monitor + " has closed its monitor");
+    }
+    return held;
   }
 
   Optional<Guest> describe() throws IOException {
@@ -64,9 +91,24 @@ final class QemuGuest {
     if (expected != null) {
       return Optional.of(expected);
     }
+    return ask(this::describe)
+        .or(() ->
+            PendingStart.read(folder, vm)
+                .filter(PendingStart::isAwaited)
+                .map(start -> new Guest(vm, State.RECEIVING, start.memoryBytes(), 0)));
+  }
+
+  private interface Question<T> {
+    T put(Qmp qmp) throws IOException;
+  }
+
+  /** Empty if the VM has no QEMU here, or that ends meanwhile. */
+  private <T> Optional<T> ask(Question<T> question) throws IOException {
     try {
       Qmp qmp = monitor.find();
-      return qmp == null ? Optional.empty() : Optional.of(describe(qmp));
+      return qmp == null ? Optional.empty() : Optional.of(question.put(qmp));
+    } catch (ForeignCopyException e) {
+      throw e;
     } catch (IOException e) {
       if (monitor.isGone()) {
         return Optional.empty();
@@ -75,21 +117,39 @@ final class QemuGuest {
     }
   }
 
-  /** Whether it is being received, though perhaps only since the last listing began. */
-  boolean isStarting() throws IOException {
-    return starting != null || (incoming != null && describe().isPresent());
+  /** A QEMU that fails to answer in time is there all the same. */
+  CompletableFuture<Optional<Sighting>> sight(Duration limit) {
+    return CompletableFuture.supplyAsync(this::sight, Thread::startVirtualThread)
+        .completeOnTimeout(
+            unreachable("its QEMU does not answer"), limit.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  boolean isIn(QemuProcess process) throws IOException {
-    Qmp qmp = starting == null ? monitor.find() : null;
-    return qmp != null
-        && process.hasThread(qmp.call("query-cpus-fast").path(0).path("thread-id").asLong());
+  private Optional<Sighting> sight() {
+    try {
+      Optional<Guest> guest = describe();
+      Question<Long> firstThread =
+          qmp -> qmp.call("query-cpus-fast").path(0).path("thread-id").asLong();
+      long thread = guest.isPresent() && starting == null ? ask(firstThread).orElse(0L) : 0;
+      Optional<Sighting> seen = guest.map(found -> new Sighting(found, thread));
+      lastSeen = seen.orElse(null);
+      return seen;
+    } catch (IOException e) {
+      return unreachable(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<Sighting> unreachable(String why) {
+    Sighting last = lastSeen;
+    Guest was = last == null ? new Guest(vm, State.UNDRIVEN, 0, 0) : last.guest();
+    var guest =
+        new Guest(vm, State.UNDRIVEN, was.memoryBytes(), was.pluggedBytes(), was.vcpus(), why);
+    return Optional.of(new Sighting(guest, last == null ? 0 : last.thread()));
   }
 
   /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */
   private Guest describe(Qmp qmp) throws IOException {
     Incoming under = incoming;
-    if (under != null && under.waitsAt(qmp) && runState(qmp).equals("paused")) {
+    if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
     State state = state(qmp);
@@ -107,7 +167,7 @@ final class QemuGuest {
   private static String obstacle(Qmp qmp) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
-    String runState = runState(qmp);
+    String runState = RunState.of(qmp);
     if (!runState.equals("running")) {
       reasons.add("it is not running, and QEMU gives its state as " + runState);
     }
@@ -149,23 +209,34 @@ final class QemuGuest {
     pacing.expectThrottle(true);
   }
 
-  ReadableByteChannel send() throws IOException {
+  ReadableByteChannel send(long attempt) throws IOException {
     Qmp qmp = requireRunning();
+    if (!RunState.isSettled(qmp)) {
+      throw new IOException(vm + " is already being migrated");
+    }
+    disarm(qmp);
+    custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
     maySend = true;
-    Outgoing.Launch launch =
-        mayThrottle -> {
-          List<String> wanted = new ArrayList<>(List.of("return-path", Outgoing.SWITCHOVER_ACK));
-          if (mayThrottle) {
-            wanted.add(Outgoing.AUTO_CONVERGE);
-          }
-          Capabilities.only(qmp, wanted);
-          qmp.call("migrate", Map.of("uri", "unix:" + socket));
-        };
     var started =
-        Outgoing.start(qmp, socket, launch, pacing, memoryBytes(qmp), QemuWatchdog.of(folder, vm));
+        Outgoing.start(
+            qmp,
+            socket,
+            Outgoing.launch(qmp, socket),
+            pacing,
+            memoryBytes(qmp),
+            QemuWatchdog.of(folder, vm));
     outgoing = started;
     return started;
+  }
+
+  void stop() throws IOException {
+    Outgoing copy = outgoing();
+    Qmp qmp = requireRunning();
+    copy.stop(() -> {
+      custody(qmp).beginStop();
+      qmp.call("stop");
+    });
   }
 
   Outgoing outgoing() throws IOException {
@@ -184,32 +255,61 @@ final class QemuGuest {
   void cancel() throws IOException {
     closeOutgoing();
     Qmp qmp = monitor.find();
-    if (qmp != null && maySend && !isSettled(qmp) && !runState(qmp).equals("inmigrate")) {
-      qmp.call("migrate_cancel");
-      monitor.await(SETTLE_LIMIT, "end its migration", () -> isSettled(qmp));
+    if (qmp != null && maySend && custody(qmp).isOfAnAttempt()) {
+      endMigration(qmp);
+      disarm(qmp);
+    }
+    if (ended instanceof Outgoing copy) {
+      monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
     }
     maySend = false;
   }
 
-  WritableByteChannel receive(Path start, long memoryBytes) throws IOException {
-    if (describe().isPresent()) {
-      throw new IOException("this host already has a copy of " + vm);
+  private void endMigration(Qmp qmp) throws IOException {
+    if (!RunState.isSettled(qmp) && !RunState.of(qmp).equals("inmigrate")) {
+      qmp.call("migrate_cancel");
+      monitor.await(SETTLE_LIMIT, "end its migration", () -> RunState.isSettled(qmp));
     }
+  }
+
+  /**
+   * The capability stays on until the {@link SyncTimer} is known to be gone. That timer stands
+   * still with the guest, so one that the attempt has stopped is resumed first.
+   */
+  private void disarm(Qmp qmp) throws IOException {
+    Phase phase = custody(qmp).note().phase();
+    if (phase != Phase.SENDING && phase != Phase.KEPT) {
+      return;
+    }
+    Outgoing copy = ended;
+    if (copy != null && copy.canThrottle()) {
+      monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
+      copy.disarm(qmp);
+    } else if (Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
+      SyncTimer.disarm(qmp, streamSocket());
+    }
+    ended = null;
+  }
+
+  WritableByteChannel receive(Path start, long attempt, long memoryBytes) throws IOException {
     starting = new Guest(vm, State.RECEIVING, memoryBytes, 0);
     try {
-      return receiveThrough(new Starter(start, folder, vm, memoryBytes), start);
+      return receiveThrough(new Starter(start, folder, vm, attempt, memoryBytes), start, attempt);
     } finally {
       starting = null;
     }
   }
 
-  private Incoming receiveThrough(Starter starter, Path start) throws IOException {
+  private Incoming receiveThrough(Starter starter, Path start, long attempt) throws IOException {
     try {
       starter.awaitAnswering(monitor);
-      Qmp qmp = monitor.requireFitToMigrate();
-      if (state(qmp) != State.RECEIVING) {
+      Qmp qmp = monitor.require();
+      if (!RunState.isEmpty(qmp)) {
         throw new IOException(start + " did not give QEMU all of its options");
       }
+      custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
+      PendingStart.forget(folder, vm);
+      monitor.requireFitToMigrate();
       var begun = new Incoming(monitor, qmp, starter.log(), memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());
@@ -228,46 +328,101 @@ final class QemuGuest {
     under.awaitFullState();
   }
 
+  /**
+   * What its start program brings is the attempt's before it has its note, and even before it runs.
+   */
+  boolean owns(long attempt) throws IOException {
+    Optional<PendingStart> start = pendingStart(attempt);
+    return ask(qmp -> custody(qmp).isOf(attempt) || (start.isPresent() && RunState.isEmpty(qmp)))
+        .orElse(start.filter(PendingStart::isAwaited).isPresent());
+  }
+
+  private Optional<PendingStart> pendingStart(long attempt) {
+    return PendingStart.read(folder, vm).filter(start -> start.attempt() == attempt);
+  }
+
   /** Given to a QEMU that is still receiving, {@code cont} would run the guest on its arrival. */
-  void resume() throws IOException {
+  void resume(long attempt) throws IOException {
     Qmp qmp = monitor.require();
+    Custody held = custody(qmp);
+    held.require(attempt);
     Incoming under = incoming;
-    switch (under != null && under.waitsAt(qmp) ? State.RECEIVED : state(qmp)) {
-      case RUNNING -> {}
-      case RECEIVING, UNDRIVEN -> throw new IOException(vm + " has not fully arrived");
-      case RECEIVED -> qmp.call("cont");
-      case STOPPED -> {
-        cancel();
-        try {
-          qmp.call("cont");
-        } catch (IOException e) {
-          if (!NEEDS_RESET.contains(runState(qmp))) {
-            throw e;
-          }
-        }
-      }
+    if (under != null && under.waitsAt(qmp)) {
+      held.resume(under.isFirstResume());
+    } else if (held.note().phase().isAtSource()) {
+      cancel();
+      held.resume(false);
+      disarm(qmp);
+    } else if (RunState.of(qmp).equals("inmigrate")) {
+      throw new IOException(vm + " has not fully arrived");
+    } else {
+      held.resume(false);
     }
+  }
+
+  void pause(long attempt) throws IOException {
+    Custody held = custody(monitor.require());
+    held.require(attempt);
+    held.pause();
+  }
+
+  /** The proof goes with the QEMU. */
+  boolean neverResumed(long attempt) throws IOException {
+    return ask(qmp ->
+            custody(qmp).isOf(attempt)
+                && !RunState.isLive(RunState.of(qmp))
+                && custody(qmp).note().phase() == Phase.RECEIVING)
+        .orElse(false);
+  }
+
+  void settle(long attempt) throws IOException {
+    var _ =
+        ask(qmp -> {
+          if (custody(qmp).isOf(attempt)) {
+            disarm(qmp);
+          }
+          if (custody(qmp).note().isOf(attempt)) {
+            custody(qmp).settle();
+          }
+          return true;
+        });
+    dropPendingStart(attempt);
   }
 
   Optional<Instant> turnedAt() {
     return Optional.ofNullable(turnedAt);
   }
 
-  void destroy() throws IOException {
-    closeOutgoing();
-    try {
-      Qmp qmp = monitor.find();
-      if (qmp != null) {
-        qmp.call("quit");
-        monitor.await(SETTLE_LIMIT, "quit", () -> !monitor.listens());
-      }
-    } catch (IOException e) {
-      if (!monitor.isGone()) {
-        throw e;
-      }
+  /** A QEMU that the attempt's start program has yet to bring is waited for. */
+  private void dropPendingStart(long attempt) throws IOException {
+    if (pendingStart(attempt).orElse(null) instanceof PendingStart start) {
+      start.await(monitor);
+      var _ = ask(qmp -> RunState.isEmpty(qmp) && quit(qmp));
+      start.endProgram();
+      PendingStart.forget(folder, vm);
     }
+  }
+
+  void destroy(long attempt) throws IOException {
+    dropPendingStart(attempt);
+    var _ =
+        ask(qmp -> {
+          custody(qmp).require(attempt);
+          closeOutgoing();
+          if (RunState.isLive(RunState.of(qmp))) {
+            throw new ForeignCopyException(vm + " runs here");
+          }
+          return quit(qmp);
+        });
     incoming = null;
+    ended = null;
     pacing.expectThrottle(false);
+  }
+
+  private boolean quit(Qmp qmp) throws IOException {
+    qmp.call("quit");
+    monitor.await(SETTLE_LIMIT, "quit", () -> !monitor.listens());
+    return true;
   }
 
   void detach() {
@@ -283,6 +438,12 @@ final class QemuGuest {
     if (Qmp.isTurn(event)) {
       turnedAt = Qmp.timeOf(event);
     }
+    if (event.path("event").asText().equals("RESUME") && custody instanceof Custody held) {
+      held.heardResume();
+    }
+    if (outgoing instanceof Outgoing copy) {
+      copy.heard(event);
+    }
     Incoming under = incoming;
     if (under != null) {
       under.heard(event);
@@ -293,6 +454,7 @@ final class QemuGuest {
     Outgoing under = outgoing;
     outgoing = null;
     if (under != null) {
+      ended = under;
       under.close();
     }
   }
@@ -300,7 +462,7 @@ final class QemuGuest {
   private Qmp requireRunning() throws IOException {
     Qmp qmp = monitor.requireFitToMigrate();
     // QEMU would not hold the copy of a guest that has suspended itself.
-    String runState = runState(qmp);
+    String runState = RunState.of(qmp);
     if (!runState.equals("running")) {
       throw new IOException("%s is not running: QEMU says %s".formatted(vm, runState));
     }
@@ -313,23 +475,16 @@ final class QemuGuest {
     return socket;
   }
 
-  private static boolean isSettled(Qmp qmp) throws IOException {
-    return NOT_MIGRATING.contains(qmp.call("query-migrate").path("status").asText())
-        && !runState(qmp).equals("finish-migrate");
-  }
-
-  private static String runState(Qmp qmp) throws IOException {
-    return qmp.call("query-status").path("status").asText();
-  }
-
-  private static State state(Qmp qmp) throws IOException {
-    return switch (runState(qmp)) {
+  private State state(Qmp qmp) throws IOException {
+    return switch (RunState.of(qmp)) {
       case "running", "suspended" -> State.RUNNING;
       case "inmigrate" -> State.RECEIVING;
       case "paused" -> {
         // Only a source reports on the memory that it sent.
         JsonNode migration = qmp.call("query-migrate");
-        yield migration.path("status").asText().equals("completed") && !migration.has("ram")
+        yield migration.path("status").asText().equals("completed")
+                && !migration.has("ram")
+                && Set.of(Phase.RECEIVING, Phase.RESUMING).contains(custody(qmp).note().phase())
             ? State.RECEIVED
             : State.STOPPED;
       }

@@ -5,18 +5,29 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
+import waves.agent.qemu.QemuGuest.Sighting;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
 final class QemuHost implements Hypervisor {
+  /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
+  private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
+
+  private static final Duration LISTING_LIMIT = Duration.ofSeconds(5);
+
   private final QemuFolder folder;
   private final Path start;
   private final UndrivenGuests undriven;
@@ -34,9 +45,7 @@ final class QemuHost implements Hypervisor {
       throws IOException {
     var host = new QemuHost(folder, start, undriven, new Claim(folder.path(), onLost));
     try {
-      for (String vm : folder.vms(QemuFolder.MONITOR)) {
-        host.of(vm).takeOver();
-      }
+      var _ = host.sightings(ATTACH_LIMIT);
       return host;
     } catch (IOException e) {
       host.close();
@@ -47,38 +56,67 @@ final class QemuHost implements Hypervisor {
   @Override
   public List<Guest> guests() throws IOException {
     claim.require();
-    List<Guest> found = new ArrayList<>();
-    for (String vm : folder.vms(QemuFolder.MONITOR)) {
-      of(vm).describe().ifPresent(found::add);
+    List<QemuProcess> strangers = new ArrayList<>(undriven.processes());
+    List<Sighting> seen = sightings(LISTING_LIMIT);
+    claim.require();
+    // Each guest accounts for one process: that of its threads, or else one that bears its name.
+    List<Sighting> unmatched = new ArrayList<>();
+    for (Sighting each : seen) {
+      if (!strangers.removeIf(process -> process.hasThread(each.thread()))) {
+        unmatched.add(each);
+      }
     }
-    found.addAll(undriven.list(process -> isDriven(process, found)));
+    for (Sighting each : unmatched) {
+      strangers.stream()
+          .filter(process -> listensFor(process, each.guest().vm()))
+          .findFirst()
+          .ifPresent(strangers::remove);
+    }
+    List<Guest> found = new ArrayList<>(seen.stream().map(Sighting::guest).toList());
+    found.addAll(
+        undriven.list(strangers, found.stream().map(Guest::vm).collect(Collectors.toSet())));
     return found;
   }
 
-  private boolean isDriven(QemuProcess process, List<Guest> listed) throws IOException {
-    Optional<String> named = process.vm();
-    if (named.isPresent()
-        && (listed.stream().anyMatch(guest -> guest.vm().equals(named.get()))
-            || of(named.get()).isStarting())) {
-      return true;
-    }
-    Path home = process.monitor().map(Path::getParent).orElse(folder.path());
-    if (Claim.isMadeOn(home) && !Files.isSameFile(home, folder.path())) {
-      return true; // Another host's agent shares this machine.
-    }
-    // Its monitors may be in a configuration file, where the command line does not show them.
-    for (Guest guest : listed) {
-      if (of(guest.vm()).isIn(process)) {
-        return true;
-      }
-    }
-    return false;
+  /** Asks all QEMUs at once, so that one which hangs hides and holds up no other. */
+  private List<Sighting> sightings(Duration limit) throws IOException {
+    folder.vms(QemuFolder.MONITOR).forEach(this::of);
+    folder.vms(PendingStart.KIND).forEach(this::of);
+    return new TreeMap<>(guests)
+        .values().stream().map(guest -> guest.sight(limit)).toList().stream()
+            .flatMap(sighting -> sighting.join().stream())
+            .toList();
   }
 
+  /** Whether a process was told to listen as that VM in this folder. */
+  private boolean listensFor(QemuProcess process, String vm) {
+    return process
+        .monitor()
+        .filter(socket -> QemuFolder.vmOf(socket).equals(vm))
+        .map(Path::getParent)
+        .filter(this::isFolder)
+        .isPresent();
+  }
+
+  private boolean isFolder(Path other) {
+    try {
+      return Files.isSameFile(other, folder.path());
+    } catch (IOException missing) {
+      return false;
+    }
+  }
+
+  /** A QEMU whose sockets have been deleted is not absent. */
   @Override
   public Optional<Guest> guest(String vm) throws IOException {
     claim.require();
-    return of(vm).describe();
+    Optional<Guest> driven = of(vm).describe();
+    if (driven.isPresent()) {
+      return driven;
+    }
+    List<QemuProcess> cutOff =
+        undriven.processes().stream().filter(process -> listensFor(process, vm)).toList();
+    return undriven.list(cutOff, Set.of()).stream().findFirst();
   }
 
   @Override
@@ -103,7 +141,7 @@ final class QemuHost implements Hypervisor {
 
   @Override
   public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send();
+    return of(vm).send(attempt);
   }
 
   @Override
@@ -123,7 +161,7 @@ final class QemuHost implements Hypervisor {
 
   @Override
   public void stopAndFinish(String vm) throws IOException {
-    of(vm).outgoing().stopAndFinish();
+    of(vm).stop();
   }
 
   @Override
@@ -134,7 +172,10 @@ final class QemuHost implements Hypervisor {
   @Override
   public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
       throws IOException {
-    return of(vm).receive(start, memoryBytes);
+    if (guest(vm).isPresent()) {
+      throw new IOException("this host already has a copy of " + vm);
+    }
+    return of(vm).receive(start, attempt, memoryBytes);
   }
 
   @Override
@@ -143,8 +184,23 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
-  public void resume(String vm) throws IOException {
-    of(vm).resume();
+  public boolean owns(String vm, long attempt) throws IOException {
+    return of(vm).owns(attempt);
+  }
+
+  @Override
+  public void resume(String vm, long attempt) throws IOException {
+    of(vm).resume(attempt);
+  }
+
+  @Override
+  public void pause(String vm, long attempt) throws IOException {
+    of(vm).pause(attempt);
+  }
+
+  @Override
+  public boolean neverResumed(String vm, long attempt) throws IOException {
+    return of(vm).neverResumed(attempt);
   }
 
   @Override
@@ -153,8 +209,13 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
-  public void destroy(String vm) throws IOException {
-    of(vm).destroy();
+  public void destroy(String vm, long attempt) throws IOException {
+    of(vm).destroy(attempt);
+  }
+
+  @Override
+  public void settle(String vm, long attempt, Ending ending) throws IOException {
+    of(vm).settle(attempt);
   }
 
   @Override

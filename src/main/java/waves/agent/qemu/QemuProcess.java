@@ -50,7 +50,7 @@ public record QemuProcess(long pid, List<String> words) {
   /** Where it was told to put the agent's monitor. */
   Optional<Path> monitor() {
     return parts("chardev")
-        .filter(part -> part.matches("path=/([^%]|%\\p{XDigit}{2})+\\." + QemuFolder.MONITOR))
+        .filter(part -> part.matches("path=/" + QemuFolder.ENCODED + "\\." + QemuFolder.MONITOR))
         .filter(_ -> parts("chardev").anyMatch(("id=" + QemuFolder.chardev("qmp"))::equals))
         .map(part -> Path.of(part.substring("path=".length())))
         .findFirst();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +28,12 @@ public final class Qmp implements QemuCommands {
   private final SocketChannel socket;
   private final String label;
   private final Duration patience;
-  private final AtomicLong lastId = new AtomicLong();
+
+  /**
+   * QEMU gives a late answer to whoever is connected by then, so no two connections count alike.
+   */
+  private final AtomicLong lastId = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 52));
+
   private final Map<Long, CompletableFuture<JsonNode>> awaited = new ConcurrentHashMap<>();
   private final CompletableFuture<JsonNode> greeting = new CompletableFuture<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();

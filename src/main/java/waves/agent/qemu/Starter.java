@@ -29,8 +29,10 @@ final class Starter {
   private final Duration limit;
   private final QemuLog log;
   private final Process process;
+  private boolean failed;
 
-  Starter(Path program, QemuFolder folder, String vm, long memoryBytes) throws IOException {
+  Starter(Path program, QemuFolder folder, String vm, long attempt, long memoryBytes)
+      throws IOException {
     this.folder = folder;
     this.vm = vm;
     limit = limit(memoryBytes);
@@ -42,12 +44,15 @@ final class Starter {
     command.addAll(List.of(program.toString(), vm, Long.toString(memoryBytes)));
     command.addAll(List.of("-S", "-incoming", "defer"));
     command.addAll(folder.monitorOptions(vm));
+    new PendingStart(attempt, memoryBytes, System.currentTimeMillis(), 0).write(folder, vm);
     process =
         new ProcessBuilder(command)
             .redirectInput(Redirect.DISCARD.file())
             .redirectOutput(log.file().toFile())
             .redirectErrorStream(true)
             .start();
+    new PendingStart(attempt, memoryBytes, System.currentTimeMillis(), process.pid())
+        .write(folder, vm);
   }
 
   /** How long a QEMU with this much memory gets to listen, and then again to answer. */
@@ -67,6 +72,7 @@ final class Starter {
         "start",
         () -> {
           if (!process.isAlive() && process.exitValue() != 0) {
+            failed = true;
             throw new IOException(
                 "starting %s ended with status %d: %s"
                     .formatted(monitor, process.exitValue(), log.lastWords()));
@@ -83,7 +89,14 @@ final class Starter {
     monitor.await(limit, "start", () -> monitor.find() != null);
   }
 
-  void end() {
-    process.destroy();
+  /**
+   * Ends the program and its children. Unless it had failed by itself, it may have handed QEMU to a
+   * service, so the start stays pending.
+   */
+  void end() throws IOException {
+    PendingStart.end(process.toHandle());
+    if (failed) {
+      PendingStart.forget(folder, vm);
+    }
   }
 }

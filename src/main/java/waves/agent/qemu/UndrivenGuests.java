@@ -3,7 +3,9 @@ package waves.agent.qemu;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import waves.agent.hypervisor.Guest;
 
 /**
@@ -23,20 +25,36 @@ public record UndrivenGuests(String only, String why) {
 
   public List<Guest> list(Test test) throws IOException {
     List<QemuProcess> suspects = new ArrayList<>();
-    for (QemuProcess process : QemuProcess.all(only)) {
-      if (process.hasGuest() && !test.isDriven(process)) {
+    for (QemuProcess process : processes()) {
+      if (!test.isDriven(process)) {
         suspects.add(process);
       }
     }
+    return list(suspects, Set.of());
+  }
+
+  /** This host's QEMUs that have a guest. */
+  List<QemuProcess> processes() throws IOException {
+    return QemuProcess.all(only).stream().filter(QemuProcess::hasGuest).toList();
+  }
+
+  /** One whose name is taken goes by its process id. */
+  List<Guest> list(List<QemuProcess> suspects, Set<String> taken) throws IOException {
     if (!suspects.isEmpty()) {
       Polling.sleep(EXIT_TIME);
     }
-    return suspects.stream().filter(QemuProcess::isAlive).map(this::guest).toList();
-  }
-
-  private Guest guest(QemuProcess process) {
-    String name = "QEMU process " + process.pid();
-    return new Guest(
-        process.vm().orElse(name), Guest.State.UNDRIVEN, 0, 0, 0, "its %s %s".formatted(name, why));
+    Set<String> names = new HashSet<>(taken);
+    List<Guest> found = new ArrayList<>();
+    for (QemuProcess process : suspects.stream().filter(QemuProcess::isAlive).toList()) {
+      String byPid = "QEMU process " + process.pid();
+      String name = process.vm().orElse(byPid);
+      String obstacle = "its %s %s".formatted(byPid, why);
+      if (!names.add(name)) {
+        obstacle = "it is a second QEMU of %s, and %s".formatted(name, why);
+        name = byPid;
+      }
+      found.add(new Guest(name, Guest.State.UNDRIVEN, 0, 0, 0, obstacle));
+    }
+    return found;
   }
 }

@@ -7,16 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels a copy that can be throttled, once it stands still.
  *
- * <p>With {@code auto-converge}, QEMU's main loop looks for dirty pages itself after 5 s without a
- * look, and waits for a lock that a blocked stream holds. The guest freezes. If the stream then
- * breaks, that timer can outlive the migration and abort QEMU. A frozen agent blocks its stream, so
- * this is a process of its own. It ends with the migration.
+ * <p>A stall would let the {@link SyncTimer} freeze the guest, and keep a throttle on that nobody
+ * wants any more. A frozen agent blocks its stream, so this is a process of its own. It ends with
+ * the migration, and disarms that timer if the migration went without a look for too long.
  *
  * @param main calls {@link #watch}, and exits with what that returns
  * @param log takes what the process prints
@@ -26,9 +24,16 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   public static final Duration PATIENCE = Duration.ofDays(1);
 
   static final Duration LONGEST_STALL = Duration.ofMillis(3500);
+  static final Duration POLL = Duration.ofMillis(200);
   static final int CANCELLED = 3;
+  static final String STOOD_STILL =
+      "a throttled copy stood still for some seconds, and any longer would freeze the guest";
 
-  private static final Duration POLL = Duration.ofMillis(200);
+  /** So a throttle ends within 3 s of an agent's freeze. */
+  private static final Duration LONGEST_THROTTLED_STALL = Duration.ofMillis(2500);
+
+  /** The system property that says where QEMU can reach this process. */
+  private static final String SOCKET = "waves.watchdog.socket";
 
   /** Reaches the QEMU that is watched. */
   public interface Line {
@@ -40,7 +45,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
    * QEMU's first look of its own comes 10 s into a migration, which leaves this time to start. It
    * waits a second, since a copy often begins while the one before it is in its pause.
    */
-  Process start() throws IOException {
+  Process start(Path stream) throws IOException {
     List<String> command = new ArrayList<>(Starter.APART);
     command.addAll(
         List.of(
@@ -52,6 +57,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
             "-Xmx32m",
+            "-D%s=%s".formatted(SOCKET, stream.resolveSibling(stream.getFileName() + "2")),
             "-cp",
             System.getProperty("java.class.path"),
             main.getName()));
@@ -65,28 +71,58 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
 
   /** It hangs up between polls, since a new agent may need the same monitor. */
   public static int watch(Line line) throws IOException {
-    long looks = -1;
-    long lookedAtNanos = 0;
+    var looks = new Count();
+    var bytes = new Count();
+    int status = 0;
     while (true) {
       try (QemuCommands qmp = line.open()) {
         if (qmp == null) {
-          return 0;
+          return status;
         }
         JsonNode migration = qmp.call("query-migrate");
-        String status = migration.path("status").asText();
-        if (!Set.of("setup", "active").contains(status)
-            || !Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
-          return 0;
-        } else if (status.equals("setup")
-            || migration.at("/ram/dirty-sync-count").asLong() != looks) {
-          looks = migration.at("/ram/dirty-sync-count").asLong();
-          lookedAtNanos = System.nanoTime();
-        } else if (System.nanoTime() - lookedAtNanos > LONGEST_STALL.toNanos()) {
+        String phase = migration.path("status").asText();
+        boolean overdue = looks.standsFor(SyncTimer.HARMLESS_GAP) || looks.hasStood;
+        if (phase.equals("completed")) {
+          return status;
+        } else if (RunState.isOver(migration)) {
+          if (overdue) {
+            SyncTimer.disarm(qmp, Path.of(System.getProperty(SOCKET)));
+          }
+          return status;
+        } else if (!Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
+          return status;
+        }
+        looks.hasStood = overdue;
+        boolean active = phase.equals("active");
+        looks.read(migration.at("/ram/dirty-sync-count").asLong(), active);
+        bytes.read(migration.at("/ram/transferred").asLong(), active);
+        boolean throttled = migration.path("cpu-throttle-percentage").asInt() > 0;
+        if (looks.standsFor(LONGEST_STALL)
+            || (throttled && bytes.standsFor(LONGEST_THROTTLED_STALL))) {
           qmp.call("migrate_cancel");
-          return CANCELLED;
+          status = CANCELLED;
         }
       }
-      Polling.sleep(POLL);
+      Polling.sleep(status == CANCELLED ? POLL.dividedBy(10) : POLL);
+    }
+  }
+
+  /** One of the migration's counters, and when it was last seen to grow. */
+  private static final class Count {
+    boolean hasStood;
+
+    private long value = -1;
+    private long grewAtNanos = System.nanoTime();
+
+    void read(long latest, boolean shouldGrow) {
+      if (latest != value || !shouldGrow) {
+        value = latest;
+        grewAtNanos = System.nanoTime();
+      }
+    }
+
+    boolean standsFor(Duration time) {
+      return System.nanoTime() - grewAtNanos > time.toNanos();
     }
   }
 }

@@ -17,6 +17,9 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,7 @@ class QemuDriverTest {
   @TempDir Path folder;
   private volatile String runState = "running";
   private volatile long memoryBytes = 4096;
+  private final List<JsonNode> ids = new CopyOnWriteArrayList<>();
   private int windows;
 
   @ParameterizedTest
@@ -96,6 +100,18 @@ class QemuDriverTest {
     }
   }
 
+  /** QEMU gives the answer to a command that timed out to whoever is connected by then. */
+  @Test
+  void twoConnectionsGiveTheirCommandsDifferentIds() throws IOException {
+    for (String vm : List.of("one", "two")) {
+      try (ServerSocketChannel server = pretend(vm, QemuFolder.MONITOR, 10, 0)) {
+        Qmp.over(SocketChannel.open(server.getLocalAddress()), vm, Duration.ofMinutes(1), _ -> {})
+            .close();
+      }
+    }
+    assertThat(ids).hasSize(2).doesNotHaveDuplicates();
+  }
+
   @Test
   void theSocketOfADeadQemuIsNoGuest() throws IOException {
     bind("web", QemuFolder.MONITOR).close();
@@ -140,6 +156,7 @@ class QemuDriverTest {
           major, minor);
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         JsonNode command = Json.MAPPER.readTree(line);
+        ids.add(command.path("id"));
         String answer =
             switch (command.path("execute").asText()) {
               case "query-status" -> "{\"status\":\"" + runState + "\"}";
@@ -149,7 +166,8 @@ class QemuDriverTest {
               case "query-dirty-rate" -> "{\"dirty-rate\":%d}".formatted(10 * windows);
               default -> "{}";
             };
-        out.printf("{\"return\":%s,\"id\":%s}%n", answer, command.path("id"));
+        String kind = command.path("execute").asText().equals("qom-get") ? "error" : "return";
+        out.printf("{\"%s\":%s,\"id\":%s}%n", kind, answer, command.path("id"));
       }
     } catch (IOException e) {
       throw new AssertionError(e);

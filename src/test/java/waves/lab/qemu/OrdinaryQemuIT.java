@@ -6,12 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
-import java.nio.channels.SocketChannel;
-import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,46 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.Guest;
-import waves.agent.hypervisor.Hypervisor;
-import waves.agent.qemu.QemuDriver;
-import waves.agent.qemu.QemuFolder;
-import waves.agent.qemu.Qmp;
 
-/** QEMUs that are started as the manual says, and are not as tidy as the lab's. */
+/** Guests and hosts of the kinds that a site has. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
-@Timeout(120)
-final class OrdinaryQemuIT {
-  private static final String VM = "web";
-  private static final long MIB = 1 << 20;
-  private static final String PLAIN = "[machine]\ntype = \"microvm\"\nisa-serial = \"on\"\n";
-
-  @TempDir Path root;
-  private Hypervisor source;
-  private Hypervisor destination;
-
-  @BeforeEach
-  void attach() throws IOException {
-    source = attach("a");
-    destination = attach("b");
-  }
-
-  @AfterEach
-  void endGuests() throws IOException {
-    for (Hypervisor host : List.of(source, destination)) {
-      host.destroy(VM);
-      host.close();
-    }
-  }
-
+final class OrdinaryQemuIT extends OrdinaryQemus {
   @Test
   void aGuestWithAPluggedDimmMoves() throws IOException {
     boot(
@@ -81,7 +46,7 @@ final class OrdinaryQemuIT {
     assertThat(guest).isEqualTo(new Guest(VM, Guest.State.RUNNING, 192 * MIB, 128 * MIB, 1, ""));
 
     copy(guest.memoryBytes() - guest.pluggedBytes());
-    destination.resume(VM);
+    destination.resume(VM, 1);
     assertThat(destination.guests()).containsExactly(guest);
   }
 
@@ -191,7 +156,7 @@ final class OrdinaryQemuIT {
     boot(PLAIN, 64 * MIB);
     Files.writeString(root.resolve("b.cfg"), PLAIN.replace("\"on\"", "\"off\""));
     assertThatIOException().isThrownBy(() -> copy(64 * MIB)).withMessageContaining("'serial'");
-    source.resume(VM);
+    source.resume(VM, 1);
     assertThat(source.guests().getFirst().state()).isEqualTo(Guest.State.RUNNING);
   }
 
@@ -231,52 +196,5 @@ final class OrdinaryQemuIT {
     try (var _ = Files.newInputStream(pipe)) {
       assertThat(started.join().isOpen()).isTrue();
     }
-  }
-
-  private Hypervisor attach(String host) throws IOException {
-    Path folder = Files.createDirectory(root.resolve(host));
-    Files.createFile(root.resolve(host + ".late"));
-    Path start =
-        Files.writeString(
-            root.resolve(host + ".start"),
-            """
-            #!/bin/sh
-            bytes=$2
-            shift 2
-            exec qemu-system-x86_64 -readconfig "%s.cfg" -m "${bytes}B" -display none -nodefaults \\
-              -serial null "$@" $(cat "%s.late")
-            """
-                .formatted(folder, folder));
-    assertThat(start.toFile().setExecutable(true)).isTrue();
-    return new QemuDriver()
-        .attach(QemuDriver.uri(folder, start, folder.toString()), host, () -> {});
-  }
-
-  private void boot(String config, long bytes) throws IOException {
-    Files.writeString(root.resolve("a.cfg"), config);
-    Files.writeString(root.resolve("b.cfg"), config);
-    List<String> command = new ArrayList<>();
-    command.addAll(List.of(root.resolve("a.start").toString(), VM, Long.toString(bytes)));
-    command.addAll(new QemuFolder(root.resolve("a")).monitorOptions(VM));
-    new ProcessBuilder(command).redirectError(root.resolve("a.log").toFile()).start();
-    await()
-        .ignoreExceptions()
-        .until(() -> source.guests().getFirst().state() == Guest.State.RUNNING);
-  }
-
-  /** Gives a command as a person would, on the second monitor. */
-  private void monitor(String command, Map<String, ?> arguments) throws IOException {
-    var socket = SocketChannel.open(UnixDomainSocketAddress.of(root.resolve("a/web.fence")));
-    try (Qmp qmp = Qmp.over(socket, VM, Duration.ofSeconds(30), _ -> {})) {
-      qmp.call(command, arguments);
-    }
-  }
-
-  private void copy(long bytes) throws IOException {
-    WritableByteChannel in = destination.startReceiving(VM, 1, bytes);
-    ReadableByteChannel out = source.startSending(VM, 1);
-    source.stopAndFinish(VM);
-    Channels.newInputStream(out).transferTo(Channels.newOutputStream(in));
-    destination.awaitFullState(VM);
   }
 }

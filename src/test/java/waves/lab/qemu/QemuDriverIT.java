@@ -73,7 +73,7 @@ final class QemuDriverIT extends HypervisorContract {
     assertThat(source.sweepS(VM)).isEqualTo(1);
     source.stopAndFinish(VM);
     destination.awaitFullState(VM);
-    destination.resume(VM);
+    destination.resume(VM, 1);
     assertThat(arrival().state()).isZero();
     assertThat(destination.turnedAt(VM).orElseThrow().toEpochMilli() / 1000.0)
         .isCloseTo(arrival().atS(), within(0.002));
@@ -118,7 +118,7 @@ final class QemuDriverIT extends HypervisorContract {
       in.write(stream);
     }
     destination.awaitFullState(VM);
-    destination.resume(VM);
+    destination.resume(VM, 1);
     assertThat(arrival().state()).isNotZero();
   }
 
@@ -128,7 +128,7 @@ final class QemuDriverIT extends HypervisorContract {
     source.throttle(VM, 0);
     assertThatIOException().isThrownBy(() -> source.throttle(VM, 60));
     source.cancel(VM);
-    destination.destroy(VM);
+    destination.destroy(VM, 1);
 
     copyAndHold(source, destination);
     source.throttle(VM, 60);
@@ -167,7 +167,7 @@ final class QemuDriverIT extends HypervisorContract {
     hosts.tap(traps);
     traps.arm(Traps.Step.RESUME);
     copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM));
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
     assertThat(trapped.join()).containsExactly("trapped", "resume", VM, DESTINATION);
     await().atMost(LIMIT).until(() -> !of(Event.Receiving.class).isEmpty());
     hosts.crash(VM, DESTINATION);
@@ -175,7 +175,7 @@ final class QemuDriverIT extends HypervisorContract {
     assertFails(resume);
     assertThat(destination.guests()).isEmpty();
 
-    source.resume(VM);
+    source.resume(VM, 1);
     move(source, destination);
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 3);
     assertThat(of(Event.Running.class))

@@ -1,0 +1,157 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.ForeignCopyException;
+import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.qemu.Note.Phase;
+
+/**
+ * Decides, by its {@link Note}, what an attempt may do to the QEMU at the end of one connection.
+ */
+final class Custody {
+  private final String vm;
+  private final Qmp qmp;
+
+  /** Nobody else writes it while this connection lasts. */
+  private volatile @Nullable Note known;
+
+  /** QEMU has told this connection of a resume since the attempt's stop, or its receiving began. */
+  private volatile boolean heardResume;
+
+  Custody(String vm, Qmp qmp) {
+    this.vm = vm;
+    this.qmp = qmp;
+  }
+
+  boolean isOn(Qmp line) {
+    return qmp.equals(line);
+  }
+
+  void heardResume() {
+    heardResume = true;
+  }
+
+  /** The note, brought up to date with any resume that somebody else has given. */
+  synchronized Note note() throws IOException {
+    Note note = known == null ? Note.read(qmp) : known;
+    known = note;
+    return heardResume ? ran(note) : note;
+  }
+
+  private Note ran(Note note) throws IOException {
+    return switch (note.phase()) {
+      case STOPPED, PAUSED_BY_SOMEONE -> keep(note.in(Phase.KEPT));
+      case RECEIVING, RESUMING -> keep(note.in(Phase.ARRIVED));
+      case SENDING, KEPT, ARRIVED, SETTLED -> note;
+    };
+  }
+
+  synchronized Note keep(Note note) throws IOException {
+    if (!note.equals(known)) {
+      note.write(qmp);
+      known = note;
+    }
+    return note;
+  }
+
+  /**
+   * The settings from before an earlier attempt that was never settled are still the guest's own.
+   */
+  synchronized void beginSending(long attempt) throws IOException {
+    Settings earlier = note().settings();
+    keep(new Note(attempt, Phase.SENDING, "", earlier == null ? Settings.read(qmp) : earlier));
+  }
+
+  synchronized void beginStop() throws IOException {
+    Note note = note();
+    heardResume = false;
+    keep(note.in(note.phase().isAtSource() ? Phase.STOPPED : Phase.RESUMING));
+  }
+
+  synchronized boolean isOf(long attempt) throws IOException {
+    return note().isOf(attempt) && isOfAnAttempt();
+  }
+
+  /** Whether its latest migration, if it has had any, is an unsettled attempt's. */
+  synchronized boolean isOfAnAttempt() throws IOException {
+    Note note = note();
+    if (note.phase() == Phase.SETTLED) {
+      return false;
+    }
+    JsonNode migration = qmp.call("query-migrate");
+    if (note.isOvertaken(qmp, migration)) {
+      return false;
+    }
+    if (!note.after(migration).equals(note)) {
+      keep(note.after(migration));
+    }
+    return true;
+  }
+
+  void require(long attempt) throws IOException {
+    if (!isOf(attempt)) {
+      throw new ForeignCopyException(
+          "the QEMU of %s here is not that of attempt %d, or has been migrated since"
+              .formatted(vm, attempt));
+    }
+  }
+
+  /**
+   * Undoes the attempt's stop, once no migration is under way.
+   *
+   * @param fresh it has just arrived, so nothing has tried its disks yet
+   */
+  synchronized void resume(boolean fresh) throws IOException {
+    String runState = fresh ? "paused" : RunState.of(qmp);
+    Note note = RunState.isLive(runState) ? ran(note()) : note();
+    boolean waits = runState.equals("paused") || runState.equals("postmigrate");
+    switch (note.phase()) {
+      case SENDING, KEPT, ARRIVED, SETTLED -> {}
+      case PAUSED_BY_SOMEONE ->
+          throw new ResumeRefusedException(
+              "an agent of an earlier release did not note whether it paused the guest; give"
+                  + " `cont` to its QEMU, unless its owner wants it paused");
+      case STOPPED, RECEIVING, RESUMING -> {
+        if (waits) {
+          cont(note, fresh);
+        } else if (note.phase() == Phase.RECEIVING) {
+          throw new ResumeRefusedException("QEMU gives its state as " + runState);
+        }
+      }
+    }
+  }
+
+  private void cont(Note note, boolean fresh) throws IOException {
+    if (!fresh) {
+      Disks.requireUsable(qmp);
+    }
+    if (note.phase() == Phase.RECEIVING) {
+      keep(note.in(Phase.RESUMING));
+    }
+    try {
+      qmp.call("cont");
+    } catch (QemuCommands.Refusal refusal) {
+      keep(note);
+      throw new ResumeRefusedException("QEMU would not run it: " + refusal.reason(), refusal);
+    }
+    ran(note);
+  }
+
+  /** Stops a copy that should not run. That counts as the attempt's stop. */
+  synchronized void pause() throws IOException {
+    if (RunState.isLive(RunState.of(qmp))) {
+      beginStop();
+      qmp.call("stop");
+    }
+  }
+
+  synchronized void settle() throws IOException {
+    Note note = note();
+    if (note.settings() instanceof Settings before && isOfAnAttempt() && RunState.isSettled(qmp)) {
+      before.restore(qmp);
+    }
+    keep(note.in(Phase.SETTLED));
+  }
+}

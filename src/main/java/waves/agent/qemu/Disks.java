@@ -1,0 +1,100 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.ResumeRefusedException;
+
+/**
+ * Guards the disks of a guest that QEMU has yet to take over, or back. To do that it opens each
+ * qcow2 image again. If the storage fails just then, it drops that disk for good, refuses the
+ * {@code cont}, and obeys the next one.
+ */
+public final class Disks {
+  private static final String PROBE = "waves-probe";
+
+  private Disks() {}
+
+  /** Refuses if a {@code cont} would cost the guest a disk, or run it without one. */
+  public static void requireUsable(QemuCommands qmp) throws IOException {
+    JsonNode nodes;
+    try {
+      nodes = nodes(qmp);
+    } catch (QemuCommands.Refusal dropped) {
+      throw new ResumeRefusedException(
+          "QEMU has dropped a disk that it could not open again (%s); mend the storage, end that"
+                  .formatted(dropped.reason())
+              + " QEMU and boot the guest, or give `cont` yourself to run it without the disk",
+          dropped);
+    }
+    for (JsonNode node : nodes) {
+      String name = node.path("node-name").asText();
+      if (!isActive(node) && node.path("drv").asText().equals("qcow2") && !name.equals(PROBE)) {
+        probe(qmp, fileOf(qmp, name), node.path("file").asText());
+      }
+    }
+  }
+
+  /** Whether QEMU has taken over a disk, as it does to run a guest that it has received. */
+  static boolean anyIsTaken(QemuCommands qmp) throws IOException {
+    return nodes(qmp)
+        .valueStream()
+        .anyMatch(node -> isActive(node) && !node.path("ro").asBoolean());
+  }
+
+  /** QEMU refuses this while it has a disk without a driver. */
+  private static JsonNode nodes(QemuCommands qmp) throws IOException {
+    return qmp.call("query-named-block-nodes", Map.of("flat", true));
+  }
+
+  private static boolean isActive(JsonNode node) {
+    return node.path("active").asBoolean(true);
+  }
+
+  /** Opens the image a second time, read-only, which reads the same tables and risks nothing. */
+  private static void probe(QemuCommands qmp, String file, String image) throws IOException {
+    Map<String, @Nullable Object> options = new HashMap<>();
+    options.putAll(Map.of("driver", "qcow2", "node-name", PROBE, "file", file));
+    options.putAll(Map.of("read-only", true, "active", false));
+    options.put("backing", null);
+    dropProbe(qmp);
+    try {
+      qmp.call("blockdev-add", options);
+      dropProbe(qmp);
+    } catch (QemuCommands.Refusal refusal) {
+      // An image's key, or its data file, is asked for only after its tables have been read.
+      if (!refusal.reason().contains("is required")) {
+        throw new ResumeRefusedException(
+            "its disk %s cannot be opened (%s); it resumes once the storage is back"
+                .formatted(image, refusal.reason()),
+            refusal);
+      }
+    }
+  }
+
+  private static void dropProbe(QemuCommands qmp) throws IOException {
+    try {
+      qmp.call("blockdev-del", Map.of("node-name", PROBE));
+    } catch (QemuCommands.Refusal absent) {
+      // Only an agent that died in mid-probe leaves one.
+    }
+  }
+
+  /** The node that holds an image's bytes. */
+  private static String fileOf(QemuCommands qmp, String image) throws IOException {
+    JsonNode graph = qmp.call("x-debug-query-block-graph");
+    Map<Long, String> names = new HashMap<>();
+    for (JsonNode node : graph.path("nodes")) {
+      names.put(node.path("id").asLong(), node.path("name").asText());
+    }
+    for (JsonNode edge : graph.path("edges")) {
+      if (edge.path("name").asText().equals("file")
+          && image.equals(names.get(edge.path("parent").asLong()))) {
+        return names.getOrDefault(edge.path("child").asLong(), "");
+      }
+    }
+    throw new IOException("%s shows no file under the image %s".formatted(qmp, image));
+  }
+}

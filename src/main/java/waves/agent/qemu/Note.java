@@ -1,0 +1,127 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import waves.site.Json;
+
+/**
+ * What the latest attempt has done to a QEMU. It is kept in an object inside that process, so it
+ * outlives every agent, and no other process of the same name or id can have it.
+ *
+ * @param sent tells the attempt's finished migration from any later one, once it has been seen
+ * @param settings the migration settings to put back after a sending
+ */
+record Note(long attempt, Phase phase, String sent, @Nullable Settings settings) {
+  private static final String ID = "waves-attempt";
+  private static final String PATH = "/objects/" + ID;
+
+  /** An {@code authz-simple} object does nothing unless it is used, and holds any text. */
+  private static final String PROPERTY = "identity";
+
+  /** Stands for whichever attempt an agent that kept no notes was serving. */
+  private static final long ANY = -1;
+
+  enum Phase {
+    SENDING,
+    /** Noted just before the stop. */
+    STOPPED,
+    /** Paused in or after a sending by an agent that kept no notes, so perhaps by another. */
+    PAUSED_BY_SOMEONE,
+    /** It has run at its source since the stop. */
+    KEPT,
+    /** It has never been told to run. */
+    RECEIVING,
+    /** It has been told to run, or is about to be, and should be if it is paused. */
+    RESUMING,
+    /** It has run at its destination. */
+    ARRIVED,
+    SETTLED;
+
+    boolean isAtSource() {
+      return compareTo(KEPT) <= 0;
+    }
+  }
+
+  static Note of(long attempt, Phase phase) {
+    return new Note(attempt, phase, "", null);
+  }
+
+  Note in(Phase next) {
+    return new Note(attempt, next, sent, next == Phase.SETTLED ? null : settings);
+  }
+
+  boolean isOf(long other) {
+    return phase != Phase.SETTLED && (attempt == other || attempt == ANY);
+  }
+
+  /** A QEMU that no attempt has touched gets a settled one. */
+  static Note read(QemuCommands qmp) throws IOException {
+    String text;
+    try {
+      text = qmp.call("qom-get", Map.of("path", PATH, "property", PROPERTY)).asText();
+    } catch (QemuCommands.Refusal none) {
+      return of(ANY, phaseWithoutNote(qmp));
+    }
+    return Json.MAPPER.readValue(text, Note.class);
+  }
+
+  /** Earlier releases left only their capabilities, which a guest that was booted since lacks. */
+  private static Phase phaseWithoutNote(QemuCommands qmp) throws IOException {
+    List<String> capabilities = Capabilities.on(qmp);
+    String runState = RunState.of(qmp);
+    if (capabilities.contains(Outgoing.SWITCHOVER_ACK)) {
+      return switch (runState) {
+        case "postmigrate", "finish-migrate" -> Phase.STOPPED;
+        case "paused" -> Phase.PAUSED_BY_SOMEONE;
+        default -> Phase.SENDING;
+      };
+    } else if (!capabilities.equals(Incoming.CAPABILITIES)) {
+      return Phase.SETTLED;
+    } else if (runState.equals("inmigrate")) {
+      return Phase.RECEIVING;
+    } else if (runState.equals("paused")) {
+      return Disks.anyIsTaken(qmp) ? Phase.SETTLED : Phase.RESUMING;
+    }
+    return Phase.ARRIVED;
+  }
+
+  void write(QemuCommands qmp) throws IOException {
+    String text = Json.MAPPER.writeValueAsString(this);
+    try {
+      qmp.call("qom-set", Map.of("path", PATH, "property", PROPERTY, "value", text));
+    } catch (QemuCommands.Refusal none) {
+      qmp.call("object-add", Map.of("qom-type", "authz-simple", "id", ID, PROPERTY, text));
+    }
+  }
+
+  /** Whether anything but the attempt has migrated the guest away since, or is doing so. */
+  boolean isOvertaken(QemuCommands qmp, JsonNode migration) throws IOException {
+    boolean leaving = !RunState.isOver(migration) && !RunState.of(qmp).equals("inmigrate");
+    if (!leaving && figures(migration).isEmpty()) {
+      return false;
+    } else if (!phase.isAtSource() || !Capabilities.isOn(qmp, Outgoing.SWITCHOVER_ACK)) {
+      return true;
+    } else if (leaving) {
+      return phase == Phase.KEPT || !sent.isEmpty();
+    }
+    return phase == Phase.SENDING || !(sent.isEmpty() || sent.equals(figures(migration)));
+  }
+
+  /** With the figures of the attempt's migration, if that has just been seen finished. */
+  Note after(JsonNode migration) {
+    return phase == Phase.STOPPED && sent.isEmpty()
+        ? new Note(attempt, phase, figures(migration), settings)
+        : this;
+  }
+
+  /** Only a source reports on the memory that it sent. */
+  private static String figures(JsonNode migration) {
+    return migration.path("status").asText().equals("completed") && migration.has("ram")
+        ? "%s bytes in %s ms"
+            .formatted(migration.at("/ram/transferred"), migration.path("total-time"))
+        : "";
+  }
+}

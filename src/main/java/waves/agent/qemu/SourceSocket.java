@@ -1,0 +1,174 @@
+package waves.agent.qemu;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import waves.net.SecureSocket;
+
+/**
+ * The agent's end of the socket that a QEMU sends on. Until it is {@linkplain #release released},
+ * neither end can finish the migration: QEMU waits for the end of its return path, and the reader
+ * is always one byte short.
+ */
+final class SourceSocket {
+  /** The return path's last message: type SHUT, four bytes long, no error. */
+  private static final byte[] END_OF_RETURN_PATH = {0, 1, 0, 4, 0, 0, 0, 0};
+
+  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
+  private static final Duration DRAIN_SLICE = Duration.ofMillis(50);
+  private static final int DRAIN_SLICES = 20;
+  private static final int SCRATCH_BYTES = 256 << 10;
+
+  private final SocketChannel socket;
+  private final Selector selector;
+  private final ByteBuffer held = ByteBuffer.allocate(1);
+  private volatile boolean released;
+  private volatile boolean shut;
+
+  private SourceSocket(SocketChannel socket) throws IOException {
+    this.socket = socket;
+    selector = Selector.open();
+    socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+  }
+
+  /** Listens at a path until the migration that is launched has connected to it. */
+  static SourceSocket accept(Object qemu, Path path, Outgoing.Launch launch, boolean mayThrottle)
+      throws IOException {
+    Files.deleteIfExists(path);
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
+      // QEMU may run as another user of the folder's group.
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
+      launch.begin(mayThrottle);
+      var accepted = new AtomicReference<SocketChannel>();
+      Polling.await(
+          CONNECT_LIMIT,
+          qemu,
+          "connect to " + path,
+          () -> {
+            launch.check();
+            accepted.set(server.accept());
+            return accepted.get() != null;
+          });
+      return new SourceSocket(Objects.requireNonNull(accepted.get()));
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Lets the migration finish. */
+  void release() throws IOException {
+    socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
+    released = true;
+    selector.wakeup();
+  }
+
+  boolean isReleased() {
+    return released;
+  }
+
+  /** Blocks like a channel's read. */
+  synchronized int read(ByteBuffer into) throws IOException {
+    int from = into.position();
+    while (into.hasRemaining() && into.position() == from) {
+      if (shut) {
+        throw new ClosedChannelException();
+      } else if (released && held.position() > 0) {
+        into.put(held.clear().get(0));
+      } else {
+        long read = released ? socket.read(into) : readAllButOne(into);
+        if (read < 0) {
+          return -1;
+        } else if (read == 0) {
+          awaitBytes(0);
+        }
+      }
+    }
+    return into.position() - from;
+  }
+
+  private long readAllButOne(ByteBuffer into) throws IOException {
+    if (held.hasRemaining()) {
+      return socket.read(held);
+    }
+    int from = into.position();
+    int read = socket.read(into.slice(from + 1, into.remaining() - 1));
+    if (into.remaining() == 1) {
+      byte earlier = held.get(0);
+      read = socket.read(held.duplicate().clear());
+      if (read > 0) {
+        into.put(earlier);
+      }
+    } else if (read > 0) {
+      into.put(from, held.get(0)).position(from + read);
+      held.put(0, into.get(from + read));
+    }
+    return read;
+  }
+
+  /**
+   * Discards what QEMU sends until it hangs up, or has been sending for a second, and then closes.
+   * A QEMU that is frozen is waited for. It follows {@link #shut}.
+   */
+  void drain() {
+    ByteBuffer scratch = afterLastRead();
+    try {
+      for (int slices = 0; slices < DRAIN_SLICES; slices++) {
+        awaitBytes(0);
+        long endNanos = System.nanoTime() + DRAIN_SLICE.toNanos();
+        while (System.nanoTime() - endNanos < 0) {
+          if (socket.read(scratch.clear()) < 0) {
+            return;
+          }
+          awaitBytes(DRAIN_SLICE.toMillis());
+        }
+      }
+    } catch (IOException hungUp) {
+      // That is what was waited for.
+    } finally {
+      close();
+    }
+  }
+
+  /** Fails every read from now on. QEMU notices nothing. */
+  void shut() {
+    shut = true;
+    selector.wakeup();
+  }
+
+  private synchronized ByteBuffer afterLastRead() {
+    return ByteBuffer.allocate(SCRATCH_BYTES);
+  }
+
+  /** Breaks the migration, unless it is over. */
+  void close() {
+    shut = true;
+    SecureSocket.closeQuietly(selector);
+    SecureSocket.closeQuietly(socket);
+  }
+
+  private void awaitBytes(long mostMs) throws IOException {
+    try {
+      selector.select(_ -> {}, mostMs);
+    } catch (ClosedSelectorException closed) {
+      throw new ClosedChannelException();
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("interrupted while waiting for QEMU's stream");
+    }
+  }
+}

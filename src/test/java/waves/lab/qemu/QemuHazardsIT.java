@@ -1,0 +1,203 @@
+package waves.lab.qemu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.ResumeRefusedException;
+
+/** The ways in which a migration could cost a guest its disk, or its QEMU. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+final class QemuHazardsIT extends OrdinaryQemus {
+  private static final String PC = "[machine]\ntype = \"pc\"\n";
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  @Test
+  void aDestinationThatHasDroppedADiskNeverRunsTheGuest() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    copy(64 * MIB);
+    flipDisk();
+    assertRefusesToResume(destination, "Could not reopen qcow2");
+    flipDisk();
+    assertRefusesToResume(destination, "dropped a disk");
+    destination = reattach("b");
+    assertRefusesToResume(destination, "dropped a disk");
+    assertThat(destination.neverResumed(VM, 1)).isTrue();
+    assertThat(runState("b")).isEqualTo("paused");
+
+    destination.destroy(VM, 1);
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  @Test
+  void aSourceWaitsForItsStorageBeforeItTakesItsDiskBack() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    copy(64 * MIB);
+    flipDisk();
+    assertRefusesToResume(source, "once the storage is back");
+    assertRefusesToResume(source, "once the storage is back");
+    flipDisk();
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  @Test
+  void anEncryptedDiskIsTakenBack() throws IOException {
+    Path image = root.resolve("disk");
+    String key = "encrypt.format=luks,encrypt.key-secret=k,encrypt.iter-time=1";
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() ->
+            run(
+                "qemu-img",
+                "create",
+                "-fqcow2",
+                "--object=secret,id=k,data=x",
+                "-o" + key,
+                "" + image,
+                "1M"));
+    String options = "-object secret,id=k,data=x -drive if=none,encrypt.key-secret=k,file=" + image;
+    Files.writeString(root.resolve("a.late"), options);
+    boot(PLAIN, 64 * MIB);
+    copy(64 * MIB);
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatSuspendsItselfInItsCopyCanBeWoken(boolean throttled) throws IOException {
+    boot(PC, 64 * MIB);
+    if (throttled) {
+      source.expectThrottle(VM);
+    }
+    CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
+    // The chipset's sleep register, which is there once the firmware has run.
+    await()
+        .atMost(LIMIT)
+        .until(() -> {
+          monitor("human-monitor-command", Map.of("command-line", "o /h 0x604 0x2400"));
+          return !runState("a").equals("running");
+        });
+    assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
+    assertThatIOException().isThrownBy(() -> source.stopAndFinish(VM));
+    source.cancel(VM);
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("suspended");
+    monitor("system_wakeup", Map.of());
+    assertThat(runState("a")).isEqualTo("running");
+  }
+
+  @Test
+  void aGuestThatItsOwnerPausesInItsCopyIsLeftPaused() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
+    monitor("stop", Map.of());
+    assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
+    source.cancel(VM);
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("paused");
+  }
+
+  /** QEMU can abort if its stream has broken when it wakes. */
+  @Test
+  void theThrottledStreamOfAFrozenQemuIsNotBroken() throws IOException {
+    Process qemu = boot(PLAIN, 64 * MIB);
+    source.expectThrottle(VM);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    CompletableFuture<Boolean> finished = discard(out);
+    run("kill", "-STOP", "" + qemu.pid());
+    out.close();
+    assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
+    run("kill", "-CONT", "" + qemu.pid());
+    await().until(() -> !migration().path("status").asText().matches("setup|active|cancelling"));
+    assertThat(migration().path("status").asText()).isEqualTo("cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aThrottledCopyIsFollowedByOneThatDeletesItsTimer(boolean newAgent) throws IOException {
+    Path trace = root.resolve("a.log");
+    Files.writeString(root.resolve("a.late"), "-trace savevm_state_setup");
+    boot(PLAIN, 64 * MIB);
+    source.expectThrottle(VM);
+    var _ = discard(source.startSending(VM, 1));
+    if (newAgent) {
+      source = reattach("a");
+    }
+    source.cancel(VM);
+    assertThat(Files.readAllLines(trace))
+        .filteredOn(line -> line.contains("savevm_state_setup"))
+        .hasSize(2);
+    assertThat(monitor("query-migrate-capabilities", Map.of()))
+        .noneMatch(
+            each -> each.path("state").asBoolean() && each.toString().contains("auto-converge"));
+    assertThat(runState("a")).isEqualTo("running");
+  }
+
+  @Test
+  void aStalledThrottledCopyEndsThoughItsWatchdogIsFrozen() throws IOException {
+    boot(PLAIN, 1024 * MIB);
+    source.expectThrottle(VM);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    await().until(() -> watchdog().isPresent());
+    ProcessHandle watchdog = watchdog().orElseThrow();
+    run("kill", "-STOP", "" + watchdog.pid());
+    try {
+      await().atMost(LIMIT).until(() -> !out.isOpen());
+      source.cancel(VM);
+      assertThat(runState("a")).isEqualTo("running");
+      assertThat(watchdog.isAlive()).isFalse();
+    } finally {
+      watchdog.destroyForcibly();
+    }
+  }
+
+  private Optional<ProcessHandle> watchdog() {
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains(root + "/a/web.stream"))
+        .findAny();
+  }
+
+  private String withDisk() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    return PLAIN
+        + "[drive \"d\"]\nif = \"none\"\nformat = \"qcow2\"\nfile = \"%s/disk\"\n".formatted(root);
+  }
+
+  /** Makes the image unreadable, or readable again. */
+  private void flipDisk() throws IOException {
+    byte[] image = Files.readAllBytes(root.resolve("disk"));
+    image[0] ^= 1;
+    Files.write(root.resolve("disk"), image);
+  }
+
+  private static void assertRefusesToResume(Hypervisor host, String why) {
+    assertThatThrownBy(() -> host.resume(VM, 1))
+        .isInstanceOf(ResumeRefusedException.class)
+        .hasMessageContaining(why);
+  }
+
+  private void assertRunsWithItsDisk() throws IOException {
+    assertThat(runState("a")).isEqualTo("running");
+    assertThat(monitor("query-named-block-nodes", Map.of()))
+        .hasSize(2)
+        .allMatch(node -> node.path("active").asBoolean());
+  }
+}
