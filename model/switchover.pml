@@ -12,8 +12,13 @@
  * resume the source by itself. A mark on the destination proves that a copy never ran. No guest may
  * then be in doubt unless its QEMU died.
  *
- * Checked: two copies never run; a copy runs only from the latest state; no agent destroys the only
- * copy of that state; and when all is quiet the guest runs on the host that the log names.
+ * With UPSETS, a hypervisor may refuse a resume, and a destination may lose power and be declared off.
+ * At any step the guest may be paused by its owner, or end and be booted on either host as a namesake.
+ * The operator resolves a doubt only if the source's copy is still the latest, and else ends that copy.
+ *
+ * Checked: two copies never run; a copy runs only from the latest state, and never against its owner's
+ * pause; no agent destroys the only copy of that state; and when all is quiet the guest runs on the
+ * host that the log names.
  */
 #define SOURCE 0
 #define DESTINATION 1
@@ -23,7 +28,7 @@ mtype = { UNDECIDED, ABORTED, COMMITTED, LANDED, REVERTED };
 mtype = { UNKNOWN, COPYING, STOPPED, READY, FAILED, RECEIVING, LOST, IN_DOUBT, DONE };
 
 /* What an agent remembers of its part in an attempt. */
-typedef Side { mtype step = UNKNOWN; mtype outcome = UNDECIDED; bit mayHaveRun }
+typedef Side { mtype step = UNKNOWN; mtype outcome = UNDECIDED; bit mayHaveRun; bit mayHaveRunBefore; bit refused }
 typedef Attempt {
   bit from;
   mtype first = UNDECIDED; mtype outcome = UNDECIDED;
@@ -33,7 +38,8 @@ typedef Attempt {
 #ifdef LIBVIRT
   bit performing;                                 /* Perform has yet to return */
 #endif
-  bit saidReady; byte saidLost; byte saidDone[2]  /* the last two name the incarnation that spoke */
+  bit saidReady;
+  byte saidLost; byte saidDoubt; byte saidDone[2]  /* these name the incarnation that spoke */
 }
 
 Attempt attempt[ATTEMPTS];
@@ -41,8 +47,12 @@ byte admitted, owner, faults;
 byte logged[2] = 1, agent[2] = 1;  /* incarnations; an agent that has not joined is 0 */
 mtype copy[2] = ABSENT;
 bit latest[2];
-bit resuming[2];                   /* a resume is on its way to the hypervisor */
-bit orphaned[2];                   /* the same, from an agent that has since died */
+byte belongs[2];                   /* 1 + the attempt that last sent or received this copy */
+bit ownersPause[2];
+bit off[2];                        /* 1 from a loss of power until the next agent joins */
+bit declaredOff[2];
+byte resuming[2];                  /* 1 + the attempt whose resume is on its way to the hypervisor */
+byte orphaned[2];                  /* the same, from an agent that has since died */
 bit died;                          /* the guest was lost after it had run, through nobody's fault */
 hidden byte i;
 
@@ -72,6 +82,19 @@ bit qemuDied;
 #define S attempt[a].side[s]
 #define host(a, s) (attempt[a].from ^ (s))
 #define here host(a, s)
+#define own (belongs[here] == a + 1)
+#ifdef DESTROY_BY_NAME
+#define mayDestroy 1
+#else
+#define mayDestroy (own && copy[here] != RUNNING)
+#endif
+#ifdef RESUME_BY_NAME
+#define held(h, by) (copy[h] == PAUSED)
+#else
+#define held(h, by) (copy[h] == PAUSED && belongs[h] == by && !ownersPause[h])
+#endif
+#define doubted (A.outcome == COMMITTED && \
+  (A.saidDoubt == logged[host(a, DESTINATION)] || declaredOff[host(a, DESTINATION)]))
 #define rank(o) ((o) == UNDECIDED -> 0 : ((o) == ABORTED || (o) == COMMITTED -> 1 : 2))
 #define atRest (admitted == 0 || (attempt[admitted - 1].settled[0] && attempt[admitted - 1].settled[1]))
 #define free (S.step != UNKNOWN && S.step != DONE && !resuming[here])
@@ -80,20 +103,28 @@ inline decide(which, how) { attempt[which].first = how; attempt[which].outcome =
 
 inline finish() { S.step = DONE; A.saidDone[s] = agent[here] }
 
-inline destroy(h) {
-  assert(!latest[h] || latest[1 - h] || died);
+inline doubt() { S.step = IN_DOUBT; A.saidDoubt = agent[here] }
+
+inline vanish(h) {
 #ifdef LIBVIRT
   unfinished[h] = 0;
 #endif
-  copy[h] = ABSENT; latest[h] = 0
+  copy[h] = ABSENT; latest[h] = 0; belongs[h] = 0; ownersPause[h] = 0
 }
 
-inline resume(h) { resuming[h] = 1 }
-
-inline runGuest(h) {
+inline destroy(h) {
   if
-  :: copy[h] == PAUSED ->
-     assert(copy[1 - h] != RUNNING && latest[h]);
+  :: mayDestroy -> assert(!latest[h] || latest[1 - h] || died); vanish(h)
+  :: else
+  fi
+}
+
+inline resume(h) { resuming[h] = a + 1 }
+
+inline runGuest(h, by) {
+  if
+  :: held(h, by) ->
+     assert(copy[1 - h] != RUNNING && latest[h] && !ownersPause[h]);
      copy[h] = RUNNING; latest[1 - h] = 0;
 #ifdef LIBVIRT
      unfinished[h] = 0
@@ -106,12 +137,12 @@ proctype source(byte a) {
   bit s = SOURCE;
 end:
   do
-  :: d_step { a < admitted && S.step == UNKNOWN && agent[here] == A.incarnation[s] -> S.step = COPYING }
+  :: d_step { a < admitted && S.step == UNKNOWN && agent[here] == A.incarnation[s] ->
+       if :: copy[here] == RUNNING -> S.step = COPYING; belongs[here] = a + 1 :: else -> S.step = FAILED fi }
   :: d_step { free && rank(A.first) > rank(S.outcome) -> S.outcome = A.first }
   :: d_step { free && rank(A.outcome) > rank(S.outcome) -> S.outcome = A.outcome }
-  :: d_step { free && S.step == COPYING && S.outcome == UNDECIDED ->
-       S.step = STOPPED; A.streaming = 1;
-       if :: copy[here] == RUNNING -> copy[here] = PAUSED :: else fi;
+  :: d_step { free && S.step == COPYING && S.outcome == UNDECIDED && own && copy[here] == RUNNING ->
+       S.step = STOPPED; A.streaming = 1; copy[here] = PAUSED;
 #ifdef LIBVIRT
        A.performing = 1;
 #endif
@@ -127,8 +158,8 @@ end:
 #endif
        ) -> S.step = FAILED }
   :: d_step { free && (S.step == FAILED || S.outcome == ABORTED || S.outcome == REVERTED) && !inPerform &&
-       copy[here] == PAUSED -> resume(here) }
-  :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) && copy[here] != PAUSED -> finish() }
+       held(here, a + 1) -> resume(here) }
+  :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) && !held(here, a + 1) -> finish() }
   :: d_step { free && (S.outcome == LANDED
 #ifdef DROP_COPY_AT_COMMIT
        || S.outcome == COMMITTED
@@ -136,10 +167,10 @@ end:
        ) -> destroy(here); finish() }
 #ifdef LIBVIRT
   :: d_step { A.performing -> A.performing = 0; A.streaming = 2 }
-  :: d_step { A.performing -> A.performing = 0; runGuest(here) }
+  :: d_step { A.performing -> A.performing = 0; runGuest(here, a + 1) }
 #endif
 #ifdef OBEY_A_FORGOTTEN_ABORT
-  :: d_step { S.step == UNKNOWN && A.outcome == ABORTED && copy[here] == PAUSED -> resume(here) }
+  :: d_step { S.step == UNKNOWN && A.outcome == ABORTED && copy[here] == PAUSED -> resuming[here] = belongs[here] }
 #endif
   od
 }
@@ -151,7 +182,7 @@ end:
   :: d_step { a < admitted && S.step == UNKNOWN && agent[here] == A.incarnation[s] ->
        S.step = RECEIVING;
        if
-       :: copy[here] == ABSENT -> copy[here] = INCOMING;
+       :: copy[here] == ABSENT -> copy[here] = INCOMING; belongs[here] = a + 1;
 #ifdef LIBVIRT
           unfinished[here] = 1; mark[here] = a + 1
 #endif
@@ -160,29 +191,35 @@ end:
   :: d_step { free && rank(A.first) > rank(S.outcome) -> S.outcome = A.first }
   :: d_step { free && rank(A.outcome) > rank(S.outcome) -> S.outcome = A.outcome }
   /* The final copy may land late, after the source has given up and run on. */
-  :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE && copy[here] == INCOMING ->
+  :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE &&
+       own && copy[here] == INCOMING ->
        copy[here] = PAUSED; A.confirmed = 1; latest[here] = (copy[1 - here] == PAUSED) }
   :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED ->
        if
-       :: copy[here] == RUNNING -> finish()
+       :: copy[here] == RUNNING || (own && ownersPause[here]) -> finish()
+       :: !own && copy[here] == PAUSED -> doubt()
 #ifdef LIBVIRT
-       :: copy[here] == PAUSED && unfinished[here] -> S.mayHaveRun = 1;
+       :: own && copy[here] == PAUSED && unfinished[here] -> S.mayHaveRun = 1;
 #ifdef LET_FINISH_RESUME
           mark[here] = 0; resume(here)
 #else
           unfinished[here] = 0
 #endif
-       :: copy[here] == PAUSED && !unfinished[here] -> S.mayHaveRun = 1;
+       :: own && copy[here] == PAUSED && !unfinished[here] -> S.mayHaveRun = 1;
 #ifndef KEEP_MARK_PAST_RESUME
           mark[here] = 0;
 #endif
           resume(here)
 #else
-       :: copy[here] == PAUSED -> S.mayHaveRun = 1; resume(here)
+       :: held(here, a + 1) && !S.refused -> S.mayHaveRunBefore = S.mayHaveRun; S.mayHaveRun = 1; resume(here)
+       :: held(here, a + 1) && S.refused && S.mayHaveRunBefore -> doubt()
+       :: held(here, a + 1) && S.refused && !S.mayHaveRunBefore ->
+          destroy(here); S.step = LOST; A.saidLost = agent[here]
 #endif
-       :: copy[here] != RUNNING && copy[here] != PAUSED && S.mayHaveRun && !provedUnrun -> S.step = IN_DOUBT
+       :: copy[here] != RUNNING && copy[here] != PAUSED && S.mayHaveRun && !provedUnrun -> doubt()
        :: else -> S.step = LOST; A.saidLost = agent[here]
        fi }
+  :: d_step { free && S.step == IN_DOUBT && S.outcome == COMMITTED && copy[here] == RUNNING -> finish() }
   :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) -> destroy(here); finish() }
   od
 }
@@ -190,7 +227,7 @@ end:
 proctype ledger(byte a) {
 end:
   do
-  :: d_step { a == admitted && atRest && agent[0] && agent[1] && !died ->
+  :: d_step { a == admitted && atRest && agent[0] && agent[1] && !died && copy[owner] == RUNNING ->
        A.from = owner; A.incarnation[SOURCE] = logged[owner];
        A.incarnation[DESTINATION] = logged[1 - owner]; admitted++ }
   :: d_step { a < admitted && A.outcome == UNDECIDED -> decide(a, ABORTED) }
@@ -200,6 +237,15 @@ end:
        && A.saidLost == logged[host(a, DESTINATION)]
 #endif
        ) -> A.outcome = REVERTED; owner = A.from }
+#ifdef UPSETS
+#ifdef REVERT_WHEN_OFF
+  :: d_step { A.outcome == COMMITTED && declaredOff[host(a, DESTINATION)] -> A.outcome = REVERTED; owner = A.from }
+#endif
+  :: d_step { doubted && belongs[A.from] == a + 1 && latest[A.from] -> A.outcome = REVERTED; owner = A.from }
+  :: d_step { doubted && belongs[A.from] == a + 1 && !latest[A.from] -> vanish(A.from) }
+  /* Neither host has a copy of the attempt's any more. */
+  :: d_step { doubted && belongs[0] != a + 1 && belongs[1] != a + 1 -> A.outcome = REVERTED }
+#endif
   :: d_step { !A.settled[SOURCE] && A.saidDone[SOURCE] == logged[host(a, SOURCE)] -> A.settled[SOURCE] = 1 }
   :: d_step { !A.settled[DESTINATION] && A.saidDone[DESTINATION] == logged[host(a, DESTINATION)] ->
        A.settled[DESTINATION] = 1;
@@ -212,7 +258,7 @@ inline join(h) {
 #ifndef NO_CUT_OFF
   orphaned[h] = 0;
 #endif
-  logged[h]++; agent[h] = logged[h];
+  logged[h]++; agent[h] = logged[h]; off[h] = 0; declaredOff[h] = 0;
   for (i : 0 .. admitted - 1) {
     if
     :: !attempt[i].settled[attempt[i].from ^ h] ->
@@ -228,30 +274,49 @@ inline join(h) {
   skip
 }
 
+#define target (1 - attempt[admitted - 1].from)
+#define inDoubt (admitted > 0 && attempt[admitted - 1].side[DESTINATION].step == IN_DOUBT)
+
+inline boot(h) { copy[h] = RUNNING; latest[h] = 1; died = 0 }
+
 proctype machine(bit h) {
 end:
   do
-  :: d_step { resuming[h] -> resuming[h] = 0; runGuest(h) }
-  :: d_step { orphaned[h] -> orphaned[h] = 0; runGuest(h) }
+  :: d_step { resuming[h] -> runGuest(h, resuming[h]); resuming[h] = 0 }
+  :: d_step { orphaned[h] -> runGuest(h, orphaned[h]); orphaned[h] = 0 }
+#ifdef UPSETS
+  :: d_step { faults < FAULTS && resuming[h] ->
+       faults++; attempt[resuming[h] - 1].side[attempt[resuming[h] - 1].from ^ h].refused = 1; resuming[h] = 0 }
+  :: d_step { faults < FAULTS && copy[h] == RUNNING -> faults++; copy[h] = PAUSED; ownersPause[h] = 1 }
+  :: d_step { faults < FAULTS && !off[h] && !atRest ->
+       faults++; vanish(0); vanish(1); attempt[admitted - 1].streaming = 0; boot(h) }
+  /* The source's copy is still there, and no longer fits the disks. */
+  :: d_step { faults < FAULTS && died && inDoubt && h == owner && copy[h] == ABSENT &&
+       attempt[admitted - 1].outcome == COMMITTED -> faults++; latest[1 - h] = 0; boot(h) }
+  :: d_step { off[h] && !declaredOff[h] -> declaredOff[h] = 1; logged[h]++ }
+  /* The listings find a guest that the log has elsewhere. */
+  :: d_step { atRest && copy[h] != ABSENT && copy[1 - h] == ABSENT && owner != h -> owner = h }
+#endif
   :: d_step { agent[h] == 0 -> join(h) }
   od
 }
 
 inline crash(h) {
-  faults++; agent[h] = 0; orphaned[h] = orphaned[h] || resuming[h]; resuming[h] = 0;
+  faults++; agent[h] = 0; orphaned[h] = (resuming[h] -> resuming[h] : orphaned[h]); resuming[h] = 0;
 #ifdef LIBVIRT
-  if :: unfinished[h] -> unfinished[h] = 0; copy[h] = ABSENT; latest[h] = 0 :: else fi;
+  if :: unfinished[h] -> vanish(h) :: else fi;
 #endif
   for (i : 0 .. admitted - 1) {
     attempt[i].side[attempt[i].from ^ h].step = UNKNOWN;
     attempt[i].side[attempt[i].from ^ h].outcome = UNDECIDED;
-    attempt[i].side[attempt[i].from ^ h].mayHaveRun = 0
+    attempt[i].side[attempt[i].from ^ h].mayHaveRun = 0;
+    attempt[i].side[attempt[i].from ^ h].mayHaveRunBefore = 0;
+    attempt[i].side[attempt[i].from ^ h].refused = 0
   };
   skip
 }
 
-#define target (1 - attempt[admitted - 1].from)
-#define inDoubt (admitted > 0 && attempt[admitted - 1].side[DESTINATION].step == IN_DOUBT)
+inline lose(h) { died = died || (latest[h] && !latest[1 - h]); vanish(h) }
 
 init {
   atomic {
@@ -265,13 +330,16 @@ init {
   :: d_step { faults < FAULTS -> crash(1) }
   :: d_step { faults < FAULTS && !atRest && copy[target] != ABSENT ->
 #ifdef LIBVIRT
-       qemuDied = 1; unfinished[target] = 0;
+       qemuDied = 1;
 #endif
-       faults++; died = died || copy[target] == RUNNING; latest[target] = 0; copy[target] = ABSENT }
+       faults++; lose(target) }
+#ifdef UPSETS
+  :: d_step { faults < FAULTS && !atRest -> crash(target); lose(target); off[target] = 1 }
+#endif
   :: break
   od;
   timeout;
   /* In doubt, only the operator can say whether the guest ran. The source's copy waits for that. */
   assert(died || (inDoubt && qemuDied && latest[1 - target]) ||
-         (atRest && copy[owner] == RUNNING && copy[1 - owner] == ABSENT))
+         (atRest && (copy[owner] == RUNNING || ownersPause[owner]) && copy[1 - owner] == ABSENT))
 }

@@ -104,8 +104,16 @@ class DoubtTest {
   void aGuestThatHasJustBeenBootedElsewhereIsNotResumedToo() {
     inDoubt();
     boot("a1");
-    assertThat(resolve().getMessage()).contains("vm0 runs on a1", "stopped copy on a0");
+    assertThat(resolve().getMessage()).contains("vm0 is on a1", "stopped copy on a0");
     assertThat(hypervisor("a0").condition(VM)).isEqualTo(GuestState.PAUSED);
+  }
+
+  @Test
+  void norIsOneThatWasBootedAtItsDestinationAndPaused() {
+    String destination = inDoubt();
+    boot(destination);
+    hypervisor(destination).stop(VM);
+    assertThat(resolve().getMessage()).contains("vm0 is on " + destination);
   }
 
   @Test

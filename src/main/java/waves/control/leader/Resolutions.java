@@ -115,18 +115,24 @@ final class Resolutions {
     // The source's own report says what it holds, and its listing may be from before the stop.
     return ledger.fleet().site().hosts().stream()
         .map(Host::name)
-        .filter(host -> !host.equals(source) && runs(vm, registry.currentListing(host)))
+        .filter(host -> !host.equals(source) && holdsAnother(host, flight))
         .findFirst()
         .map(host ->
-            "%s runs on %s, so it would run twice; end either that guest or the stopped copy on %s"
+            "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
                 .formatted(vm, host, source))
         .orElse(null);
   }
 
-  private static boolean runs(String vm, @Nullable Listing listing) {
+  /** A revert ends the destination's own stopped copy, and no other. */
+  private boolean holdsAnother(String host, Flight flight) {
+    Listing listing = registry.currentListing(host);
+    boolean ownStopped =
+        host.equals(flight.receiver.host)
+            && flight.reports.destination().getCopy() != GuestState.ABSENT;
     return listing != null
         && listing.getGuestsList().stream()
-            .anyMatch(guest -> guest.getVm().equals(vm) && guest.getState() == GuestState.RUNNING);
+            .filter(guest -> guest.getVm().equals(flight.vm.name()))
+            .anyMatch(guest -> !ownStopped || guest.getState() == GuestState.RUNNING);
   }
 
   private @Nullable String againstOff(String host, double nowS) {

@@ -294,10 +294,13 @@ record VmRows(
             : cause.isEmpty()
                 ? "%s lost it after the commit, and it may have run there.".formatted(host)
                 : "%s. It may have run there since the commit.".formatted(cause);
-    return new Reason(
-        "%s Its source keeps a stopped copy, which lacks whatever it did since. If its disks may have changed, end that copy and boot it instead."
-            .formatted(what),
-        Shell.command("waves resolve", vm.name()));
+    String source = flight.attempt().getSource();
+    String left =
+        controls.off().contains(source)
+            ? "Its source, %s, is off too, so no copy is left.".formatted(source)
+            : "Its source keeps a stopped copy, which lacks whatever it did since. If its disks may"
+                  + " have changed, end that copy and boot it instead.";
+    return new Reason(what + " " + left, Shell.command("waves resolve", vm.name()));
   }
 
   private Reason stopped(OpenAttempt flight) {
