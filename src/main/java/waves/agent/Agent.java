@@ -80,6 +80,7 @@ public final class Agent implements Closeable {
               schedulers,
               config.onResume())) {
         lost.thenRun(incarnation::hypervisorLost);
+        schedulers.anotherCluster().thenRun(incarnation::hypervisorLost);
         feedFlows(loop);
         end = incarnation.run();
       }

@@ -2,9 +2,14 @@ package waves.agent;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +23,7 @@ import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.Need;
 import waves.net.Redialer;
+import waves.net.Revocations;
 
 /** A connection to every scheduler, so that a new leader or a decision needs no dialling. */
 final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToScheduler> {
@@ -31,8 +37,15 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Credentials credentials;
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
+
+  /** By scheduler, and then by who said so. */
+  private final Table<String, String, Address> announced = TreeBasedTable.create();
+
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
   private Uplink.@Nullable Listener listener;
+  private final CompletableFuture<Boolean> anotherCluster = new CompletableFuture<>();
+  private List<Long> founders = List.of();
+  private Revocations revoked = Revocations.NONE;
   private Need need;
   private boolean closed;
 
@@ -80,7 +93,9 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   @Override
   public void received(Connection<ToScheduler> connection, ToAgent message) {
     if (message.hasMembers()) {
-      message.getMembers().getAddressesMap().forEach((id, at) -> dial(id, Address.parse(at)));
+      noteCluster(message.getMembers().getFoundersList());
+      noteRevoked(new Revocations(message.getMembers().getRevokedEpochMsMap()));
+      follow(connection.peer().name(), message.getMembers().getAddressesMap());
       return;
     }
     if (message.hasProbe()) {
@@ -121,6 +136,37 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   public synchronized void close() {
     closed = true;
     redialers.values().forEach(Redialer::close);
+  }
+
+  /** Completes if the schedulers have been made anew, and so know nothing of this incarnation. */
+  CompletableFuture<Boolean> anotherCluster() {
+    return anotherCluster;
+  }
+
+  private synchronized void noteRevoked(Revocations heard) {
+    revoked = revoked.and(heard);
+    credentials.setRevoked(revoked);
+  }
+
+  private synchronized void noteCluster(List<Long> heard) {
+    if (founders.isEmpty()) {
+      founders = heard;
+    } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
+      LOG.warn("the schedulers are a new cluster, so this agent starts over");
+      anotherCluster.complete(true);
+    }
+  }
+
+  /** Schedulers differ while their files are being corrected, so each one's word is tried. */
+  private synchronized void follow(String informant, Map<String, String> addresses) {
+    addresses.forEach((id, given) -> {
+      Address address = Address.parse(given);
+      dial(id, address);
+      if (redialers.get(id) instanceof Redialer redialer) {
+        announced.put(id, informant, address);
+        redialer.setAlternatives(announced.row(id).values());
+      }
+    });
   }
 
   /** One that seems to have been replaced is still dialled, since the news may be the older. */

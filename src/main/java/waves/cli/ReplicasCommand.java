@@ -1,15 +1,20 @@
 package waves.cli;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import waves.net.Address;
 import waves.net.ClusterFile.Scheduler;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Replica;
@@ -59,18 +64,21 @@ final class ReplicasCommand extends ClientCommand {
               out.println("Done: vouched for " + replica.id() + ". Watch it join: waves replicas"));
       return Exit.OK;
     }
-    List<CompletableFuture<Probe>> asked =
-        cluster.cluster().schedulers().stream()
-            .map(one ->
-                CompletableFuture.supplyAsync(
-                    () -> probe(client, one.id()), Thread::startVirtualThread))
-            .toList();
-    List<Probe> probes = asked.stream().map(CompletableFuture::join).toList();
+    Map<String, Address> listed = new LinkedHashMap<>();
+    cluster.cluster().schedulers().forEach(one -> listed.put(one.id(), one.api()));
+    Map<String, Probe> found = probeAll(client, listed);
+    probeAll(client, elsewhere(found, listed))
+        .forEach((id, probe) -> {
+          if (probe.replica() != null || !listed.containsKey(id)) {
+            found.put(id, probe);
+          }
+        });
+    List<Probe> probes = List.copyOf(found.values());
     print(
         probes,
         out -> {
           probes.forEach(probe -> describe(probe, out));
-          noteNewMembers(probes, out);
+          noteNewMembers(probes, listed.keySet(), out);
         });
     boolean led =
         probes.stream()
@@ -87,20 +95,49 @@ final class ReplicasCommand extends ClientCommand {
     }
   }
 
-  private static Probe probe(ApiClient client, String id) {
+  private static Map<String, Probe> probeAll(ApiClient client, Map<String, Address> addresses) {
+    Map<String, CompletableFuture<Probe>> asked = new LinkedHashMap<>();
+    addresses.forEach((id, api) ->
+        asked.put(
+            id,
+            CompletableFuture.supplyAsync(
+                () -> probe(client, id, api), Thread::startVirtualThread)));
+    return new LinkedHashMap<>(Maps.transformValues(asked, CompletableFuture::join));
+  }
+
+  /** Members that have not answered, and that another places elsewhere than the file does. */
+  private static Map<String, Address> elsewhere(
+      Map<String, Probe> probes, Map<String, Address> listed) {
+    Map<String, Address> others = new TreeMap<>();
+    for (Probe probe : probes.values()) {
+      if (probe.replica() != null && probe.replica().apis() != null) {
+        for (Replica.Api given : probe.replica().apis()) {
+          String id = given.id();
+          Address api = Address.parse(given.address());
+          Probe asked = probes.get(id);
+          if (asked == null || (asked.replica() == null && !api.equals(listed.get(id)))) {
+            others.put(id, api);
+          }
+        }
+      }
+    }
+    return others;
+  }
+
+  private static Probe probe(ApiClient client, String id, Address api) {
     try {
-      return new Probe(id, client.replica(id), null);
+      return new Probe(id, client.replica(id, api), null);
     } catch (IOException e) {
       return new Probe(id, null, e.getMessage());
     }
   }
 
-  private static void noteNewMembers(List<Probe> probes, PrintWriter out) {
+  private static void noteNewMembers(List<Probe> probes, Set<String> listed, PrintWriter out) {
     Set<String> unlisted = new TreeSet<>();
     for (Probe probe : probes) {
       unlisted.addAll(probe.replica() == null ? List.of() : probe.replica().members());
     }
-    probes.forEach(probe -> unlisted.remove(probe.id()));
+    unlisted.removeAll(listed);
     unlisted.forEach(id -> out.println(id + ": a member that this cluster file lacks"));
   }
 

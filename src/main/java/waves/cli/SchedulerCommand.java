@@ -18,6 +18,7 @@ import waves.net.Identity;
 import waves.net.ProcessClock;
 import waves.planner.dispatch.WaveDispatcher;
 import waves.scheduler.EventLog;
+import waves.scheduler.QueuedOutput;
 import waves.scheduler.Scheduler;
 import waves.scheduler.counters.CounterSource;
 import waves.scheduler.counters.Endpoint;
@@ -139,9 +140,16 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
   @Override
   public Integer call() throws IOException {
     Scheduler scheduler = new Scheduler(config());
-    Runtime.getRuntime().addShutdownHook(new Thread(scheduler::close));
+    QueuedOutput errors = QueuedOutput.ofStandardError();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              scheduler.close();
+              errors.drain();
+            }));
     try {
       EventLog.error("failed", scheduler.awaitFailure());
+      errors.drain();
     } finally {
       // Its state cannot be trusted, and closing the log could wait on a full disk for ever.
       Runtime.getRuntime().halt(Exit.FAILED);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -191,7 +190,7 @@ public final class CertificateAuthority {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
         NAME,
-        new BigInteger(127, RANDOM),
+        Revocations.serialNumber(now, RANDOM),
         Date.from(now.minus(Revocations.BACKDATED)),
         Date.from(now.plus(life)),
         subject,

@@ -25,6 +25,7 @@ public final class Credentials {
   private final Identity identity;
   private final KeyManager keys;
   private final X509TrustManager authority;
+  private volatile Revocations revoked = Revocations.NONE;
 
   private Credentials(Identity identity, KeyManager keys, X509TrustManager authority) {
     this.identity = identity;
@@ -82,6 +83,16 @@ public final class Credentials {
   /** Whose credentials these are. */
   public Identity identity() {
     return identity;
+  }
+
+  /** Who its owner has been told is revoked. It stays the same object until there is news. */
+  public Revocations revoked() {
+    return revoked;
+  }
+
+  /** Sets {@link #revoked}. */
+  public void setRevoked(Revocations all) {
+    revoked = all;
   }
 
   /** A context for either end, whose handshake fails unless the peer's identity is accepted. */

@@ -6,16 +6,19 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one connection to an address, dialling again whenever it ends. */
+/** Keeps one connection to a peer, dialling again whenever it ends. */
 public final class Redialer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
   private static final long FIRST_WAIT_MS = 100;
@@ -26,11 +29,15 @@ public final class Redialer implements Closeable {
 
   private final SSLContext context;
   private final @Nullable InetAddress from;
-  private final Address address;
+
   private final SecureSocket.Handler handler;
   private final Semaphore hurried = new Semaphore(0);
   private final Thread thread = Thread.ofVirtual().name("redialer").unstarted(this::run);
   private volatile Need need;
+  private volatile List<Address> alternatives = List.of();
+
+  /** The address that last worked, or else the first that was given. */
+  private Address proven;
 
   /** A dial that was made while idle, and may be waiting behind every other idle peer. */
   private final AtomicReference<@Nullable Socket> idleDial = new AtomicReference<>();
@@ -43,7 +50,7 @@ public final class Redialer implements Closeable {
       Need need) {
     this.context = context;
     this.from = from;
-    this.address = address;
+    proven = address;
     this.handler = handler;
     this.need = need;
   }
@@ -76,13 +83,23 @@ public final class Redialer implements Closeable {
     }
   }
 
+  /** Sets where else the peer may be. These are tried in turn when a dial fails. */
+  public void setAlternatives(Collection<Address> addresses) {
+    alternatives = List.copyOf(addresses);
+  }
+
   /** Stops dialling. Interrupting a virtual thread closes the socket that it waits on. */
   @Override
   public void close() {
     thread.interrupt();
   }
 
-  private SecureSocket dial() throws IOException {
+  private Address addressAfter(int failures) {
+    List<Address> all = Stream.concat(Stream.of(proven), alternatives.stream()).distinct().toList();
+    return all.get(Math.floorMod(failures, all.size()));
+  }
+
+  private SecureSocket dial(Address address) throws IOException {
     var tcp = new Socket(Proxy.NO_PROXY);
     hurried.drainPermits();
     idleDial.set(tcp);
@@ -101,9 +118,13 @@ public final class Redialer implements Closeable {
     long waitMs = FIRST_WAIT_MS;
     String lastFailure = "";
     int refusals = 0;
+    int failures = 0;
     while (true) {
       long dialledAt = System.nanoTime();
-      try (SecureSocket socket = dial()) {
+      Address address = addressAfter(failures++);
+      try (SecureSocket socket = dial(address)) {
+        proven = address;
+        failures = 0;
         handler.serve(socket);
         hurried.drainPermits();
         lastFailure = "";
@@ -119,7 +140,7 @@ public final class Redialer implements Closeable {
             && refusals++ < QUICK_DIALS) {
           waitMs = Math.min(waitMs, MOVING_WAIT_MS);
         }
-        if (!e.toString().equals(lastFailure)) {
+        if (address.equals(proven) && !e.toString().equals(lastFailure)) {
           lastFailure = e.toString();
           LOG.warn("cannot reach {}: {}", address, lastFailure);
         }

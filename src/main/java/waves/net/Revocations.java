@@ -1,9 +1,14 @@
 package waves.net;
 
+import com.google.common.collect.Maps;
+import java.math.BigInteger;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 
 /**
  * Who has been shut out, and when. That covers every certificate issued to them until then, renewed
@@ -17,12 +22,63 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
   /** A certificate is valid from this long before it was issued. */
   static final Duration BACKDATED = Duration.ofDays(30);
 
+  /** The low bits of a serial number are the milliseconds that a certificate's times lack. */
+  private static final int MILLISECOND_BITS = 10;
+
+  /** Set in such a serial number. Those of earlier releases are all random, and shorter. */
+  private static final int MARKER_BIT = 150;
+
+  /** Keeps a copy. */
+  public Revocations {
+    epochMsByIdentity = Map.copyOf(epochMsByIdentity);
+  }
+
+  /** A random serial number for a certificate that is issued now. */
+  static BigInteger serialNumber(Instant now, Random random) {
+    return new BigInteger(127, random)
+        .shiftLeft(MILLISECOND_BITS)
+        .add(BigInteger.valueOf(now.toEpochMilli() % 1_000))
+        .setBit(MARKER_BIT);
+  }
+
+  /** When a certificate was issued, or the start of that second if it does not say more. */
+  public static long issuedEpochMs(X509Certificate certificate) {
+    BigInteger serial = certificate.getSerialNumber();
+    int ms = serial.testBit(MARKER_BIT) ? serial.intValue() & ((1 << MILLISECOND_BITS) - 1) : 0;
+    return certificate.getNotBefore().getTime() + BACKDATED.toMillis() + Math.min(ms, 999);
+  }
+
+  /** These and the others together. */
+  public Revocations and(Revocations others) {
+    Map<String, Long> both = new HashMap<>(epochMsByIdentity);
+    others.epochMsByIdentity.forEach((identity, ms) -> both.merge(identity, ms, Math::max));
+    return new Revocations(both);
+  }
+
+  /** Those of one role. */
+  public Revocations of(Role role) {
+    return new Revocations(
+        Maps.filterKeys(epochMsByIdentity, key -> key.startsWith(role.word() + ":")));
+  }
+
+  /** The same for equal lists, in any process. */
+  public long digest() {
+    long sum = 0;
+    for (var entry : epochMsByIdentity.entrySet()) {
+      sum += (entry.getKey().hashCode() | 1L << Integer.SIZE) * entry.getValue();
+    }
+    return sum;
+  }
+
   /** Throws if this certificate is revoked. */
   public void check(X509Certificate certificate) throws CertificateException {
-    Identity owner = Identity.of(certificate);
+    check(Identity.of(certificate), issuedEpochMs(certificate));
+  }
+
+  /** Throws if the certificate that was then issued to this owner is revoked. */
+  public void check(Identity owner, long issuedEpochMs) throws CertificateException {
     Long revokedMs = epochMsByIdentity.get(owner.toString());
-    if (revokedMs != null
-        && certificate.getNotBefore().getTime() + BACKDATED.toMillis() <= revokedMs) {
+    if (revokedMs != null && issuedEpochMs <= revokedMs) {
       throw new CertificateException("this certificate of " + owner + " is revoked");
     }
   }

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import waves.control.proto.Members;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Revocations;
+import waves.net.Role;
 
 /**
  * The agents' connections, one a host. The host is the one that the certificate names: no message
@@ -31,7 +31,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private volatile int count;
   private Revocations revoked = Revocations.NONE;
-  private @Nullable ToAgent members;
+  private Members news = Members.getDefaultInstance();
 
   AgentLines(Loop loop, Listener listener) {
     this.loop = loop;
@@ -48,20 +48,37 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
 
   /** On the loop. Tells every agent, now and whenever one connects, where the schedulers are. */
   void announce(List<ClusterFile.Scheduler> schedulers) {
-    var addresses = Members.newBuilder();
+    var addresses = news.toBuilder().clearAddresses();
     schedulers.forEach(each -> addresses.putAddresses(each.id(), each.agent().toString()));
-    ToAgent news = ToAgent.newBuilder().setMembers(addresses).build();
-    members = news;
-    byHost.values().forEach(connection -> connection.send(news));
+    tell(addresses.build());
   }
 
-  /** On the loop. */
+  /** On the loop. Tells every agent which cluster this is. */
+  void announceFounders(List<Long> founders) {
+    tell(news.toBuilder().clearFounders().addAllFounders(founders).build());
+  }
+
+  /** On the loop. Drops the agents that are revoked, and tells the others who those are. */
   void shutOut(Revocations revocations) {
     revoked = revocations;
     for (Connection<ToAgent> connection : List.copyOf(byHost.values())) {
       if (connection.closeIfRevoked(revoked)) {
         forget(connection);
       }
+    }
+    tell(news.toBuilder().putAllRevokedEpochMs(revoked.of(Role.AGENT).epochMsByIdentity()).build());
+  }
+
+  private void tell(Members latest) {
+    if (!latest.equals(news)) {
+      news = latest;
+      byHost.values().forEach(this::tell);
+    }
+  }
+
+  private void tell(Connection<ToAgent> connection) {
+    if (!news.equals(Members.getDefaultInstance())) {
+      connection.send(ToAgent.newBuilder().setMembers(news).build());
     }
   }
 
@@ -82,10 +99,9 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
         replaced.close();
         listener.disconnected(host);
       }
+      // Before any attempt, so that no stream is expected by an agent that lacks the news.
+      tell(connection);
       listener.connected(host);
-      if (members != null) {
-        connection.send(members);
-      }
     });
   }
 

@@ -223,6 +223,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public Replica replica() {
     ReplicaHealth health = log.health();
+
     return new Replica(
         id,
         health.state(),
@@ -232,7 +233,10 @@ final class CoreDriver implements Backend, AutoCloseable {
         health.appliedIndex(),
         health.members(),
         health.waitingFor(),
-        agents.count());
+        agents.count(),
+        log.members().stream()
+            .map(one -> new Replica.Api(one.id(), one.api().toString()))
+            .toList());
   }
 
   @Override

@@ -1,9 +1,12 @@
 package waves.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import waves.control.SchedulerCore;
 import waves.net.ClusterFile;
@@ -30,7 +33,7 @@ final class LogFeed implements LogListener {
   private long leadingTerm;
   private double electedAtS;
   private volatile boolean leading;
-  private volatile Revocations revocations = Revocations.NONE;
+  private final AtomicReference<Revocations> revocations = new AtomicReference<>(Revocations.NONE);
 
   LogFeed(
       Loop loop,
@@ -65,13 +68,20 @@ final class LogFeed implements LogListener {
     return leading;
   }
 
-  Revocations revocations() {
-    return revocations;
+  @Override
+  public Revocations revocations() {
+    return requireNonNull(revocations.get());
+  }
+
+  @Override
+  public void revoked(Revocations committed) {
+    if (!revocations.getAndAccumulate(committed, Revocations::and).equals(revocations())) {
+      loop.post(() -> agents.shutOut(revocations()));
+    }
   }
 
   private void noteRevocations() {
-    revocations = new Revocations(core.ledger().settings().getRevokedEpochMsMap());
-    agents.shutOut(revocations);
+    revoked(new Revocations(core.ledger().settings().getRevokedEpochMsMap()));
   }
 
   @Override
@@ -159,6 +169,11 @@ final class LogFeed implements LogListener {
   @Override
   public void membersAre(List<ClusterFile.Scheduler> members) {
     loop.post(() -> agents.announce(members));
+  }
+
+  @Override
+  public void foundersAre(List<Long> founders) {
+    loop.post(() -> agents.announceFounders(founders));
   }
 
   @Override

@@ -127,6 +127,41 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   }
 
   @Test
+  void followsASchedulerToItsNewAddress() throws Exception {
+    try (var port = new Acceptor(ANY_PORT, 4)) {
+      port.start(
+          Credentials.load(folder, SCHEDULER),
+          _ -> true,
+          Connection.handler(ToScheduler.parser(), this));
+      var members = Members.newBuilder().putAddresses("s", "127.0.0.1:" + port.port());
+      connection.send(ToAgent.newBuilder().setMembers(members).build());
+      assign(Outcome.UNDECIDED);
+      awaitStep(Step.PREPARED);
+
+      scheduler.close();
+      connection.close();
+
+      connection = connections.take();
+      welcome(2);
+      assertThat(running).succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  void joinsAnewWhenItsSchedulersHaveBecomeAnotherCluster() throws Exception {
+    for (var founders : List.of(List.of(1L), List.of(1L, 2L), List.<Long>of())) {
+      connection.send(
+          ToAgent.newBuilder().setMembers(Members.newBuilder().addAllFounders(founders)).build());
+    }
+    MortalDriver.KILLERS.take();
+    assertThat(MortalDriver.KILLERS.poll(2, SECONDS)).as("a new attachment").isNull();
+
+    connection.send(ToAgent.newBuilder().setMembers(Members.newBuilder().addFounders(3)).build());
+
+    next(message -> message.hasJoin() && message.getJoin().getNonce() != join.getNonce());
+  }
+
+  @Test
   void warmsUpWithoutTouchingItsHypervisor() throws Exception {
     agent.warmUp();
     assertThat(MortalDriver.KILLERS).hasSize(1);

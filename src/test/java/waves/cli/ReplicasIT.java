@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.Command;
+import waves.net.Identity;
 import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
@@ -97,6 +99,8 @@ class ReplicasIT {
       cluster.stop("s1");
       cluster.start("s0", _ -> STILL);
       assertThat(client.status().leader()).isEqualTo("s3");
+      until(() -> replicas(cluster, "").startsWith("exit 0"));
+      assertThat(replicas(cluster, "")).contains("s3: leader");
     }
   }
 
@@ -121,12 +125,63 @@ class ReplicasIT {
       until(() -> agentsAt("s0") + agentsAt("s1") + agentsAt("s2") == 0);
       assertThatThrownBy(viewer::status).hasMessageContaining("viewer:vera is revoked");
       until(() -> statusWith(token) == 401);
+      try (var other = new IdleAgent(cluster, "b-2", List.of())) {
+        until(() -> other.revoked().equals(Set.of("agent:b-1")));
+      }
       until(() -> {
         Files.delete(VIEWER.file(cluster.file.credentials()));
         try (ApiClient renewed = cluster.client(VIEWER)) {
           return renewed.status().vms().due() == 14;
         }
       });
+    }
+  }
+
+  @Test
+  void aSchedulerWithNoLeaderKeepsARevokedOperatorOut() throws Exception {
+    try (ApiClient gone = cluster.client(Identity.operator("gone"))) {
+      cluster.stop("s2");
+      client.command(Command.newBuilder().setRevoke("operator:gone"));
+      Path kept = folder.resolve("s1/s1/revoked");
+      until(() -> Files.exists(kept) && Files.size(kept) > 0);
+      cluster.stop("s0");
+      cluster.stop("s1");
+
+      // It was down at the time, and has nobody to ask.
+      cluster.start("s2", _ -> STILL);
+      assertThatThrownBy(() -> gone.vouch("s2")).hasMessageContaining("cannot know who is revoked");
+      cluster.stop("s2");
+      cluster.start("s1", _ -> STILL);
+      assertThatThrownBy(() -> gone.vouch("s1")).hasMessageContaining("operator:gone is revoked");
+
+      // It waits for s0, and so applies nothing.
+      cluster.wipe("s2");
+      cluster.start("s2", _ -> STILL);
+      until(() -> client.replica("s2").waitingFor().equals(List.of("s0")));
+      assertThatThrownBy(() -> gone.vouch("s2")).hasMessageContaining("operator:gone is revoked");
+    }
+  }
+
+  @Test
+  void theLeaderJudgesTheCallerForWhomAFollowerReads() throws Exception {
+    String follower = client.status().leader().equals("s0") ? "s1" : "s0";
+    client.command(Command.newBuilder().setRevoke("viewer:vera"));
+
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(cluster.credentials(Identity.scheduler(follower)).context(_ -> true))
+            .build()) {
+      var read =
+          HttpRequest.newBuilder(
+              URI.create(
+                  "https://"
+                      + cluster.file.scheduler(client.status().leader()).api()
+                      + "/v1/actions"));
+      var forVera = read.copy().header("Waves-On-Behalf", "1 viewer%3Avera").build();
+
+      assertThat(http.send(read.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      assertThat(http.send(forVera, BodyHandlers.discarding()).statusCode()).isEqualTo(401);
     }
   }
 

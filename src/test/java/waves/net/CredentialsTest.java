@@ -8,7 +8,9 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
@@ -48,6 +50,21 @@ class CredentialsTest {
         .hasMessageContaining("viewer:wall is not expected");
     assertThatThrownBy(() -> callerSeen(context(AGENT, ANYONE), context(VIEWER, SCHEDULER::equals)))
         .isInstanceOf(ExecutionException.class);
+  }
+
+  @Test
+  void aRevocationTellsApartCertificatesOfOneSecond() throws Exception {
+    for (int round = 0; round < 5; round++) {
+      X509Certificate before = Pem.certificate(Files.readString(VIEWER.file(folder)));
+      long revokedMs = System.currentTimeMillis();
+      var revoked = new Revocations(Map.of(VIEWER.toString(), revokedMs));
+      Thread.sleep(2);
+      Files.delete(VIEWER.file(folder));
+      CertificateAuthority.open(folder).issue(List.of(VIEWER));
+
+      revoked.check(Pem.certificate(Files.readString(VIEWER.file(folder))));
+      assertThatThrownBy(() -> revoked.check(before)).hasMessageContaining("is revoked");
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
+import waves.control.proto.Members;
 import waves.control.proto.Probed;
 import waves.control.proto.Sampled;
 import waves.control.proto.ToAgent;
@@ -31,7 +32,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   private final Set<Connection<ToScheduler>> open = ConcurrentHashMap.newKeySet();
   private final List<Guest> guests;
   private final List<Redialer> dialers;
-  private volatile Map<String, String> members = Map.of();
+  private volatile Members news = Members.getDefaultInstance();
   private volatile long follows;
   private volatile long incarnation;
 
@@ -57,7 +58,12 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
 
   /** As a scheduler last told them. */
   public Map<String, String> members() {
-    return members;
+    return news.getAddressesMap();
+  }
+
+  /** As a scheduler last told them. */
+  public Set<String> revoked() {
+    return news.getRevokedEpochMsMap().keySet();
   }
 
   @Override
@@ -75,7 +81,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
       var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(1).setAnswered(true);
       connection.send(ToScheduler.newBuilder().setListing(listing.addAllGuests(guests)).build());
     } else if (message.hasMembers()) {
-      members = message.getMembers().getAddressesMap();
+      news = message.getMembers();
     } else if (message.hasProbe()) {
       var probed = Probed.newBuilder().setId(message.getProbe().getId());
       message.getProbe().getAddressesList().forEach(_ -> probed.addErrors("Connection refused"));

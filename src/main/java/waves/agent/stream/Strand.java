@@ -94,7 +94,13 @@ final class Strand {
         connection.writeOff();
       }
       connection =
-          new LaneConnection(this, new TlsChannel(SocketChannel.open(), stream.context, true));
+          new LaneConnection(
+              this,
+              new TlsChannel(
+                  SocketChannel.open(),
+                  stream.context,
+                  stream.settings.credentials()::revoked,
+                  true));
       return connection;
     } catch (IOException e) {
       failed(e);

@@ -115,7 +115,7 @@ public final class StreamServer implements Closeable {
   private void greet(SocketChannel tcp) {
     var from = tcp.socket().getRemoteSocketAddress();
     try {
-      var channel = new TlsChannel(tcp, context, false);
+      var channel = new TlsChannel(tcp, context, settings.credentials()::revoked, false);
       Identity peer = channel.handshake(_ -> {});
       Frames.Opening opening = Frames.Opening.read(channel.receive());
       IncomingStream stream = await(opening.stream());

@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.Revocations;
 import waves.net.SecureSocket;
 
 /**
@@ -61,6 +65,8 @@ final class TlsChannel implements Closeable {
 
   private final SocketChannel tcp;
   private final SSLEngine engine;
+  private final Supplier<Revocations> revoked;
+  private Revocations checked = Revocations.NONE;
   private Scratch scratch = Scratch.of(2 * RECORD_BYTES);
 
   /** Received and not yet opened: part of a record, once a pump has the connection. */
@@ -70,7 +76,9 @@ final class TlsChannel implements Closeable {
   private volatile boolean blocked;
 
   /** Owns the channel, which may be yet to connect. */
-  TlsChannel(SocketChannel tcp, SSLContext context, boolean dials) throws IOException {
+  TlsChannel(SocketChannel tcp, SSLContext context, Supplier<Revocations> revoked, boolean dials)
+      throws IOException {
+    this.revoked = revoked;
     this.tcp = tcp;
     engine = context.createSSLEngine();
     engine.setUseClientMode(dials);
@@ -112,6 +120,7 @@ final class TlsChannel implements Closeable {
       }
       throw refusal;
     }
+    refuseIfRevoked();
     return Identity.of(engine.getSession());
   }
 
@@ -143,6 +152,7 @@ final class TlsChannel implements Closeable {
 
   /** Reads once from the kernel. Returns whether it seems to hold more. */
   boolean read(Reader reader) throws IOException {
+    refuseIfRevoked();
     ByteBuffer wire = scratch.wire.clear().put(unopened);
     requireMore(tcp.read(wire));
     boolean full = !wire.hasRemaining();
@@ -204,6 +214,20 @@ final class TlsChannel implements Closeable {
   @Override
   public void close() {
     SecureSocket.closeQuietly(tcp);
+  }
+
+  /** Not left to the handshake: a resumed session skips its checks, and news may come later. */
+  @SuppressWarnings("ReferenceEquality") // It is asked at every read.
+  private void refuseIfRevoked() throws IOException {
+    Revocations now = revoked.get();
+    if (now != checked) {
+      try {
+        now.check((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+      } catch (CertificateException e) {
+        throw new SSLException(e.getMessage(), e);
+      }
+      checked = now;
+    }
   }
 
   /** Decrypts the next record into the scratch, if it is whole. */

@@ -32,7 +32,7 @@ final class Details {
    * works them out afresh for each repeat.
    */
   static long fingerprint(Command command) {
-    Command.Builder lasting = command.toBuilder().clearId().clearUser();
+    Command.Builder lasting = command.toBuilder().clearId().clearUser().clearUserIssuedEpochMs();
     switch (command.getBodyCase()) {
       case SURVEY -> lasting.setSurvey(command.getSurvey().getDefaultInstanceForType());
       case EVACUATE -> lasting.getEvacuateBuilder().clearInventory().clearStartEpochMs();

@@ -173,6 +173,9 @@ public final class Ledger {
     Reply reply = null;
     switch (entry.getBodyCase()) {
       case COMMAND -> {
+        if (Senders.refusal(this, entry) instanceof Reply refusal) {
+          return refusal;
+        }
         Intake taken = intake != null ? intake : Intake.of(entry.getCommand());
         reply = new Commands(this, moves, hosts, entry.getEpochMs()).apply(entry, taken);
         if (!format.atLeast(Format.V2)) {

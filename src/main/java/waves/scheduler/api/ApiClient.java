@@ -151,15 +151,20 @@ public final class ApiClient implements AutoCloseable {
 
   /** One scheduler's own view. It is asked once, and has five seconds to answer. */
   public Replica replica(String id) throws IOException {
-    return read(
-        transport.to(cluster.scheduler(id), "/v1/replica", GET, REPLICA_TIMEOUT), Replica.class);
+    return replica(id, cluster.scheduler(id).api());
+  }
+
+  /** The same, at an address that another scheduler has given. */
+  public Replica replica(String id, Address api) throws IOException {
+    return read(transport.to(id, api, "/v1/replica", GET, REPLICA_TIMEOUT), Replica.class);
   }
 
   /** Gives the operator's word that this scheduler's disk is intact. */
   public Replica vouch(String id) throws IOException {
     var request = post("application/json", new byte[0]);
     return read(
-        transport.to(cluster.scheduler(id), "/v1/replica/vouch", request, REPLICA_TIMEOUT),
+        transport.to(
+            id, cluster.scheduler(id).api(), "/v1/replica/vouch", request, REPLICA_TIMEOUT),
         Replica.class);
   }
 

@@ -12,8 +12,6 @@ import java.util.Base64;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import waves.net.Credentials;
-import waves.net.Identity;
-import waves.net.Revocations;
 import waves.net.Role;
 
 /**
@@ -48,8 +46,8 @@ public final class ReadToken {
     }
   }
 
-  /** Whom a valid token names, by the authority that {@code own} trusts. */
-  public static Identity check(String token, Credentials own, Revocations revoked, long nowEpochMs)
+  /** The certificate in a valid token, by the authority that {@code own} trusts. */
+  public static X509Certificate check(String token, Credentials own, long nowEpochMs)
       throws GeneralSecurityException {
     String[] parts = token.split("\\.", -1);
     if (parts.length != 3) {
@@ -65,7 +63,7 @@ public final class ReadToken {
           (X509TrustManager)
               own.trustManager(user -> user.role() == Role.OPERATOR || user.role() == Role.VIEWER);
       trust.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
-      revoked.check(certificate);
+
       long expiresEpochMs = Long.parseLong(parts[1]);
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(certificate);
@@ -79,7 +77,7 @@ public final class ReadToken {
       if (expiresEpochMs > nowEpochMs + LONGEST_LIFE.plus(CLOCK_SLACK).toMillis()) {
         throw new GeneralSecurityException("it lasts over " + LONGEST_LIFE.toDays() + " days");
       }
-      return Identity.of(certificate);
+      return certificate;
     } catch (IllegalArgumentException e) {
       throw new GeneralSecurityException("it is malformed", e);
     }

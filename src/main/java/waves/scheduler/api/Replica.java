@@ -10,6 +10,7 @@ import waves.scheduler.raft.ReplicaHealth;
  * @param leader the one that it last knew to lead
  * @param waitingFor the replicas that must answer before it may take part
  * @param agents how many are connected to it
+ * @param apis where the members answer, as far as it knows
  */
 public record Replica(
     String id,
@@ -20,7 +21,11 @@ public record Replica(
     long appliedIndex,
     List<String> members,
     List<String> waitingFor,
-    int agents) {
+    int agents,
+    @Nullable List<Api> apis) {
+
+  /** A member's API address, as host:port. */
+  public record Api(String id, String address) {}
 
   /**
    * Asks for a dead member to be swapped for a new one.

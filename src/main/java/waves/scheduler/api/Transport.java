@@ -12,15 +12,18 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLException;
@@ -76,6 +79,7 @@ public final class Transport implements AutoCloseable {
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     Map<Integer, CompletableFuture<?>> open = new HashMap<>();
     Map<String, String> troubles = new TreeMap<>();
+    Set<Integer> failed = new HashSet<>();
     long giveUpAt = System.nanoTime() + patience.toNanos();
     int next = lastLeader;
     try {
@@ -96,13 +100,18 @@ public final class Transport implements AutoCloseable {
         String id = schedulers.get(answer.from()).id();
         if (answer.response() == null) {
           troubles.put(id, describe(answer.error()));
+          failed.add(answer.from());
         } else if (isFinal(answer.response())) {
           lastLeader = answer.from();
           return answer.response();
         } else {
           Problem problem = problem(answer.response());
           troubles.put(id, problem.error());
-          int hinted = indexOf(problem.leader(), answer.response());
+          int hinted =
+              indexOf(
+                  problem.leader(),
+                  answer.response(),
+                  i -> failed.contains(i) || open.containsKey(i));
           // A hint that names a dead leader must not keep the others from being asked.
           if (hinted >= 0 && !open.containsKey(hinted) && refusals < 2) {
             next = hinted;
@@ -124,15 +133,16 @@ public final class Transport implements AutoCloseable {
 
   /** One scheduler's answer, with no retry. */
   HttpResponse<byte[]> to(
-      Scheduler scheduler,
+      String id,
+      Address api,
       String path,
       UnaryOperator<HttpRequest.Builder> request,
       Duration timeout)
       throws IOException {
     try {
-      return http.send(build(scheduler.api(), path, request, timeout), BodyHandlers.ofByteArray());
+      return http.send(build(api, path, request, timeout), BodyHandlers.ofByteArray());
     } catch (IOException e) {
-      throw new IOException(scheduler.id() + " at " + scheduler.api() + ": " + describe(e), e);
+      throw new IOException(id + " at " + api + ": " + describe(e), e);
     } catch (InterruptedException e) {
       throw interrupted();
     }
@@ -189,12 +199,16 @@ public final class Transport implements AutoCloseable {
     return status != 307 && status != 429 && status != 503;
   }
 
-  private int indexOf(@Nullable String id, HttpResponse<?> redirect) {
+  /** The redirect's address is taken for a leader that is unknown, or silent where it was known. */
+  private int indexOf(@Nullable String id, HttpResponse<?> redirect, IntPredicate isSilent) {
     Optional<String> location = redirect.headers().firstValue("Location");
-    if (id != null && location.isPresent() && !ids().contains(id)) {
-      schedulers.addIfAbsent(new Target(id, Address.parse(location.get().split("/", 4)[2])));
+    int known = id == null ? -1 : ids().indexOf(id);
+    if (id == null || location.isEmpty() || (known >= 0 && !isSilent.test(known))) {
+      return known;
     }
-    return id == null ? -1 : ids().indexOf(id);
+    var named = new Target(id, Address.parse(location.get().split("/", 4)[2]));
+    schedulers.addIfAbsent(named);
+    return schedulers.indexOf(named);
   }
 
   private List<String> ids() {

@@ -17,7 +17,6 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
@@ -36,6 +35,7 @@ import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Role;
 import waves.scheduler.EventLog;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.Problem;
 import waves.scheduler.api.Transport;
@@ -73,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
     this.credentials = credentials;
     this.backend = backend;
     this.meters = meters;
-    gate = new Gate(credentials, backend::revocations);
+    gate = new Gate(credentials, backend);
     page = new WebPage(cluster);
     forwarder = new Transport(cluster, credentials, FORWARD_PATIENCE);
     try {
@@ -166,6 +166,10 @@ public final class ApiServer implements AutoCloseable {
     try (Quota.Share _ = route.quota().take(1)) {
       try {
         Object result = route.handler().handle(context);
+        // An operator who revokes their own certificate is still told that it is done.
+        if (!(result instanceof Route.Streamed || (result instanceof Ack ack && ack.accepted()))) {
+          gate.refuseIfRevoked(context);
+        }
         if (result instanceof String text) {
           context.contentType("text/plain; version=0.0.4; charset=utf-8");
           send(route, context, text.getBytes(UTF_8));
@@ -185,7 +189,7 @@ public final class ApiServer implements AutoCloseable {
    * as it is held. Only a read is refused here, since anything else has already taken effect.
    */
   private void send(Route route, Context context, byte[] body) throws IOException {
-    boolean read = route.access() == Route.Access.READ;
+    boolean read = route.access().reads();
     try (Quota.Share _ = answersKib.take(read ? Math.min(body.length >> 10, MOST_ANSWERS_KIB) : 0);
         OutputStream out = context.outputStream()) {
       out.write(body);
@@ -198,7 +202,7 @@ public final class ApiServer implements AutoCloseable {
     if (route.method().equals(HandlerType.GET) && context.header(Transport.DIRECT_HEADER) == null) {
       HttpResponse<byte[]> answer;
       try {
-        answer = forwarder.toLeader(target, HttpRequest.Builder::GET);
+        answer = forwarder.toLeader(target, Gate.readOnBehalf(context));
       } catch (IOException e) {
         refuse(context, HttpStatus.SERVICE_UNAVAILABLE, e.getMessage(), null);
         return;

@@ -33,7 +33,7 @@ final class CommandReader {
   }
 
   /** The command in the name of {@code user}, whoever the body names. */
-  static Command read(byte[] protobuf, String user) {
+  static Command read(byte[] protobuf, Gate.Caller user) {
     Command.Builder command = Command.newBuilder();
     try {
       command.mergeFrom(protobuf);
@@ -52,7 +52,8 @@ final class CommandReader {
     } else if (command.getEvacuate().hasInventory()) {
       check(command.getEvacuate().getInventory());
     }
-    Command signed = command.setUser(user).build();
+    Command signed =
+        command.setUser(user.name()).setUserIssuedEpochMs(user.issuedEpochMs()).build();
     checkOptions(signed);
     return signed;
   }

@@ -6,7 +6,6 @@ import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +47,8 @@ final class EventStreams {
   Route.Streamed serve(Context context) {
     Long after = after(context);
     boolean follow = follow(context);
-    long last = lastEvent();
+    long last = lastEvent(context);
+    gate.refuseIfRevoked(context);
     EventSource events = backend.events();
     if (after != null && after > last) {
       throw new BadInput(
@@ -125,20 +125,20 @@ final class EventStreams {
         .formatted(index + 1);
   }
 
-  private long lastEvent() {
+  private long lastEvent(Context context) {
     if (!backend.log().health().ready()) {
       throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail());
     }
     try {
       return leader.lastEvent();
     } catch (Refusal.NotLeader follower) {
-      return lastEventOfLeader();
+      return lastEventOfLeader(context);
     }
   }
 
-  private long lastEventOfLeader() {
+  private long lastEventOfLeader(Context context) {
     try {
-      HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, HttpRequest.Builder::GET);
+      HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, Gate.readOnBehalf(context));
       if (answer.statusCode() != 200) {
         throw new IOException("The leader answered with status " + answer.statusCode() + ".");
       }

@@ -1,12 +1,17 @@
 package waves.scheduler.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.Revocations;
@@ -19,17 +24,34 @@ final class Gate {
   private static final String CALLER = "waves.caller";
   private static final String BEARER = "Bearer ";
 
-  private final Credentials own;
-  private final Supplier<Revocations> revoked;
+  /** Names the caller for whom a follower asks. It can only get a request refused. */
+  private static final String ON_BEHALF = "Waves-On-Behalf";
 
-  Gate(Credentials own, Supplier<Revocations> revoked) {
-    this.revoked = revoked;
+  /** Someone, and when the certificate that they showed was issued. */
+  record Caller(Identity identity, long issuedEpochMs) {
+    String name() {
+      return identity.name();
+    }
+  }
+
+  private final Credentials own;
+  private final Backend backend;
+
+  Gate(Credentials own, Backend backend) {
+    this.backend = backend;
     this.own = own;
   }
 
   /** The caller of a request that {@link #admit} has passed. */
-  static Identity caller(Context context) {
+  static Caller caller(Context context) {
     return Objects.requireNonNull(context.attribute(CALLER));
+  }
+
+  /** A read from the leader, which then judges this request's caller by its own revocations. */
+  static UnaryOperator<HttpRequest.Builder> readOnBehalf(Context context) {
+    Caller caller = caller(context);
+    String name = URLEncoder.encode(caller.identity().toString(), UTF_8);
+    return request -> request.GET().header(ON_BEHALF, caller.issuedEpochMs() + " " + name);
   }
 
   void admit(Context context, Route.Access access) {
@@ -40,34 +62,63 @@ final class Gate {
     boolean certified = verified != null && verified.length > 0;
     Identity caller;
     try {
-      caller = verified != null && certified ? holder(verified[0]) : bearer(context);
+      X509Certificate certificate = verified != null && certified ? verified[0] : bearer(context);
+      caller = Identity.of(certificate);
+      context.attribute(CALLER, new Caller(caller, Revocations.issuedEpochMs(certificate)));
     } catch (GeneralSecurityException e) {
-      throw new Refusal(
-          HttpStatus.UNAUTHORIZED,
-          (certified ? "Refused: " : "The token is refused: ") + e.getMessage() + ".");
+      throw unauthorized(context, e);
     }
+    refuseIfRevoked(context);
     if (access == Route.Access.STEER && !(certified && caller.role() == Role.OPERATOR)) {
       throw new Refusal(
           HttpStatus.FORBIDDEN,
           (certified ? caller : "A token")
               + " may only read. This needs an operator's certificate.");
     }
-    context.attribute(CALLER, caller);
+    if (access != Route.Access.DIAGNOSE && !backend.log().knowsRevocations()) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE,
+          "It has not reached a majority since it started, so it cannot know who is revoked. Start"
+              + " the other schedulers; see `waves replicas`.");
+    }
   }
 
-  private Identity holder(X509Certificate certificate) throws GeneralSecurityException {
-    revoked.get().check(certificate);
-    return Identity.of(certificate);
+  /**
+   * Called again once an answer is ready, since a leader has by then applied all that came before.
+   */
+  void refuseIfRevoked(Context context) {
+    Caller caller = context.attribute(CALLER);
+    if (caller == null) {
+      return;
+    }
+    String behalf = context.header(ON_BEHALF);
+    Revocations revoked = backend.revocations();
+    try {
+      revoked.check(caller.identity(), caller.issuedEpochMs());
+      if (behalf != null) {
+        int space = behalf.indexOf(' ');
+        revoked.check(
+            Identity.parse(URLDecoder.decode(behalf.substring(space + 1), UTF_8)),
+            Long.parseLong(behalf.substring(0, Math.max(0, space))));
+      }
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw unauthorized(context, e);
+    }
   }
 
-  private Identity bearer(Context context) throws GeneralSecurityException {
+  private static Refusal unauthorized(Context context, Exception cause) {
+    X509Certificate[] verified = context.attribute(CERTIFICATES);
+    String what = verified != null && verified.length > 0 ? "Refused: " : "The token is refused: ";
+    return new Refusal(HttpStatus.UNAUTHORIZED, what + cause.getMessage() + ".");
+  }
+
+  private X509Certificate bearer(Context context) throws GeneralSecurityException {
     String header = context.header(Header.AUTHORIZATION);
     if (header == null || !header.startsWith(BEARER)) {
       throw new Refusal(
           HttpStatus.UNAUTHORIZED,
           "Show a client certificate from `waves certs`, or a bearer token from `waves token`.");
     }
-    return ReadToken.check(
-        header.substring(BEARER.length()), own, revoked.get(), System.currentTimeMillis());
+    return ReadToken.check(header.substring(BEARER.length()), own, System.currentTimeMillis());
   }
 }

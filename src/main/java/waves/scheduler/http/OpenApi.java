@@ -42,7 +42,7 @@ final class OpenApi {
     if (route.access() != Route.Access.ANYONE) {
       security.addObject().putArray("certificate");
     }
-    if (route.access() == Route.Access.READ) {
+    if (route.access().reads()) {
       security.addObject().putArray("token");
     }
     for (Route.Parameter parameter : route.parameters()) {

@@ -27,8 +27,14 @@ record Route(
   /** Who may call it. */
   enum Access {
     ANYONE,
+    /** As READ, but also while the scheduler cannot know who has been revoked of late. */
+    DIAGNOSE,
     READ,
-    STEER
+    STEER;
+
+    boolean reads() {
+      return this == READ || this == DIAGNOSE;
+    }
   }
 
   /** What a handler returns that has written its own response. */

@@ -148,10 +148,14 @@ final class Routes {
             null,
             Cpus.class,
             steering::cpus),
-        read(
+        new Route(
+            GET,
             "/v1/replica",
             "This scheduler's own view of itself.",
+            Access.DIAGNOSE,
             reads,
+            List.of(),
+            null,
             Replica.class,
             _ -> backend.replica()),
         steer(

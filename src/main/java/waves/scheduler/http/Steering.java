@@ -47,7 +47,7 @@ final class Steering {
       leader.require();
       byte[] protobuf = json ? toProtobuf(body) : body;
       try (Quota.Share _ = bodies.admitParsed(CommandSize.ofProtobuf(protobuf))) {
-        Ack ack = log(CommandReader.read(protobuf, Gate.caller(context).name()));
+        Ack ack = log(CommandReader.read(protobuf, Gate.caller(context)));
         context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
         return ack;
       }

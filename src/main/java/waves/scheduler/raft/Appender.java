@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
@@ -8,10 +9,13 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.AwaitForSignal;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +39,18 @@ final class Appender extends GrpcLogAppender {
 
   private volatile Search search = new Search(Long.MIN_VALUE, 1);
 
-  Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+  private final DiskIdentity identity;
+
+  /** Since when entries have been sent, not acknowledged, and no longer awaited. */
+  private long unacknowledgedSinceMs = Long.MAX_VALUE;
+
+  Appender(
+      RaftServer.Division server,
+      LeaderState leader,
+      FollowerInfo follower,
+      DiskIdentity identity) {
     super(server, leader, follower);
+    this.identity = identity;
   }
 
   @Override
@@ -64,16 +78,28 @@ final class Appender extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    askAgainIfForgotten();
     // Ratis would send news of a commit at every wake-up, and bury a slow follower in it.
     if ((heartbeat || !hasAppendEntries()) && isUnanswered() && getHeartbeatWaitTimeMs() > 0) {
       return null;
     }
     AppendEntriesRequestProto request =
         super.newAppendEntriesRequest(callId, heartbeat || awaitsAnswer());
-    if (request != null && request.getEntriesCount() > 0) {
+    if (request == null) {
+      return null;
+    }
+    if (request.getEntriesCount() > 0) {
       firstIndexes.add(request.getEntries(0).getIndex());
     }
-    return request;
+    return request.toBuilder().setServerRequest(stamped(request.getServerRequest())).build();
+  }
+
+  @Override
+  public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
+      String requestId, SnapshotInfo snapshot) {
+    return Iterables.transform(
+        super.newInstallSnapshotRequests(requestId, snapshot),
+        chunk -> chunk.toBuilder().setServerRequest(stamped(chunk.getServerRequest())).build());
   }
 
   @Override
@@ -91,6 +117,29 @@ final class Appender extends GrpcLogAppender {
     // A stride past the start of the log would send a snapshot that the follower may not need.
     long earliest = Math.max(matchIndex, getRaftLog().getStartIndex()) + 1;
     return Math.min(next, Math.max(earliest, refused - stride));
+  }
+
+  private RaftRpcRequestProto stamped(RaftRpcRequestProto request) {
+    return Lineages.stamp(request, identity.get());
+  }
+
+  /**
+   * Ratis forgets an append that breaks off or times out, and a heartbeat's answer does not say
+   * what the follower holds. The last entry, sent again, is acknowledged or starts a search.
+   */
+  private void askAgainIfForgotten() {
+    long last = getRaftLog().getNextIndex() - 1;
+    FollowerInfo follower = getFollower();
+    long nowMs = PeerHealth.nowMs();
+    if (hasPendingDataRequests()
+        || follower.getNextIndex() <= last
+        || follower.getMatchIndex() >= last) {
+      unacknowledgedSinceMs = Long.MAX_VALUE;
+    } else if (unacknowledgedSinceMs > nowMs) {
+      unacknowledgedSinceMs = nowMs;
+    } else if (nowMs - unacknowledgedSinceMs >= HEARTBEAT_MS / 2) {
+      follower.setNextIndex(last);
+    }
   }
 
   private boolean searching() {

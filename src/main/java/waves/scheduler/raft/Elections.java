@@ -80,7 +80,11 @@ final class Elections {
     long nowMs = PeerHealth.nowMs();
     var follower =
         new Succession.Follower(
-            awaited, leader.isPresent(), raft.silentMs(), mayStand(own.get()), own.get());
+            awaited,
+            leader.isPresent(),
+            raft.silentMs().orElseGet(intake::silentMs),
+            mayStand(own.get()),
+            own.get());
     if (succession.stands(follower, nowMs)) {
       long highest =
           peerHealth.since(nowMs - peerHealth.patienceMs(nowMs)).values().stream()

@@ -21,14 +21,16 @@ import waves.scheduler.raft.wire.Poll;
 
 /**
  * Stands before everything that arrives at the Raft port. Polls pass. Appends, snapshots and votes
- * pass if the {@link Guard} admits them and they name their true sender. Ratis's client and admin
- * services are closed.
+ * pass if the {@link DiskIdentity} and the {@link Guard} admit them and they name their true
+ * sender. Ratis's client and admin services are closed.
  */
 final class Gate implements ServerInterceptor {
   private final String self;
   private final Guard guard;
+  private final DiskIdentity identity;
 
-  Gate(String self, Guard guard) {
+  Gate(String self, Guard guard, DiskIdentity identity) {
+    this.identity = identity;
     this.self = self;
     this.guard = guard;
   }
@@ -73,19 +75,26 @@ final class Gate implements ServerInterceptor {
 
   private boolean admits(String peer, Object request) {
     return switch (request) {
-      case Poll _ -> true;
+      case Poll poll -> poll.getSender().isEmpty() || poll.getSender().equals(peer);
       case AppendEntriesRequestProto append ->
-          isFrom(peer, append.getServerRequest()) && guard.admitsLeader(append.getLeaderTerm());
+          admitsLeader(peer, append.getServerRequest(), append.getLeaderTerm());
       case InstallSnapshotRequestProto install ->
-          isFrom(peer, install.getServerRequest()) && guard.admitsLeader(install.getLeaderTerm());
+          admitsLeader(peer, install.getServerRequest(), install.getLeaderTerm());
       case RequestVoteRequestProto vote ->
           isFrom(peer, vote.getServerRequest())
+              && identity.admitsCandidate(peer, Lineages.stampOf(vote.getServerRequest()))
               && guard.admitsCandidate(
                   vote.getCandidateTerm(),
                   vote.getPreVote(),
                   TermIndex.valueOf(vote.getCandidateLastEntry()));
       default -> false;
     };
+  }
+
+  private boolean admitsLeader(String peer, RaftRpcRequestProto request, long term) {
+    return isFrom(peer, request)
+        && identity.admitsLeader(peer, Lineages.stampOf(request))
+        && guard.admitsLeader(term);
   }
 
   /** Checking the addressee too keeps a mistyped address from counting one replica twice. */

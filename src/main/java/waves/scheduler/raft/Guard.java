@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Mark;
 import waves.scheduler.raft.wire.Report;
 
@@ -18,6 +19,7 @@ import waves.scheduler.raft.wire.Report;
 final class Guard {
   private final LocalRaft raft;
   private final MarkFile mark;
+  private final DiskIdentity identity;
   private final RestartRule rule;
   private final Consumer<Throwable> onFailure;
   private TermIndex flushed = Positions.EMPTY;
@@ -25,7 +27,13 @@ final class Guard {
   private boolean installing;
   private boolean shut;
 
-  Guard(String id, LocalRaft raft, MarkFile mark, Consumer<Throwable> onFailure) {
+  Guard(
+      String id,
+      LocalRaft raft,
+      MarkFile mark,
+      DiskIdentity identity,
+      Consumer<Throwable> onFailure) {
+    this.identity = identity;
     this.raft = raft;
     this.mark = mark;
     this.rule = new RestartRule(id);
@@ -36,7 +44,10 @@ final class Guard {
   void checkDisk() throws IOException {
     boolean intact = mark.read().filter(this::isOnDisk).isPresent();
     TermIndex logEnd = raft.logEnd();
+    long generation = intact ? identity.generation() : identity.nextGeneration(0);
+    identity.open(logEnd.getIndex() < 0, generation);
     synchronized (this) {
+      rule.startOver(generation);
       flushed = logEnd;
       checked = true;
       if (intact) {
@@ -50,6 +61,17 @@ final class Guard {
     advance(() -> {});
   }
 
+  /** Takes the disk for an old one from now on, which is to be repaired in this generation. */
+  synchronized void distrustDisk(long generation) throws IOException {
+    rule.startOver(generation);
+    mark.erase();
+  }
+
+  /** Whether the disk has been checked, and the replica has not stopped. */
+  synchronized boolean isOpen() {
+    return checked && !shut;
+  }
+
   /** Call after the term or the vote is on disk, and before anyone else can learn of it. */
   synchronized void mark() {
     if (!checked || shut) {
@@ -59,7 +81,7 @@ final class Guard {
     rule.stored(stored.getTerm(), flushed);
     try {
       if (rule.caughtUp()) {
-        mark.write(stored.getTerm(), stored.getVotedFor().toString(), flushed);
+        mark.write(rule.generation(), stored.getTerm(), stored.getVotedFor().toString(), flushed);
       }
     } catch (IOException e) {
       onFailure.accept(e);
@@ -71,6 +93,13 @@ final class Guard {
   synchronized void flushed(TermIndex logEnd) {
     flushed = logEnd;
     mark();
+  }
+
+  /** Call before the log is cut back to here. What goes never committed, so it was no promise. */
+  synchronized void cuttingTo(TermIndex logEnd) {
+    if (flushed.getIndex() > logEnd.getIndex()) {
+      flushed(logEnd);
+    }
   }
 
   /** While Ratis swaps in a snapshot it understates its log, so it must not vote or report. */
@@ -144,7 +173,7 @@ final class Guard {
   }
 
   private synchronized boolean canAnswer() {
-    return checked && !installing && !shut;
+    return isOpen() && !installing;
   }
 
   private void advance(Runnable news) {
@@ -159,9 +188,12 @@ final class Guard {
   }
 
   private Report own() {
+    // First, so that the rest is as it was after this replica learned of any new disk.
+    Lineage lineage = identity.get();
     boolean caughtUp = caughtUp();
     TermIndex logEnd = raft.logEnd();
     return Report.newBuilder()
+        .setLineage(lineage)
         .setCaughtUp(caughtUp)
         .setLogEnd(Positions.toWire(logEnd))
         // Ratis does not sync the folder of its term file, so after a power cut the log may lead
@@ -176,6 +208,7 @@ final class Guard {
     boolean sameVote =
         mark.getVote().isEmpty() || mark.getVote().equals(stored.getVotedFor().toString());
     return (stored.getTerm() > mark.getTerm() || (stored.getTerm() == mark.getTerm() && sameVote))
+        && mark.getGeneration() == identity.generation()
         && raft.holds(Positions.of(mark.getLogEnd()));
   }
 }

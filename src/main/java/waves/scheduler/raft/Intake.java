@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -40,9 +41,13 @@ final class Intake {
   private final LocalRaft raft;
   private final Snapshots snapshots;
   private final BooleanSupplier loadingSnapshot;
+  private final Newcomers newcomers;
   private final Lock turn = new ReentrantLock(true);
+  private volatile long heardMs = PeerHealth.nowMs();
 
-  Intake(LocalRaft raft, Snapshots snapshots, BooleanSupplier loadingSnapshot) {
+  Intake(
+      LocalRaft raft, Snapshots snapshots, Newcomers newcomers, BooleanSupplier loadingSnapshot) {
+    this.newcomers = newcomers;
     this.raft = raft;
     this.snapshots = snapshots;
     this.loadingSnapshot = loadingSnapshot;
@@ -58,13 +63,18 @@ final class Intake {
               case AppendEntriesRequestProto request ->
                   CompletableFuture.completedFuture(inTurn(() -> append(server, request)));
               case InstallSnapshotRequestProto request -> inTurn(() -> install(server, request));
-              case RequestVoteRequestProto request -> inTurn(() -> server.requestVote(request));
+              case RequestVoteRequestProto request -> inTurn(() -> vote(server, request));
               case null, default -> method.invoke(server, arguments);
             };
           } catch (InvocationTargetException e) {
             throw Throwables.getCauseAs(e, Exception.class);
           }
         });
+  }
+
+  /** Since it gave a vote, or took an append of its present term. */
+  long silentMs() {
+    return PeerHealth.nowMs() - heardMs;
   }
 
   /** Stands for election, unless a message is being taken in. */
@@ -94,6 +104,15 @@ final class Intake {
     }
   }
 
+  private RequestVoteReplyProto vote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    RequestVoteReplyProto reply = newcomers.vote(server, request);
+    if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+      heardMs = PeerHealth.nowMs();
+    }
+    return reply;
+  }
+
   private AppendEntriesReplyProto append(RaftServer server, AppendEntriesRequestProto request)
       throws IOException, InterruptedException {
     if (!request.hasPreviousLog()) {
@@ -104,6 +123,9 @@ final class Intake {
     AppendEntriesReplyProto reply = await(server.appendEntriesAsync(request));
     // Ratis does not wait for entries that it had already, as a deposed leader has its own.
     awaitUntil(() -> raft.syncedIndex() >= reply.getMatchIndex());
+    if (reply.getTerm() == request.getLeaderTerm()) {
+      heardMs = PeerHealth.nowMs();
+    }
     return reply;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,19 @@ final class LocalRaft {
         division().getRaftLog().getLastEntryTermIndex(), this::snapshotEnd);
   }
 
+  /** Whether entries are missing between the snapshot and the log. Ratis would wait for them. */
+  boolean hasGap() {
+    return division().getRaftLog().getStartIndex() > snapshotEnd().getIndex() + 1;
+  }
+
+  long committedIndex() {
+    return division().getRaftLog().getLastCommittedIndex();
+  }
+
+  AppendLinks appendLinks() {
+    return ((Transport.Rpc) server().getServerRpc()).links();
+  }
+
   long syncedIndex() {
     return division().getRaftLog().getFlushIndex();
   }
@@ -139,14 +153,12 @@ final class LocalRaft {
         .collect(Collectors.toSet());
   }
 
-  /** On a follower: since it last heard from its leader, or gave a vote. */
-  long silentMs() {
-    return division()
-        .getInfo()
-        .getRoleInfoProto()
-        .getFollowerInfo()
-        .getLeaderInfo()
-        .getLastRpcElapsedTimeMs();
+  /** On a follower: since it last heard from its leader, if it has one that its log lists. */
+  OptionalLong silentMs() {
+    var leader = division().getInfo().getRoleInfoProto().getFollowerInfo().getLeaderInfo();
+    return leader.hasId()
+        ? OptionalLong.of(leader.getLastRpcElapsedTimeMs())
+        : OptionalLong.empty();
   }
 
   /** Returns once the message is in the log's queue or refused; the future ends when it commits. */
@@ -243,7 +255,7 @@ final class LocalRaft {
         .filter(list -> !list.isEmpty());
   }
 
-  private TermIndex snapshotEnd() {
+  TermIndex snapshotEnd() {
     SnapshotInfo snapshot = division().getStateMachine().getLatestSnapshot();
     return snapshot == null ? Positions.EMPTY : snapshot.getTermIndex();
   }

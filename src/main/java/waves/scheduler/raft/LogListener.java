@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import waves.net.ClusterFile;
+import waves.net.Revocations;
 
 /**
  * The state that a log replicates. Calls come one at a time and in log order, from the log's own
@@ -52,6 +53,22 @@ public interface LogListener {
 
   /** {@link ReplicatedLog#members} has changed. This may come beside another call. */
   default void membersAre(List<ClusterFile.Scheduler> members) {}
+
+  /**
+   * The numbers that name this cluster, told once it has them and has caught up. Another cluster
+   * shares none. This may come beside another call.
+   */
+  default void foundersAre(List<Long> founders) {}
+
+  /** Who it knows to be revoked, from the log or from {@link #revoked}. This must not block. */
+  default Revocations revocations() {
+    return Revocations.NONE;
+  }
+
+  /**
+   * These have committed, though maybe not been applied here. This may come beside another call.
+   */
+  default void revoked(Revocations committed) {}
 
   /** The replica has stopped for good, on a full disk for instance. The process should exit. */
   void failed(Throwable cause);

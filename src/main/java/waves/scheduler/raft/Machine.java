@@ -175,6 +175,13 @@ final class Machine extends BaseStateMachine {
     };
   }
 
+  /** Ratis calls this before it touches the files. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    guard.cuttingTo(raft.entryAt(index - 1).orElseGet(raft::snapshotEnd));
+    return CompletableFuture.completedFuture(null);
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     onFailure.accept(cause);

@@ -42,11 +42,12 @@ final class MarkFile implements AutoCloseable {
   }
 
   /** One write call, so that a killed process leaves the old mark or the new. */
-  void write(long term, String vote, TermIndex logEnd) throws IOException {
+  void write(long generation, long term, String vote, TermIndex logEnd) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Mark.newBuilder()
         .setVersion(VERSION)
         .setBootId(bootId)
+        .setGeneration(generation)
         .setTerm(term)
         .setVote(vote)
         .setLogEnd(Positions.toWire(logEnd))

@@ -39,12 +39,18 @@ final class PeerLink implements AutoCloseable {
   private static final long TIMEOUT_MS = 2_000;
   private static final int POLLS_OF_PATIENCE = 2;
 
+  private final Address address;
   private final ManagedChannel channel;
   private ConnectivityState failedIn = ConnectivityState.IDLE;
   private int failedPolls;
 
   PeerLink(String peer, Address address, Credentials credentials) {
+    this.address = address;
     channel = channel(peer, address, credentials);
+  }
+
+  Address address() {
+    return address;
   }
 
   static ManagedChannel channel(String peer, Address address, Credentials credentials) {

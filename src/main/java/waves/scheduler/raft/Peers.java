@@ -7,8 +7,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusException;
@@ -40,28 +40,43 @@ final class Peers implements AutoCloseable {
   private final PeerHealth peerHealth;
   private final Monitor pace = new Monitor();
   private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
+  private final Kinship kinship;
+  private final SharedRevocations revocations;
+
+  /** The cluster file's entries, but for ids that have left the cluster since the start. */
+  private final Map<String, ClusterFile.Scheduler> listed = new ConcurrentHashMap<>();
+
+  /** The peers whose last poll was answered. */
+  private final Set<String> answering = ConcurrentHashMap.newKeySet();
+
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, ClusterFile.Scheduler> known = new ConcurrentHashMap<>();
-  private volatile Consumer<String> onReturn = _ -> {};
+
   private volatile long refusedTerm;
   private boolean hurry;
   private boolean closed;
 
-  Peers(ReplicaConfig config, Guard guard, Elections elections, PeerHealth peerHealth) {
+  Peers(
+      ReplicaConfig config,
+      Guard guard,
+      Elections elections,
+      PeerHealth peerHealth,
+      Kinship kinship,
+      SharedRevocations revocations) {
+    this.kinship = kinship;
+    this.revocations = revocations;
     this.elections = elections;
     this.peerHealth = peerHealth;
     this.config = config;
-    config.cluster().schedulers().forEach(each -> known.put(each.id(), each));
+    config.cluster().schedulers().forEach(each -> listed.put(each.id(), each));
+    known.putAll(listed);
     this.guard = guard;
   }
 
   /** The cluster file's address for a member if it has one, so that a scheduler can be moved. */
   Address addressOf(String id, String logged) {
-    return config.cluster().schedulers().stream()
-        .filter(scheduler -> scheduler.id().equals(id))
-        .map(ClusterFile.Scheduler::raft)
-        .findFirst()
-        .orElseGet(() -> Address.parse(logged));
+    ClusterFile.Scheduler inFile = listed.get(id);
+    return inFile == null ? Address.parse(logged) : inFile.raft();
   }
 
   /** The addresses of those of these replicas that are in the cluster file or have answered. */
@@ -69,24 +84,24 @@ final class Peers implements AutoCloseable {
     return ids.stream().filter(known::containsKey).map(known::get).toList();
   }
 
-  /** Sets what to do when a peer answers after a long outage. */
-  void onReturn(Consumer<String> action) {
-    onReturn = action;
-  }
-
   /** Starts polling new members and stops polling former ones. */
   synchronized void follow(Map<String, String> members) {
-    for (String id : links.keySet()) {
-      if (!members.containsKey(id)) {
-        links.remove(id).close();
+    links.forEach((id, link) -> {
+      String logged = members.get(id);
+      if (logged == null && guard.caughtUp()) {
+        listed.remove(id);
       }
-    }
+      if (logged == null || !addressOf(id, logged).equals(link.address())) {
+        links.remove(id);
+        answering.remove(id);
+        link.close();
+      }
+    });
     members.forEach((id, logged) -> {
       if (!closed && !id.equals(config.id()) && !links.containsKey(id)) {
-        Address address = addressOf(id, logged);
-        PeerLink link = new PeerLink(id, address, config.credentials());
+        PeerLink link = new PeerLink(id, addressOf(id, logged), config.credentials());
         links.put(id, link);
-        Thread.ofPlatform().daemon().name("poll-" + id).start(() -> poll(id, address, link));
+        Thread.ofPlatform().daemon().name("poll-" + id).start(() -> poll(id, link));
       }
     });
   }
@@ -124,19 +139,23 @@ final class Peers implements AutoCloseable {
   }
 
   private void answer(Poll poll, StreamObserver<Report> reply) {
-    synchronized (this) {
-      refusedTerm = Math.max(refusedTerm, poll.getRefusedTerm());
+    String sender = poll.getSender();
+    if (kinship.takesPoll(sender, poll.getLineage(), answering.contains(sender))) {
+      synchronized (this) {
+        refusedTerm = Math.max(refusedTerm, poll.getRefusedTerm());
+      }
     }
     elections
         .answer()
         .ifPresentOrElse(
             report -> {
               ClusterFile.Scheduler own = config.cluster().scheduler(config.id());
-              reply.onNext(
+              Report.Builder full =
                   report.toBuilder()
                       .setAgentAddress(own.agent().toString())
-                      .setApiAddress(own.api().toString())
-                      .build());
+                      .setApiAddress(own.api().toString());
+              revocations.tell(poll, full);
+              reply.onNext(full.build());
               reply.onCompleted();
             },
             () -> reply.onError(Status.UNAVAILABLE.asException()));
@@ -146,7 +165,36 @@ final class Peers implements AutoCloseable {
     return hurry;
   }
 
-  private void poll(String id, Address address, PeerLink link) {
+  private Report ask(String id, PeerLink link) throws StatusException {
+    Report report =
+        link.poll(
+            Poll.newBuilder()
+                .setRefusedTerm(guard.refusedTerm())
+                .setSender(config.id())
+                .setLineage(kinship.own())
+                .setRevokedDigest(revocations.digest())
+                .build());
+    if (!kinship.takesReport(id, report)) {
+      throw Status.UNAVAILABLE
+          .withDescription("its disk is another cluster's, or has been replaced")
+          .asException();
+    }
+    return report;
+  }
+
+  private void noteAddresses(String id, Address raft, Report report) {
+    if (!listed.containsKey(id) && !report.getApiAddress().isEmpty()) {
+      known.put(
+          id,
+          new ClusterFile.Scheduler(
+              id,
+              raft,
+              Address.parse(report.getAgentAddress()),
+              Address.parse(report.getApiAddress())));
+    }
+  }
+
+  private void poll(String id, PeerLink link) {
     long heardNanos = System.nanoTime();
     boolean lost = false;
     try {
@@ -154,27 +202,21 @@ final class Peers implements AutoCloseable {
         boolean calm = false;
         long askedMs = PeerHealth.nowMs();
         try {
-          Report report = link.poll(Poll.newBuilder().setRefusedTerm(guard.refusedTerm()).build());
+          Report report = ask(id, link);
+          answering.add(id);
+          revocations.heard(id, report);
           peerHealth.answered(id, report, askedMs, PeerHealth.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);
-          if (!report.getApiAddress().isEmpty()) {
-            known.computeIfAbsent(
-                id,
-                _ ->
-                    new ClusterFile.Scheduler(
-                        id,
-                        address,
-                        Address.parse(report.getAgentAddress()),
-                        Address.parse(report.getApiAddress())));
-          }
+          kinship.sealIfComplete();
+          noteAddresses(id, link.address(), report);
           if (lost) {
             LOG.info("scheduler {} answers again", id);
-            onReturn.accept(id);
           }
           lost = false;
           heardNanos = System.nanoTime();
         } catch (StatusException e) {
+          answering.remove(id);
           if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
             peerHealth.refused(id, PeerHealth.nowMs());
           }

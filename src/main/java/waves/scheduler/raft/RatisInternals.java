@@ -2,25 +2,35 @@ package waves.scheduler.raft;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Level;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.PeerProxyMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Everything that reaches past Ratis's API: a private method, the names of its files, and global
+ * Everything that reaches past Ratis's API: private members, the names of its files, and global
  * switches. {@code RatisInternalsTest} fails when a new release changes what this class, or another
  * of this package, knows of Ratis's workings.
  */
@@ -67,6 +77,39 @@ final class RatisInternals {
   }
 
   /**
+   * Ends the connection to a peer at once, and has the next made to this address. Ratis's own reset
+   * keeps the address, and lets a stream that is stuck go on for 3 s.
+   */
+  static void reconnect(PeerProxyMap<?> proxies, RaftPeer peer) throws IOException {
+    Object client = proxies.getProxy(peer.getId());
+    synchronized (field(proxies, "resetLock")) {
+      ((Map<?, ?>) field(proxies, "peers")).remove(peer.getId());
+      proxies.addRaftPeers(peer);
+    }
+    ((ManagedChannel) field(client, "channel")).shutdownNow();
+  }
+
+  /**
+   * Whether the log lacks a snapshot's last entry though it should hold it, as when it is torn back
+   * past it. Ratis could append nothing to such a log. It must not have opened the files.
+   */
+  static boolean logBreaksOffBefore(RaftStorage storage, TermIndex snapshotEnd) throws IOException {
+    List<LogSegmentPath> files = LogSegmentPath.getLogSegmentPaths(storage);
+    if (files.isEmpty() || !beginsBy(files.getLast().getPath(), snapshotEnd.getIndex())) {
+      return false;
+    }
+    var found = new AtomicBoolean();
+    LogSegment.readSegmentFile(
+        files.getLast().getPath().toFile(),
+        files.getLast().getStartEnd(),
+        RatisSettings.LARGEST_APPEND,
+        storage.getLogCorruptionPolicy(),
+        null,
+        entry -> found.compareAndSet(false, TermIndex.valueOf(entry).equals(snapshotEnd)));
+    return !found.get();
+  }
+
+  /**
    * When its disk is full, Ratis replaces its term file with an empty one, and then cannot start.
    * With term 0 the disk is merely an old one: it fails its mark, and the restart rule applies.
    */
@@ -93,8 +136,7 @@ final class RatisInternals {
   /** Deletes the log's files that begin at or before an index. Ratis must not have opened them. */
   static void dropLogFilesUpTo(RaftStorageDirectory disk, long index) throws IOException {
     for (Path file : list(disk.getCurrentDir().toPath(), "")) {
-      Matcher log = LOG_FILE.matcher(file.getFileName().toString());
-      if (log.matches() && Long.parseLong(log.group(1)) <= index) {
+      if (beginsBy(file, index)) {
         Files.delete(file);
       }
     }
@@ -104,6 +146,21 @@ final class RatisInternals {
   static List<Path> list(Path folder, String prefix) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+
+  private static boolean beginsBy(Path file, long index) {
+    Matcher log = LOG_FILE.matcher(file.getFileName().toString());
+    return log.matches() && Long.parseLong(log.group(1)) <= index;
+  }
+
+  private static Object field(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis cannot be told to reconnect", e);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -43,13 +44,17 @@ public final class RatisLog implements ReplicatedLog {
   private final Elections elections;
   private final MarkFile mark;
   private final Guard guard;
+  private final Kinship kinship;
+  private final SharedRevocations revocations;
   private final Peers peers;
   private final Delivery delivery;
   private final Machine machine;
   private final RaftServer server;
+  private final Stall stall = new Stall();
+
+  /** One thread for the tick, which must never wait for the disk, and one for what may. */
   private final ScheduledExecutorService ticker =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("log-tick").factory());
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("log-tick").factory());
 
   /** Completes when the replica stops: with the cause, or empty if it was closed. */
   private final CompletableFuture<Optional<Throwable>> stopped = new CompletableFuture<>();
@@ -58,7 +63,8 @@ public final class RatisLog implements ReplicatedLog {
   private final LogListener listener;
   private List<ClusterFile.Scheduler> announced = List.of();
   private String lastDetail = "";
-  private boolean caughtUpOnce;
+  private boolean named;
+  private volatile boolean caughtUpOnce;
 
   private RatisLog(ReplicaConfig config, LogListener listener) throws IOException {
     id = config.cluster().scheduler(config.id()).id();
@@ -66,7 +72,10 @@ public final class RatisLog implements ReplicatedLog {
     folder = Files.createDirectories(config.dataFolder().resolve(id));
     RatisInternals.mendTermFile(folder);
     mark = new MarkFile(config.runtimeFolder(), id);
-    guard = new Guard(id, raft, mark, this::fail);
+    var identity = new DiskIdentity(id, folder);
+    guard = new Guard(id, raft, mark, identity, this::fail);
+    kinship = new Kinship(id, folder, raft, identity, guard, this::fail);
+    revocations = new SharedRevocations(listener, folder);
     this.listener = listener;
     delivery = new Delivery(listener, raft);
     submitter = new Submitter(raft, delivery);
@@ -74,9 +83,10 @@ public final class RatisLog implements ReplicatedLog {
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
     machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
-    var intake = new Intake(raft, snapshots, machine::installing);
+    var newcomers = new Newcomers(raft);
+    var intake = new Intake(raft, snapshots, newcomers, machine::installing);
     elections = new Elections(id, raft, guard, peerHealth, tenure, intake);
-    peers = new Peers(config, guard, elections, peerHealth);
+    peers = new Peers(config, guard, elections, peerHealth, kinship, revocations);
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -86,8 +96,10 @@ public final class RatisLog implements ReplicatedLog {
         parameters, RatisSettings.tls(config.credentials(), peer -> peer.role() == Role.SCHEDULER));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
-        (builder, _) -> builder.addService(peers.service()).intercept(new Gate(id, guard)));
-    Transport.provide(parameters, new VoteRequests(raft, guard, peers, elections), peers, intake);
+        (builder, _) ->
+            builder.addService(peers.service()).intercept(new Gate(id, guard, identity)));
+    var votes = new VoteRequests(raft, guard, peers, elections, identity, newcomers);
+    Transport.provide(parameters, votes, peers, intake, identity);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))
@@ -111,7 +123,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       log.raft.attach(log.server);
       log.server.start();
-      log.guard.checkDisk();
+      log.checkDisk();
     } catch (IOException | RuntimeException e) {
       log.close();
       throw new IOException(
@@ -119,7 +131,22 @@ public final class RatisLog implements ReplicatedLog {
           e);
     }
     log.ticker.scheduleWithFixedDelay(log::tick, 0, Tenure.TICK_MS, TimeUnit.MILLISECONDS);
+    log.ticker.scheduleWithFixedDelay(log::tendDisk, 0, Tenure.TICK_MS, TimeUnit.MILLISECONDS);
     return log;
+  }
+
+  private void checkDisk() throws IOException {
+    if (raft.hasGap()) {
+      throw new IOException(
+          "a snapshot or an older log file is damaged or missing. Empty this folder, and start"
+              + " again");
+    }
+    if (raft.logEnd().getIndex() >= 0) {
+      revocations.load();
+    }
+    guard.checkDisk();
+    // A replica with no peers has already met all of them.
+    kinship.sealIfComplete();
   }
 
   @Override
@@ -170,6 +197,11 @@ public final class RatisLog implements ReplicatedLog {
         .filter(leader -> !leader.equals(id))
         .map(leader -> health(State.FOLLOWER, "following " + leader, List.of()))
         .orElseGet(() -> health(State.ELECTING, "no leader is known", List.of()));
+  }
+
+  @Override
+  public boolean knowsRevocations() {
+    return caughtUpOnce || raft.isMajorityWith(revocations.informants());
   }
 
   @Override
@@ -241,13 +273,27 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private ReplicaHealth health(State state, String detail, List<String> waitingFor) {
+    Set<String> strangers = kinship.strangers();
     return new ReplicaHealth(
         state,
-        detail,
+        strangers.isEmpty() || state == State.STOPPED
+            ? detail
+            : detail + "; on a disk of another cluster: " + String.join(", ", strangers),
         waitingFor,
         List.copyOf(raft.members().keySet()),
         raft.term(),
         machine.getLastAppliedTermIndex().getIndex());
+  }
+
+  private void tendDisk() {
+    try {
+      if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+        throw new IOException("the disk of " + folder + " is full or gone");
+      }
+      revocations.storeIfChanged();
+    } catch (IOException | RuntimeException | Error e) {
+      fail(e);
+    }
   }
 
   private void tick() {
@@ -255,13 +301,13 @@ public final class RatisLog implements ReplicatedLog {
       if (!raft.running()) {
         throw new IOException("Raft has stopped: its disk failed, or it is no longer a member");
       }
-      if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
-        throw new IOException("the disk of " + folder + " is full or gone");
-      }
+      stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());
       peers.follow(guard.members());
-      tenure.review(peers.refusedTerm());
+      tenure.review(peers.refusedTerm(), guard.takesPart());
+      AppendLinks links = raft.appendLinks();
+      links.review(raft, peerHealth);
       elections.review();
-      peers.hurry(elections.doubts() || tenure.doubts());
+      peers.hurry(elections.doubts() || tenure.doubts() || links.doubts());
       if (machine.hasDraft()) {
         raft.compact();
       }
@@ -276,6 +322,10 @@ public final class RatisLog implements ReplicatedLog {
           && machine.getLastAppliedTermIndex().getTerm() == health.term()) {
         caughtUpOnce = true;
         listener.caughtUp();
+      }
+      if (caughtUpOnce && !named && kinship.own().getSealed()) {
+        named = true;
+        listener.foundersAre(kinship.own().getFoundersList());
       }
       String detail = health.detail();
       if (!detail.equals(lastDetail)) {

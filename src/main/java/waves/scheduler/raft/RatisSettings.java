@@ -34,6 +34,8 @@ final class RatisSettings {
 
   private static final long ELECTION_TIMEOUT_MAX_MS = ELECTION_TIMEOUT_MIN_MS + 1_000;
 
+  static final SizeInBytes LARGEST_APPEND = SizeInBytes.valueOf("1MB");
+
   private RatisSettings() {}
 
   static RaftProperties properties(Address listen, Path storage, int snapshotEveryEntries) {
@@ -73,7 +75,7 @@ final class RatisSettings {
     GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
     // A follower syncs them one by one, so more in flight would only make smaller batches.
     GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 2);
-    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("1MB"));
+    Log.Appender.setBufferByteLimit(properties, LARGEST_APPEND);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "2ms,10, 100ms,2000000000");

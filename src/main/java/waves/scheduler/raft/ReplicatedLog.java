@@ -39,6 +39,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** What this replica is doing, and what it waits for. */
   ReplicaHealth health();
 
+  /** Whether a majority has told this replica who is revoked, since it started. */
+  boolean knowsRevocations();
+
   /** An operator's word that this replica's disk is intact, so that it stops waiting for others. */
   void vouch();
 

@@ -24,11 +24,25 @@ final class RestartRule {
   private final Map<String, Report> reports = new TreeMap<>();
   private final Set<String> silent = new HashSet<>();
   private @Nullable Floor floor;
+  private long generation;
   private boolean vouched;
   private boolean caughtUp;
 
   RestartRule(String self) {
     this.self = self;
+  }
+
+  /** Begins anew, for a disk of this generation. */
+  void startOver(long ofDisk) {
+    generation = ofDisk;
+    reports.clear();
+    floor = null;
+    vouched = false;
+    caughtUp = false;
+  }
+
+  long generation() {
+    return generation;
   }
 
   /** The disk matches the high-water mark, so nothing was forgotten. */
@@ -105,7 +119,7 @@ final class RestartRule {
 
   List<String> unheard(Report own) {
     return members(own).keySet().stream()
-        .filter(id -> !id.equals(self) && !reports.containsKey(id))
+        .filter(id -> !id.equals(self) && !knowsThisDisk(reports.get(id)))
         .sorted()
         .toList();
   }
@@ -117,7 +131,14 @@ final class RestartRule {
 
   private boolean isCaughtUpPeer(String id) {
     Report report = reports.get(id);
-    return report != null && report.getCaughtUp();
+    return report != null && knowsThisDisk(report) && report.getCaughtUp();
+  }
+
+  /** Such a peer turns away every earlier disk of this replica. An older release cannot. */
+  private boolean knowsThisDisk(@Nullable Report report) {
+    return report != null
+        && (Lineages.isMissing(report.getLineage())
+            || Lineages.generation(report.getLineage(), self) == generation);
   }
 
   private Report best(Report own) {

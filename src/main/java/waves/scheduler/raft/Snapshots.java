@@ -48,7 +48,11 @@ final class Snapshots extends SimpleStateMachineStorage {
   public void init(RaftStorage storage) throws IOException {
     finishInstall(storage.getStorageDir());
     super.init(storage);
-    loadLatestSnapshot();
+    SingleFileSnapshotInfo found = loadLatestSnapshot();
+    if (found != null && RatisInternals.logBreaksOffBefore(storage, found.getTermIndex())) {
+      open(found).close();
+      RatisInternals.dropLogFilesUpTo(storage.getStorageDir(), found.getIndex());
+    }
     FileUtils.deleteFully(incoming);
   }
 
@@ -139,7 +143,7 @@ final class Snapshots extends SimpleStateMachineStorage {
     }
   }
 
-  private static void sync(Path fileOrFolder) throws IOException {
+  static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder)) {
       channel.force(true);
     }

@@ -40,7 +40,7 @@ final class Tenure {
    * Steps down if it cannot commit, and stands again if this term has dropped an entry, or a
    * restarted replica refuses it.
    */
-  void review(long refusedTerm) {
+  void review(long refusedTerm, boolean takesPart) {
     boolean renewing = submitter.renewing();
     if (!raft.leads()) {
       ticksWithoutMajority = 0;
@@ -55,15 +55,14 @@ final class Tenure {
       ticksWindingDown = 0;
     }
     try {
-      if (isCutOff()) {
-        LOG.warn("stepping down in term {}: no majority answers", term);
-        raft.stepDown();
+      if (!takesPart) {
+        stepDown("its id has been in use on another disk");
+      } else if (isCutOff()) {
+        stepDown("no majority answers");
       } else if (isDiskHung()) {
-        LOG.warn("stepping down in term {}: the disk does not answer", term);
-        stepDownForDisk();
+        stepDownForDisk("the disk does not answer");
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
-        LOG.warn("stepping down in term {}: its disk is slower than the others'", term);
-        stepDownForDisk();
+        stepDownForDisk("its disk is slower than the others'");
       } else if (!renewing && raft.logEnd().getTerm() == term) {
         standAgainIfNeeded(refusedTerm);
       }
@@ -87,9 +86,14 @@ final class Tenure {
     return PeerHealth.nowMs() < distrustedUntilMs;
   }
 
-  private void stepDownForDisk() throws IOException {
+  private void stepDownForDisk(String reason) throws IOException {
     distrustedUntilMs = PeerHealth.nowMs() + DISTRUST_MS;
+    stepDown(reason);
+  }
+
+  private void stepDown(String reason) throws IOException {
     raft.stepDown();
+    LOG.warn("stepping down in term {}: {}", term, reason);
   }
 
   /** It asks at every tick, since the listener may not know yet that it leads. */

@@ -32,10 +32,14 @@ final class Transport implements RpcType {
 
   /** Ratis makes this class by name, so its collaborators travel in the parameters. */
   static void provide(
-      Parameters parameters, VoteRequests voteRequests, Peers peers, Intake intake) {
+      Parameters parameters,
+      VoteRequests voteRequests,
+      Peers peers,
+      Intake intake,
+      DiskIdentity identity) {
     parameters.put(
         Factory.class.getName(),
-        new Factory(parameters, voteRequests, peers, intake),
+        new Factory(parameters, voteRequests, peers, intake, identity),
         Factory.class);
   }
 
@@ -50,7 +54,11 @@ final class Transport implements RpcType {
   }
 
   private record Factory(
-      Parameters parameters, VoteRequests voteRequests, Peers peers, Intake intake)
+      Parameters parameters,
+      VoteRequests voteRequests,
+      Peers peers,
+      Intake intake,
+      DiskIdentity identity)
       implements ServerFactory {
     @Override
     public RpcType getRpcType() {
@@ -61,20 +69,17 @@ final class Transport implements RpcType {
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
       GrpcServicesImpl grpc =
           (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(intake.before(server));
-      // After a long cut, TCP may sit out a retransmission timer as long as the cut was.
-      peers.onReturn(id ->
-          Thread.startVirtualThread(() -> grpc.getProxies().resetProxy(RaftPeerId.valueOf(id))));
-      return new Rpc(grpc, voteRequests, peers);
+      return new Rpc(grpc, new AppendLinks(grpc), voteRequests, peers);
     }
 
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-      return new Appender(server, leader, follower);
+      return new Appender(server, leader, follower, identity);
     }
   }
 
-  record Rpc(GrpcServicesImpl grpc, VoteRequests voteRequests, Peers peers)
+  record Rpc(GrpcServicesImpl grpc, AppendLinks links, VoteRequests voteRequests, Peers peers)
       implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -85,7 +90,7 @@ final class Transport implements RpcType {
     public void addRaftPeers(Collection<RaftPeer> members) {
       for (RaftPeer member : members) {
         String id = member.getId().toString();
-        grpc.addRaftPeers(RatisSettings.peer(id, peers.addressOf(id, member.getAddress())));
+        links.add(RatisSettings.peer(id, peers.addressOf(id, member.getAddress())));
       }
     }
 

@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import waves.scheduler.raft.wire.Lineage;
 
 /**
  * Asks for votes on Ratis's behalf, if the {@link Guard} lets this replica stand.
@@ -21,13 +22,26 @@ import org.jspecify.annotations.Nullable;
 final class VoteRequests {
   private static final long CHECK_MS = 10;
 
+  /** Every voter sees one lineage, so that one who knows of a later disk ends the election. */
+  private record Election(Tally votes, Lineage lineage) {}
+
   private final LocalRaft raft;
   private final Guard guard;
   private final Peers peers;
   private final Elections elections;
-  private @Nullable Tally tally;
+  private final DiskIdentity identity;
+  private final Newcomers newcomers;
+  private @Nullable Election election;
 
-  VoteRequests(LocalRaft raft, Guard guard, Peers peers, Elections elections) {
+  VoteRequests(
+      LocalRaft raft,
+      Guard guard,
+      Peers peers,
+      Elections elections,
+      DiskIdentity identity,
+      Newcomers newcomers) {
+    this.identity = identity;
+    this.newcomers = newcomers;
     this.elections = elections;
     this.raft = raft;
     this.guard = guard;
@@ -36,6 +50,14 @@ final class VoteRequests {
 
   /** Ratis calls this on one thread for each peer, and interrupts it when the election ends. */
   RequestVoteReplyProto ask(RequestVoteRequestProto request) throws IOException {
+    Election now = request.getPreVote() ? null : election(request.getCandidateTerm());
+    var ids =
+        Lineages.stamp(request.getServerRequest(), now == null ? identity.get() : now.lineage());
+    return ask(request.toBuilder().setServerRequest(ids).build(), now == null ? null : now.votes());
+  }
+
+  private RequestVoteReplyProto ask(RequestVoteRequestProto request, @Nullable Tally votes)
+      throws IOException {
     long term = request.getCandidateTerm();
     TermIndex logEnd = TermIndex.valueOf(request.getCandidateLastEntry());
     if (!guard.admitsCandidate(term, request.getPreVote(), logEnd)) {
@@ -43,8 +65,7 @@ final class VoteRequests {
     }
     String voter = request.getServerRequest().getReplyId().toStringUtf8();
     PeerLink link = peers.link(voter);
-    if (!request.getPreVote()) {
-      Tally votes = tally(term);
+    if (votes != null) {
       boolean voted = false;
       try {
         RequestVoteReplyProto first = await(term, link.requestVote(request));
@@ -61,13 +82,16 @@ final class VoteRequests {
     return await(term, link.requestVote(request)).toBuilder().clearLastEntry().build();
   }
 
-  private synchronized Tally tally(long term) throws IOException {
-    if (tally == null || term > tally.term) {
-      tally = new Tally(term, raft.members().keySet(), raft::isMajorityWith);
-    } else if (term < tally.term) {
+  private synchronized Election election(long term) throws IOException {
+    if (election == null || term > election.votes().term) {
+      election =
+          new Election(
+              new Tally(term, raft.members().keySet(), raft::isMajorityWith), identity.get());
+    }
+    if (term < election.votes().term || newcomers.hasLent(term)) {
       throw new IOException("the election of term " + term + " is over");
     }
-    return tally;
+    return election;
   }
 
   /** Ratis takes no append from the winner until these calls end, so they end with the election. */

@@ -299,7 +299,7 @@ record VmRows(
         controls.off().contains(source)
             ? "Its source, %s, is off too, so no copy is left.".formatted(source)
             : "Its source keeps a stopped copy, which lacks whatever it did since. If its disks may"
-                  + " have changed, end that copy and boot it instead.";
+                + " have changed, end that copy and boot it instead.";
     return new Reason(what + " " + left, Shell.command("waves resolve", vm.name()));
   }
 

@@ -25,6 +25,7 @@ import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.ProcessClock;
+import waves.net.Revocations;
 
 /** Real streams between two ends, through links that count and fail. */
 class StreamTest implements OutgoingStream.Listener {
@@ -46,6 +47,7 @@ class StreamTest implements OutgoingStream.Listener {
   private final MemoryChannel destination = new MemoryChannel(new byte[0]);
   private final AtomicBoolean killPump = new AtomicBoolean();
   private volatile double jumpS;
+  private StreamSettings receiver;
   private StreamServer server;
   private IncomingStream incoming;
   private OutgoingStream outgoing;
@@ -56,7 +58,8 @@ class StreamTest implements OutgoingStream.Listener {
   void open() throws IOException {
     CertificateAuthority.open(folder)
         .issue(List.of(Identity.agent("a"), Identity.agent("b"), Identity.agent("c")));
-    server = new StreamServer(settings("b"), new Address("127.0.0.1", 0));
+    receiver = settings("b");
+    server = new StreamServer(receiver, new Address("127.0.0.1", 0));
     incoming = server.expect(ID, "a", destination, ZstdCodec::new, this::failed);
     outgoing = new OutgoingStream(settings("a"), ID, "b", this);
     one = new Tap(server.port());
@@ -88,6 +91,21 @@ class StreamTest implements OutgoingStream.Listener {
       await(() -> tap.sentBytes.get() * SCALE == lane.carriedBytes());
       assertThat(tap.sentBytes.get()).isGreaterThan(MEMORY.length / 50);
     }
+  }
+
+  @Test
+  void takesNothingMoreFromASourceThatIsRevokedInMidStream() {
+    outgoing.lease(Map.of(one.route("one", 0), SLOW));
+    outgoing.start(source, ZstdCodec::new);
+    await(() -> destination.keptBytes() > 0);
+
+    receiver
+        .credentials()
+        .setRevoked(new Revocations(Map.of("agent:a", System.currentTimeMillis())));
+    outgoing.lease(Map.of(one.route("one", 0), FAST, two.route("two", 0), FAST));
+
+    await(() -> outgoing.status().silentS() > 1);
+    assertThat(destination.keptBytes()).isLessThan(MEMORY.length / 2);
   }
 
   @Test

@@ -68,6 +68,50 @@ class FollowerIT {
   }
 
   @Test
+  void aVoterGivesUpOnACandidateThatIsNotHeardOfAgain() throws IOException {
+    diskWorks.complete(true);
+
+    assertThat(answer(others.askVote("s2", 2, at(1, 0)))).isTrue();
+
+    Cluster.await().ignoreExceptions().until(() -> others.poll("s1").getLeaderless());
+  }
+
+  @Test
+  void aMemberThatItHasNotHeardOfGetsItsOneVoteIfItsLogIsBetter() throws IOException {
+    diskWorks.complete(true);
+    assertThat(answer(others.append("s1", 1, EMPTY, -1, "a"))).isTrue();
+    assertThat(answer(others.askVote(Cluster.SPARE, 2, at(1, 0)))).isFalse();
+
+    assertThat(answer(others.askVote(Cluster.SPARE, 2, at(1, 5)))).isTrue();
+
+    assertThat(answer(others.askVote(Cluster.SPARE, 2, at(1, 5)))).isTrue();
+    assertThat(answer(others.askVote("s2", 2, at(1, 9)))).isFalse();
+    assertThat(answer(others.askVote("s2", 3, at(1, 9)))).isTrue();
+    assertThat(answer(others.askVote(Cluster.SPARE, 3, at(1, 9)))).isFalse();
+  }
+
+  @Test
+  void theMarkIsLoweredBeforeAnUncommittedTailIsCutOff() throws IOException {
+    diskWorks.complete(true);
+    assertThat(answer(others.append("s1", 1, EMPTY, -1, "a", "b", "c"))).isTrue();
+    var nextWrite = new CompletableFuture<Boolean>();
+    CodeInjectionForTesting.put(LOG_WRITER, (_, _, _) -> nextWrite.join());
+
+    var taken = others.append("s2", 2, at(1, 0), -1, "new");
+
+    try (var mark = new MarkFile(cluster.network.runtime("s0"), "s0")) {
+      Cluster.await()
+          .until(() ->
+              mark.read()
+                  .filter(now -> Positions.of(now.getLogEnd()).equals(at(1, 0)))
+                  .isPresent());
+    } finally {
+      nextWrite.complete(true);
+    }
+    assertThat(answer(taken)).isTrue();
+  }
+
+  @Test
   void aSnapshotWaitsForTheWritesThatAreQueued() throws IOException {
     headStart(others.append("s1", 1, EMPTY, -1, "a"));
     var installed = headStart(others.install("s2", 2, at(2, 2), "a", "b", "c"));

@@ -27,7 +27,7 @@ class MachineTest {
     machine =
         new Machine(
             raft,
-            new Guard("s0", raft, mark, journal::failed),
+            new Guard("s0", raft, mark, new DiskIdentity("s0", folder), journal::failed),
             new Delivery(journal, raft),
             new Snapshots(folder),
             SNAPSHOT_EVERY,

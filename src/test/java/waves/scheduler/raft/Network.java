@@ -43,7 +43,11 @@ final class Network implements AutoCloseable {
   }
 
   Address address(String from, String to) {
-    return Objects.requireNonNull(relays.get(new Route(from, to))).address();
+    return relay(from, to).address();
+  }
+
+  Relay relay(String from, String to) {
+    return Objects.requireNonNull(relays.get(new Route(from, to)));
   }
 
   /** The settings of a replica about to start on a free port, to which its relays now lead. */
@@ -100,6 +104,16 @@ final class Network implements AutoCloseable {
     FileUtils.deleteFully(runtime(id));
   }
 
+  /** Swaps a replica's disk and mark for those of a second machine, which is at first empty. */
+  void changeMachine(String id) throws IOException {
+    for (Path folder : List.of(disk(id), runtime(id))) {
+      Path other = Files.createDirectories(folder.resolveSibling("other-" + folder.getFileName()));
+      Path held = Files.move(folder, root.resolve("held"));
+      Files.move(other, folder);
+      Files.move(held, other);
+    }
+  }
+
   void backUp(String id) throws IOException {
     try (Stream<Path> files = Files.walk(disk(id))) {
       for (Path file : files.toList()) {
@@ -126,7 +140,7 @@ final class Network implements AutoCloseable {
         .map(Map.Entry::getValue);
   }
 
-  private Path runtime(String id) {
+  Path runtime(String id) {
     return root.resolve("run-" + id);
   }
 

@@ -28,11 +28,14 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.StatusException;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.scheduler.raft.wire.Poll;
+import waves.scheduler.raft.wire.Report;
 
 /**
  * Plays the other replicas to one real one, message by message. Each answer says whether it agreed,
@@ -91,6 +94,13 @@ final class Puppets implements AutoCloseable {
     stub(candidate)
         .requestVote(request.build(), into(agreed, reply -> reply.getServerReply().getSuccess()));
     return agreed;
+  }
+
+  Report poll(String puppet) throws IOException, StatusException {
+    Credentials own = Credentials.load(network.credentials(), Identity.scheduler(puppet));
+    try (var link = new PeerLink(real, network.address(puppet, real), own)) {
+      return link.poll(Poll.getDefaultInstance());
+    }
   }
 
   /** Sends a {@link Journal}'s snapshot. */

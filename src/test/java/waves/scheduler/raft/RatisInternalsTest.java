@@ -30,6 +30,9 @@ class RatisInternalsTest {
           server.storage.RaftStorageMetadataFileImpl | 338230578 | RatisInternals.mendTermFile
           grpc.server.GrpcLogAppender | 1231002339 | Appender
           grpc.server.GrpcServicesImpl | 3741075615 | Transport
+          grpc.server.GrpcServerProtocolClient | 2063472161 | RatisInternals.reconnect
+          util.PeerProxyMap | 1006590113 | RatisInternals.reconnect
+          server.impl.VoteContext | 1626381827 | Newcomers
           """)
   void isAsItWasWhenItWasLastRead(String name, long crc, String dependents) throws IOException {
     var file = Resources.getResource("org/apache/ratis/" + name.replace('.', '/') + ".class");

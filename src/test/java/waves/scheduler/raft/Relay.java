@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 
@@ -14,6 +15,8 @@ final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Address target;
+  private volatile boolean losesAnswers;
+  private final AtomicLong forgottenAfterBytes = new AtomicLong(Long.MAX_VALUE);
   private boolean cut;
 
   Relay() throws IOException {
@@ -34,12 +37,27 @@ final class Relay implements AutoCloseable {
     notifyAll();
   }
 
-  @Override
-  public void close() throws IOException {
-    listener.close();
+  /** Until the connections are broken. */
+  void loseAnswers() {
+    losesAnswers = true;
+  }
+
+  void breakConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
+    losesAnswers = false;
+  }
+
+  /** The first connection to carry this much stays open, and passes no more of the caller's. */
+  void forgetConnectionThatCarries(long bytes) {
+    forgottenAfterBytes.set(bytes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    breakConnections();
     cut(false);
   }
 
@@ -60,23 +78,30 @@ final class Relay implements AutoCloseable {
         Socket callee = new Socket()) {
       if (to != null) {
         callee.connect(to.resolve());
-        Thread.startVirtualThread(() -> copy(callee, caller));
-        copy(caller, callee);
+        Thread.startVirtualThread(() -> copy(callee, caller, true));
+        copy(caller, callee, false);
       }
     } catch (IOException refused) {
       // The caller sees its connection close.
     }
   }
 
-  private void copy(Socket from, Socket to) {
+  private void copy(Socket from, Socket to, boolean answers) {
     sockets.add(from);
     byte[] buffer = new byte[1 << 16];
     try (from;
         to) {
       to.setTcpNoDelay(true);
+      long carried = 0;
+      boolean forgotten = false;
       for (int n; (n = from.getInputStream().read(buffer)) >= 0; ) {
         awaitHealed();
-        to.getOutputStream().write(buffer, 0, n);
+        carried += n;
+        long limit = forgottenAfterBytes.get();
+        forgotten |= carried > limit && forgottenAfterBytes.compareAndSet(limit, Long.MAX_VALUE);
+        if (!forgotten && !(answers && losesAnswers)) {
+          to.getOutputStream().write(buffer, 0, n);
+        }
       }
     } catch (IOException | InterruptedException ended) {
       // Both ends are closed.

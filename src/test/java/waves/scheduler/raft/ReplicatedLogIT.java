@@ -28,6 +28,7 @@ import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Poll;
 
 class ReplicatedLogIT {
@@ -267,8 +268,12 @@ class ReplicatedLogIT {
         assertThatThrownBy(() -> ofAgent.poll(poll)).hasMessageContaining("UNAVAILABLE");
         assertThatThrownBy(() -> misdialled.poll(poll))
             .hasStackTraceContaining("scheduler:s0 is not expected");
-        assertThat(honest.requestVote(preVoteOf(Cluster.SPARE)).get().getTerm()).isPositive();
-        assertThatThrownBy(() -> honest.requestVote(preVoteOf("s1")).get())
+        Lineage own = honest.poll(poll).getLineage();
+        assertThat(honest.requestVote(preVoteOf(Cluster.SPARE, own)).get().getTerm()).isPositive();
+        assertThatThrownBy(() ->
+                honest.requestVote(preVoteOf(Cluster.SPARE, Lineage.getDefaultInstance())).get())
+            .hasMessageContaining("s0 does not take this from spare");
+        assertThatThrownBy(() -> honest.requestVote(preVoteOf("s1", own)).get())
             .hasMessageContaining("s0 does not take this from spare");
       }
     }
@@ -287,14 +292,17 @@ class ReplicatedLogIT {
     }
   }
 
-  private static RequestVoteRequestProto preVoteOf(String candidate) {
+  private static RequestVoteRequestProto preVoteOf(String candidate, Lineage lineage) {
     return RequestVoteRequestProto.newBuilder()
         .setPreVote(true)
         .setServerRequest(
-            RaftRpcRequestProto.newBuilder()
-                .setRequestorId(ByteString.copyFromUtf8(candidate))
-                .setReplyId(ByteString.copyFromUtf8("s0"))
-                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP)))
+            Lineages.stamp(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(ByteString.copyFromUtf8(candidate))
+                    .setReplyId(ByteString.copyFromUtf8("s0"))
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP))
+                    .build(),
+                lineage))
         .build();
   }
 }

@@ -1,0 +1,123 @@
+package waves.scheduler.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import waves.scheduler.raft.wire.Lineage;
+import waves.scheduler.raft.wire.Report;
+
+/**
+ * Judges each poll and report by its sender's {@link Lineage}, before anything else is believed.
+ */
+final class Kinship {
+  private final String self;
+  private final Path folder;
+  private final LocalRaft raft;
+  private final DiskIdentity identity;
+  private final Guard guard;
+  private final Consumer<Throwable> onFailure;
+
+  /** Peers of another cluster, and whether each is a sound member of it. */
+  private final Map<String, Boolean> strangers = new ConcurrentHashMap<>();
+
+  Kinship(
+      String self,
+      Path folder,
+      LocalRaft raft,
+      DiskIdentity identity,
+      Guard guard,
+      Consumer<Throwable> onFailure) {
+    this.self = self;
+    this.folder = folder;
+    this.raft = raft;
+    this.identity = identity;
+    this.guard = guard;
+    this.onFailure = onFailure;
+  }
+
+  Lineage own() {
+    return identity.get();
+  }
+
+  /**
+   * Whether a poll counts. A new disk's claim to an id waits while another process answers at that
+   * id's address, or the two would take it from each other for ever.
+   */
+  boolean takesPoll(String peer, Lineage heard, boolean addressAnswers) {
+    return meet(peer, heard, !addressAnswers);
+  }
+
+  /** Whether a report counts. A replica stops once a sound majority is of another cluster. */
+  boolean takesReport(String peer, Report report) {
+    Lineage heard = report.getLineage();
+    boolean taken = meet(peer, heard, true);
+    if (Lineages.areOfOneCluster(own(), heard)) {
+      strangers.remove(peer);
+    } else {
+      strangers.put(peer, heard.getSealed() && report.getCaughtUp());
+      Set<String> members = guard.members().keySet();
+      if (members.stream().filter(id -> strangers.getOrDefault(id, false)).count()
+          > members.size() / 2) {
+        onFailure.accept(new IOException(whyItStops()));
+      }
+    }
+    return taken;
+  }
+
+  /** After a report has been taken in, since that may change who the members are. */
+  void sealIfComplete() {
+    try {
+      if (!own().getSealed()) {
+        identity.sealIfMet(guard.members().keySet());
+      }
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  /** The peers that last answered from a disk of another cluster. */
+  Set<String> strangers() {
+    return new TreeSet<>(strangers.keySet());
+  }
+
+  private boolean meet(String peer, Lineage heard, boolean takesItsDisk) {
+    try {
+      if (!guard.isOpen()
+          || !identity.meet(peer, heard, takesItsDisk, raft.logEnd().getIndex() < 0)) {
+        return false;
+      }
+      giveWayIfReplaced(heard);
+      return Lineages.isMissing(heard)
+          || Lineages.generation(heard, peer) == Lineages.generation(own(), peer);
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  /** This id has made promises on a later disk, so this one is old, whatever its mark says. */
+  private void giveWayIfReplaced(Lineage heard) throws IOException {
+    if (Lineages.isAhead(heard, own(), self)) {
+      synchronized (this) {
+        if (Lineages.isAhead(heard, own(), self)) {
+          long generation = identity.nextGeneration(Lineages.generation(heard, self));
+          guard.distrustDisk(generation);
+          identity.renew(generation);
+        }
+      }
+    }
+  }
+
+  private String whyItStops() {
+    String relation =
+        own().getSealed()
+            ? "belongs to another cluster than %s"
+            : "is from before %s gave their cluster an identity, and may be another cluster's";
+    return "the log in %s %s. If the cluster file is right, move that folder away and start again"
+        .formatted(folder, relation.formatted(String.join(", ", strangers())));
+  }
+}

@@ -1,0 +1,34 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Command;
+import waves.control.proto.Reply;
+
+class SendersTest {
+  private final LedgerFixture fixture = new LedgerFixture();
+
+  @Test
+  void aCommandThatCommitsAfterItsSendersRevocationDoesNothing() {
+    long revokedMs = fixture.command(Command.newBuilder().setRevoke("operator:ops")).getEpochMs();
+
+    Reply reply = fixture.command(pause(revokedMs));
+
+    assertThat(reply.getMessage()).contains("operator:ops is revoked");
+    assertThat(fixture.ledger.settings().getPaused()).isFalse();
+    assertThat(fixture.ledger.history().action("pause")).isNull();
+    assertThat(fixture.command(pause(revokedMs + 1)).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void aRepeatWithARenewedCertificateIsStillARepeat() {
+    Reply first = fixture.command(pause(1));
+
+    assertThat(fixture.command(pause(2))).isEqualTo(first);
+  }
+
+  private static Command.Builder pause(long issuedMs) {
+    return Command.newBuilder().setId("pause").setSetPaused(true).setUserIssuedEpochMs(issuedMs);
+  }
+}

@@ -1,0 +1,94 @@
+package waves.scheduler.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.scheduler.raft.Cluster.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.scheduler.raft.ReplicaHealth.State;
+import waves.scheduler.raft.wire.Lineage;
+
+/** Disks that look sound from inside, and are not this member's. */
+class IdentityIT {
+  @TempDir Path root;
+
+  @Test
+  void aDiskOfAnEarlierClusterIsRefusedEvenWithItsMark() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(30);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      cluster.network.changeMachine("s0");
+      cluster.network.wipe("s1");
+      cluster.network.wipe("s2");
+      cluster.acknowledged.clear();
+      cluster.start(cluster.ids);
+      cluster.write(10);
+      cluster.awaitAgreement();
+
+      cluster.stop("s0");
+      cluster.network.changeMachine("s0");
+      cluster.start("s0");
+
+      await().until(cluster.journal("s0").failure::isDone);
+      assertThat(cluster.journal("s0").failure.join()).hasMessageContaining("another cluster");
+      cluster.stop("s0");
+      cluster.write(10);
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void foldersWithNoIdentityGainOneAndThenOneWithoutIsRefused() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(10);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      for (String id : cluster.ids) {
+        Files.delete(cluster.network.files(id, "identity").getFirst());
+      }
+      cluster.network.backUp("s0");
+
+      cluster.start(cluster.ids);
+      cluster.write(10);
+      cluster.awaitAgreement();
+      for (String id : cluster.ids) {
+        Path file = cluster.network.files(id, "identity").getFirst();
+        await().until(() -> Lineage.parseFrom(Files.readAllBytes(file)).getSealed());
+      }
+      cluster.stop("s0");
+      cluster.network.rewind("s0");
+      cluster.start("s0");
+
+      await().until(cluster.journal("s0").failure::isDone);
+      assertThat(cluster.journal("s0").failure.join()).hasMessageContaining("is from before");
+    }
+  }
+
+  @Test
+  void aMachineWhoseIdHasMovedOnWaitsThoughItsMarkFitsItsDisk() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(10);
+      cluster.awaitAgreement();
+      cluster.stop("s2");
+      cluster.network.changeMachine("s2");
+      cluster.start("s2");
+      cluster.awaitAgreement();
+      cluster.stop("s1");
+      cluster.write(10);
+      cluster.stop("s0", "s2");
+
+      cluster.network.changeMachine("s2");
+      cluster.start(List.of("s2", "s1"));
+
+      await().until(() -> cluster.log("s2").health().waitingFor().equals(List.of("s0")));
+      assertThat(cluster.log("s1").health().state()).isEqualTo(State.ELECTING);
+      cluster.start("s0");
+      cluster.awaitAgreement();
+    }
+  }
+}
