@@ -52,11 +52,21 @@ use_cache() {
   fi
 }
 
+# Java reads its arguments, and writes those of other programs, in the locale's encoding. With no
+# locale, or one that is not installed, that is ASCII, which would mangle a name such as büro.
+use_unicode() {
+  [[ $OSTYPE == linux* ]] || return 0
+  case $(locale charmap 2>&1) in
+  *ANSI_X3.4* | *locale:*) export LC_ALL=C.UTF-8 ;;
+  esac
+}
+
 # Replaces this shell with waves.
 # usage: run_waves JAR AGENT_OPTIONS_FILE [ARGUMENT...]
 run_waves() {
   local jar=$1 agent_options=$2 options own asks_only=false
   shift 2
+  use_unicode
   [[ $# -gt 1 && ! " $* " =~ \ (-h|--help|--check)\  ]] || asks_only=true
   # The JVM's own warnings would otherwise mix with results on standard output.
   options=(-Xlog:disable '-Xlog:all=warning,cds*=off,aot*=off:stderr'

@@ -118,6 +118,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
               .setRemainingBytes(copied.remainingBytes() + stream.status().bufferedBytes())
               .setEmptyBytes(copied.emptyBytes())
               .setSweepS(host.hypervisor().sweepS(id.vm()))
+              .setThrottle(copied.throttlePercent() / 100.0)
               .setRound(copied.round())
               .setDirtyBytesPerS(copied.dirtyBytesPerS()));
     });

@@ -143,6 +143,7 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
 
   private Agent open() throws IOException {
     try {
+      driver().check(hypervisor);
       Map<String, Address> advertised = new LinkedHashMap<>();
       advertise.forEach((link, address) -> advertised.put(link, Address.parse(address)));
       return new Agent(

@@ -11,6 +11,9 @@ public interface HypervisorDriver {
   /** The URI scheme that selects this driver. */
   String scheme();
 
+  /** Refuses a URI with which no attachment could ever succeed. It touches no hypervisor. */
+  default void check(URI uri) {}
+
   /**
    * Takes charge of a host's hypervisor. Once this returns, no command of an earlier attachment can
    * take effect, and its migration streams are closed.

@@ -7,10 +7,22 @@ package waves.agent.hypervisor;
  * @param round 1 while all memory is first sent
  * @param dirtyBytesPerS distinct bytes dirtied in the last whole round over its length, or 0
  * @param emptyBytes memory that round one has found empty, and so sent for almost nothing
+ * @param throttlePercent the one in force, where that may differ from the one asked for; else 0
  */
 public record Progress(
-    long sentBytes, long remainingBytes, int round, double dirtyBytesPerS, long emptyBytes) {
-  /** From a hypervisor that sends every page in full. */
+    long sentBytes,
+    long remainingBytes,
+    int round,
+    double dirtyBytesPerS,
+    long emptyBytes,
+    int throttlePercent) {
+  /** From a hypervisor that applies the throttle that it is given. */
+  public Progress(
+      long sentBytes, long remainingBytes, int round, double dirtyBytesPerS, long emptyBytes) {
+    this(sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, 0);
+  }
+
+  /** From one that also sends every page in full. */
   public Progress(long sentBytes, long remainingBytes, int round, double dirtyBytesPerS) {
     this(sentBytes, remainingBytes, round, dirtyBytesPerS, 0);
   }

@@ -25,6 +25,11 @@ public final class LibvirtDriver implements HypervisorDriver {
   }
 
   @Override
+  public void check(URI uri) {
+    var _ = FORM.read(uri);
+  }
+
+  @Override
   public Hypervisor attach(URI uri, String host, Runnable onLost) throws IOException {
     HostUri given = FORM.read(uri);
     if (!Files.isDirectory(given.option())) {

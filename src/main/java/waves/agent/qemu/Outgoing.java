@@ -126,6 +126,7 @@ public final class Outgoing implements ReadableByteChannel {
       throws IOException {
     boolean canThrottle = pacing.expectsThrottle();
     Rounds rounds = pacing.rounds(memoryBytes);
+    pacing.expectThrottle(false);
     var outgoing =
         new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, canThrottle), path, rounds);
     try {
@@ -142,7 +143,6 @@ public final class Outgoing implements ReadableByteChannel {
       outgoing.close();
       throw e;
     }
-    pacing.expectThrottle(false);
     return outgoing;
   }
 

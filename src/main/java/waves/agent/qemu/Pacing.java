@@ -27,10 +27,9 @@ public final class Pacing {
   }
 
   public void throttle(Outgoing copy, double percent) throws IOException {
-    throttleExpected |= percent > 0; // Of the next attempt, should this one fail.
     if (copy.canThrottle()) {
       copy.throttle(percent);
-    } else if (percent > 0) {
+    } else if (percent >= 1) {
       throw new IOException(
           "QEMU throttles only a copy that was begun for it, as the next will be");
     }

@@ -23,18 +23,23 @@ public final class QemuDriver implements HypervisorDriver {
   }
 
   @Override
-  public Hypervisor attach(URI uri, String host, Runnable onLost) throws IOException {
-    HostUri given = FORM.read(uri);
-    var folder = new QemuFolder(given.path());
-    Path start = given.option();
+  public void check(URI uri) {
+    Path start = FORM.read(uri).option();
     if (!Files.isRegularFile(start) || !Files.isExecutable(start)) {
       throw new BadInput(start + ", which should start a destination's QEMU, cannot be run");
     }
+  }
+
+  @Override
+  public Hypervisor attach(URI uri, String host, Runnable onLost) throws IOException {
+    check(uri);
+    HostUri given = FORM.read(uri);
+    var folder = new QemuFolder(given.path());
     if (!Files.isDirectory(folder.path())) {
       throw new IOException("there is no folder " + folder.path());
     }
     var undriven =
         new UndrivenGuests(given.only(), "has no monitor for the agent in " + folder.path());
-    return QemuHost.attach(folder, start, undriven, onLost);
+    return QemuHost.attach(folder, given.option(), undriven, onLost);
   }
 }

@@ -253,6 +253,7 @@ final class QemuGuest {
 
   /** Closing the stream comes first: QEMU answers nothing while a final copy is stuck. */
   void cancel() throws IOException {
+    pacing.expectThrottle(false);
     closeOutgoing();
     Qmp qmp = monitor.find();
     if (qmp != null && maySend && custody(qmp).isOfAnAttempt()) {
@@ -416,7 +417,6 @@ final class QemuGuest {
         });
     incoming = null;
     ended = null;
-    pacing.expectThrottle(false);
   }
 
   private boolean quit(Qmp qmp) throws IOException {

@@ -78,7 +78,8 @@ final class Rounds {
                 + bufferedBytes,
             pastRoundOne ? (int) Math.min(Integer.MAX_VALUE, 2 + looks - looksInRoundOne) : 1,
             pastRoundOne ? dirty.trustedBytesPerS() : 0,
-            emptyBytes);
+            emptyBytes,
+            migration.path("cpu-throttle-percentage").asInt());
     return latest;
   }
 

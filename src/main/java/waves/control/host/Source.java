@@ -52,6 +52,9 @@ final class Source extends Side {
 
   final Meter meter;
 
+  private final Throttle throttle = new Throttle();
+  private boolean heldBack;
+
   private final CompressionMeter compression = new CompressionMeter();
   private boolean compressing;
 
@@ -78,6 +81,8 @@ final class Source extends Side {
     if (!streaming()) {
       return false;
     }
+    noteRate(nowS);
+    throttle.hear(order, nowS);
     boolean otherLanes = !order.getLanesList().equals(lanes);
     boolean changed = otherLanes || order.getNearBytes() > 2 * nearBytes;
     if (changed) {
@@ -105,12 +110,13 @@ final class Source extends Side {
       step = Step.COPYING;
       started = true;
       if (order.getExpectsThrottle()) {
+        throttle.expect();
         effects.expectThrottle(attempt);
       }
       effects.startSending(attempt);
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
-      meter.setThrottle(0, nowS);
+      endThrottle(nowS);
       meter.setStopped(true, nowS);
       step = Step.STOPPED;
       stoppedAtS = nowS;
@@ -147,9 +153,26 @@ final class Source extends Side {
   }
 
   private void setThrottle(double wanted, double nowS) {
-    if (wanted != meter.throttle()) {
-      meter.setThrottle(wanted, nowS);
+    if (throttle.ask(wanted)) {
       effects.throttle(attempt, wanted);
+    }
+    showThrottle(nowS);
+  }
+
+  private void showThrottle(double nowS) {
+    if (throttle.inForce() != meter.throttle()) {
+      meter.setThrottle(throttle.inForce(), nowS);
+    }
+  }
+
+  private void endThrottle(double nowS) {
+    throttle.end();
+    meter.setThrottle(0, nowS);
+  }
+
+  private void noteRate(double nowS) {
+    if (step == Step.COPYING) {
+      throttle.leased(nowS < leaseUntilS ? bytesPerS : 0, nowS);
     }
   }
 
@@ -181,8 +204,19 @@ final class Source extends Side {
     progressAtS = nowS;
     progressGrant = polledGrant;
     compression.hear(news, nowS);
+    if (streaming() && step == Step.COPYING) {
+      watchThrottle(nowS);
+    }
     if (streaming() && nowS >= leaseUntilS) {
       closeStalledLanes();
+    }
+  }
+
+  private void watchThrottle(double nowS) {
+    throttle.hear(progress, nowS);
+    showThrottle(nowS);
+    if (throttle.isStuckOverLimit(nowS)) {
+      failed("the hypervisor would not lower the throttle to the guest's limit", nowS);
     }
   }
 
@@ -228,6 +262,8 @@ final class Source extends Side {
   @Override
   void failed(String why, double nowS) {
     if (streaming()) {
+      noteRate(nowS);
+      heldBack = step == Step.COPYING && throttle.explainsFailure(nowS);
       step = Step.FAILED;
       failure = why;
       advance(nowS);
@@ -251,7 +287,7 @@ final class Source extends Side {
     } else if (awaitsLog()) {
       watch(nowS);
     } else if (outcome != Outcome.UNDECIDED || step == Step.FAILED) {
-      meter.setThrottle(0, nowS);
+      endThrottle(nowS);
       // The guest comes first, since closing a stream waits for its connections.
       if (started && !released) {
         ask(adopted ? Task.INSPECT : Task.RELEASE);
@@ -377,7 +413,7 @@ final class Source extends Side {
 
   @Override
   double wakeAtS() {
-    if (streaming() && (step == Step.STOPPED || meter.throttle() > 0)) {
+    if (streaming() && (step == Step.STOPPED || throttle.isAsked())) {
       return Math.min(giveUpAtS, leaseUntilS);
     }
     return super.wakeAtS();
@@ -442,6 +478,7 @@ final class Source extends Side {
         super.report(nowS)
             .setStreamClosed(streamClosed)
             .setOverran(overran)
+            .setHeldBack(heldBack)
             .setCompressing(compressing)
             .setOwesRate(nowS < owedUntilS);
     meter.report(report, outcome != Outcome.LANDED, nowS);

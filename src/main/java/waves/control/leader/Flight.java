@@ -43,6 +43,12 @@ final class Flight implements Move {
 
   Pace pace = Pace.PARKED;
 
+  /** It has been ordered a throttle. */
+  boolean throttled;
+
+  /** So had the VM's last attempt, which may have failed because that was not foreseen. */
+  boolean followsThrottled;
+
   /** The operator has paused it. */
   boolean held;
 
@@ -228,6 +234,11 @@ final class Flight implements Move {
 
   double grantedThrottle() {
     return able() && !pathless ? Math.clamp(pace.throttle(), 0, vm.maxThrottle()) : 0;
+  }
+
+  /** Whether its copy is to begin ready for a throttle, which QEMU cannot keep below 1%. */
+  boolean expectsThrottle() {
+    return (pace.expectsThrottle() || followsThrottled) && vm.maxThrottle() >= 0.01;
   }
 
   Cost cost() {

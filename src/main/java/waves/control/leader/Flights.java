@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class Flights {
   private static final double SOURCE_AWAITED_S = 1;
 
   final Habits habits = new Habits();
+
+  /** VMs whose latest attempt was ordered a throttle, and aborted. */
+  private final Set<String> lastThrottled = new HashSet<>();
 
   private final long term;
   private final Ledger ledger;
@@ -106,6 +110,9 @@ final class Flights {
       leases.changed();
       if (before == Outcome.UNDECIDED) {
         registry.impediments.decided(flight, undecided, nowS);
+        if (flight.throttled && attempt.getOutcome() == Outcome.ABORTED) {
+          lastThrottled.add(attempt.getVm());
+        }
       }
     }
     if (before == Outcome.COMMITTED && attempt.getOutcome() != before) {
@@ -134,6 +141,7 @@ final class Flights {
             registry.session(attempt.getDestination()),
             nowS);
     flight.follow(fleet);
+    flight.followsThrottled = lastThrottled.remove(attempt.getVm());
     all.put(attempt.getId(), flight);
     undecided.add(flight);
     leases.open(flight, fleet, ledger.attempts().allowances(attempt.getId()));

@@ -93,13 +93,15 @@ final class Granter {
     double stopForS = flight.switchover.stopForS(nowS);
     boolean copy = flight.leasedBytesPerS() > 0 && !flight.lease.isYielding();
     double throttle = flight.grantedThrottle();
+    flight.throttled |= throttle > 0;
     Order last = flight.lease.order;
     if (stateLanes(flight)
         || last.getAttempt() != flight.attempt()
         || last.getCopy() != copy
         || last.getCompress() != flight.compresses()
         || last.getThrottle() != throttle
-        || last.getExpectsThrottle() != flight.pace.expectsThrottle()
+        || last.getMaxThrottle() != flight.vm.maxThrottle()
+        || last.getExpectsThrottle() != flight.expectsThrottle()
         || last.getNearBytes() != flight.markBytes()
         || last.getStopForS() != stopForS) {
       Order.Builder order =
@@ -108,7 +110,8 @@ final class Granter {
               .setCopy(copy)
               .setCompress(flight.compresses())
               .setThrottle(throttle)
-              .setExpectsThrottle(flight.pace.expectsThrottle())
+              .setMaxThrottle(flight.vm.maxThrottle())
+              .setExpectsThrottle(flight.expectsThrottle())
               .setNearBytes(flight.markBytes())
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setStopForS(stopForS);

@@ -17,7 +17,7 @@ public final class Habits {
     if (before == Stage.PREPARING && flight.stage() == Stage.STANDBY) {
       startsS.add(nowS - flight.seenAtS);
     }
-    if (flight.round() > 0 && !flight.pace.expectsThrottle()) {
+    if (flight.round() > 0 && !flight.expectsThrottle()) {
       sweepS = flight.sweepS();
     }
   }

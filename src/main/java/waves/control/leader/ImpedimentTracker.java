@@ -142,7 +142,8 @@ final class ImpedimentTracker {
       guests.failed(vm, to, reason, wasCopied(flight), nowS);
 
     } else if (flight.reports.sourceStep() == Step.FAILED
-        && !flight.reports.source().getOverran()) {
+        && !flight.reports.source().getOverran()
+        && !flight.reports.source().getHeldBack()) {
       guests.failed(vm, to, flight.reports.source().getFailure(), wasCopied(flight), nowS);
     }
   }

@@ -1,5 +1,6 @@
 package waves.lab.hypervisor;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -69,6 +70,23 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
     return Reply.done(request.id());
   }
 
+  private void throttle(Copy copy, double percent) throws IOException {
+    boolean watched = copy.isAskedToThrottle();
+    copy.throttle(percent);
+    if (!watched) {
+      Thread.startVirtualThread(() -> watchThrottle(copy));
+    }
+  }
+
+  private void watchThrottle(Copy copy) {
+    for (boolean asked = true; asked; ) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      synchronized (machine) {
+        asked = copy.watchThrottle();
+      }
+    }
+  }
+
   private Reply carryOutAtOnce(Request request) throws IOException {
     synchronized (machine) {
       machine.requireAttached(attachment);
@@ -85,7 +103,7 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
           double realBytesPerS = memory.coreBytesPerS() / copy.paging.scale();
           return Reply.done(request.id(), realBytesPerS, memory.packed(), copy.paging.realBytes());
         }
-        case THROTTLE -> machine.copy(request.vm()).throttle(request.value());
+        case THROTTLE -> throttle(machine.copy(request.vm()), request.value());
         case CANCEL -> {
           Copy copy = machine.find(request.vm());
           if (copy != null) {

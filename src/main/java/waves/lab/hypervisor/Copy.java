@@ -22,6 +22,9 @@ import waves.world.GuestMemory;
 
 /** One host's copy of a guest, and the evidence of what it does. Its host's lock guards it. */
 final class Copy {
+  /** An agent asks how far a copy has come several times a second. */
+  private static final double THROTTLE_UNWATCHED_S = 2.25;
+
   /** A stream that is being given out. */
   record Sending(Outgoing pages, Writer writer, Wire wire) {}
 
@@ -37,6 +40,8 @@ final class Copy {
   private long run;
   private long checksum;
   private double throttle;
+  private double askedThrottle;
+  private double heardAgentAtS;
   private double turnedAtS;
   private @Nullable Sending sending;
   private boolean gaveOut;
@@ -178,6 +183,7 @@ final class Copy {
   }
 
   Progress progress() throws IOException {
+    heardAgent();
     catchUp();
     return completed != null ? completed : sending().pages().progress();
   }
@@ -189,7 +195,28 @@ final class Copy {
     if (percent > 0) {
       sending();
     }
-    setThrottle(percent / 100);
+    askedThrottle = percent / 100;
+    heardAgent();
+  }
+
+  private void heardAgent() {
+    heardAgentAtS = EvidenceWriter.nowS();
+    setThrottle(askedThrottle);
+  }
+
+  /**
+   * Does for a frozen agent what a real driver's watchdog does. Returns whether a throttle is still
+   * asked for.
+   */
+  boolean watchThrottle() {
+    if (EvidenceWriter.nowS() - heardAgentAtS > THROTTLE_UNWATCHED_S) {
+      setThrottle(0);
+    }
+    return isAskedToThrottle();
+  }
+
+  boolean isAskedToThrottle() {
+    return askedThrottle > 0;
   }
 
   void endSending() {
@@ -242,6 +269,7 @@ final class Copy {
 
   private void forget(Sending ended) {
     unwatch(ended.writer());
+    askedThrottle = 0;
     setThrottle(0);
     sending = null;
     if (gaveOut) {

@@ -207,6 +207,46 @@ class HostAgentTest {
   }
 
   @Test
+  void aThrottleThatStaysOverALoweredLimitIsReportedAndEndsTheCopy() {
+    copying();
+    for (double nowS = 1; nowS < 2.6; nowS += 0.5) {
+      order(Order.newBuilder().setMaxThrottle(0.1), nowS, nowS);
+      agent.progressed(ID, Progress.newBuilder().setRound(2).setThrottle(0.98).build(), nowS);
+    }
+    assertThat(did.report.getAttempts(0).getThrottle()).isEqualTo(0.98);
+    assertThat(did.take()).isEmpty();
+    agent.progressed(ID, Progress.newBuilder().setRound(2).setThrottle(0.98).build(), 3);
+    assertThat(did.take()).containsExactly("cancel");
+    agent.wake(4);
+    assertThat(did.report.getAttempts(0).getHeldBack()).isTrue();
+  }
+
+  @Test
+  void aThrottleThatStaysWithinTheLimitEndsNoCopy() {
+    copying();
+    for (int nowS = 1; nowS < 10; nowS++) {
+      order(Order.newBuilder().setMaxThrottle(0.98), nowS, nowS);
+      agent.progressed(ID, Progress.newBuilder().setRound(2).setThrottle(0.98).build(), nowS);
+    }
+    assertThat(did.take()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, true", "true, 1e8, false", "false, 0, false"})
+  void onlyAThrottledCopyThatWasGivenNoRateIsHeldBack(
+      boolean throttled, double rate, boolean heldBack) {
+    welcome();
+    tell(true, Outcome.UNDECIDED, 0);
+    Lane.Builder lane = Lane.newBuilder().setLink("link").setBytesPerS(rate);
+    for (int nowS = 0; nowS < 5; nowS++) {
+      order(Order.newBuilder().setExpectsThrottle(throttled).addLanes(lane), nowS, nowS);
+    }
+    agent.failed(ID, "it stood still", 4.5);
+    agent.wake(5);
+    assertThat(did.report.getAttempts(0).getHeldBack()).isEqualTo(heldBack);
+  }
+
+  @Test
   void aFinishedAttemptCannotBeBegunAgain() {
     copying();
     tell(true, Outcome.ABORTED, 2);

@@ -20,7 +20,7 @@ class FlightTest {
   static Flight flight() {
     return new Flight(
         Attempt.getDefaultInstance(),
-        new Vm("vm", "a0", 1, 1, "", "", "", 1, 0, null, null, List.of()),
+        new Vm("vm", "a0", 1, 1, "", "", "", 1, 0.99, null, null, List.of()),
         new Host("a0", "a", "rack", 1, 1, 1000),
         new Host("b0", "b", "rack", 1, 1, 1000),
         new Session("a0", 1),
@@ -37,6 +37,16 @@ class FlightTest {
     assertThat(flight.stopDueAtS(10)).isEqualTo(10 + sweepS * PauseBudget.MOST_SWEEP_WAIT_S);
     flight.hearSource(copying(sweepS, left), 10.1);
     assertThat(flight.stopDueAtS(10.1)).isEqualTo(dueAtS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.99, true", "0.005, false", "0, false"})
+  void aCopyAfterAThrottledOneIsReadyForAThrottleIfItsLimitAllowsOne(double limit, boolean ready) {
+    Flight flight = flight();
+    flight.vm = new Vm("vm", "a0", 1, 1, "", "", "", 1, limit, null, null, List.of());
+    assertThat(flight.expectsThrottle()).isFalse();
+    flight.followsThrottled = true;
+    assertThat(flight.expectsThrottle()).isEqualTo(ready);
   }
 
   @Test

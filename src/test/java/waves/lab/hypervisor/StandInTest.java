@@ -192,6 +192,18 @@ class StandInTest extends HypervisorContract {
   }
 
   @Test
+  void aThrottleRestsWhileItsAgentIsSilent() throws IOException {
+    try (ReadableByteChannel _ = source.startSending(VM, 1)) {
+      source.throttle(VM, 50);
+      await().until(() -> events(Event.Throttled.class).getLast().throttle() == 0);
+      var _ = source.progress(VM);
+      assertThat(events(Event.Throttled.class))
+          .extracting(Event.Throttled::throttle)
+          .startsWith(0.5, 0.0, 0.5);
+    }
+  }
+
+  @Test
   void refusesAStreamThatWasChanged() throws IOException {
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);

@@ -123,19 +123,23 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
-  void refusesAThrottleThatWasNotExpectedAndIsReadyForTheNext() throws IOException {
-    copyAndHold(source, destination);
-    source.throttle(VM, 0);
-    assertThatIOException().isThrownBy(() -> source.throttle(VM, 60));
-    source.cancel(VM);
-    destination.destroy(VM, 1);
+  void throttlesOnlyACopyThatExpectedItAndSaysByHowMuch() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      copyAndHold(source, destination);
+      source.throttle(VM, 0);
+      assertThatIOException().isThrownBy(() -> source.throttle(VM, 60));
+      source.cancel(VM);
+      destination.destroy(VM, 1);
+    }
 
+    source.expectThrottle(VM);
     copyAndHold(source, destination);
     source.throttle(VM, 60);
     await()
         .atMost(LIMIT)
         .until(() -> of(Event.Throttled.class).stream().anyMatch(e -> e.throttle() == 0.6));
     assertThat(of(Event.Throttled.class)).allMatch(event -> event.throttle() <= 0.6);
+    assertThat(source.progress(VM).throttlePercent()).isEqualTo(60);
   }
 
   @Test
