@@ -51,7 +51,7 @@ def safe_racks(h):
     held = list(copies(h))
     for call, rack in claims(h):
         inside = {(began, ended): vm for vm, host, began, ended in held
-                  if hall.RACK_OF[host] == rack and ended > call["sent"] and began < call["done"] and noticed(vm, call)}
+                  if hall.RACK_OF[host] == rack and ended > call["sent"] and began < call["done"]}
         yield unless(not throughout(inside, call["sent"], call["done"]),
                      lambda: f"{rack} was called safe with {sorted(inside.values())} in it {h.when(call['sent'])}")
     guests = list(copies(h, ["Running"]))

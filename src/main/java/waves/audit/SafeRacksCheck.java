@@ -68,7 +68,7 @@ final class SafeRacksCheck {
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
         }
-      } else if (!isNew(read, copy) && !isDisowned(read, stay) && reported.add(copy)) {
+      } else if (!isDisowned(read, stay) && reported.add(copy)) {
         findings.lack(
             "at %.3f s %s was called safe, while %s held %s",
             night.since(read.sentS()), rack, stay.host, name(copy));
@@ -84,7 +84,7 @@ final class SafeRacksCheck {
     Stay stay = copy.stay;
     return isSplit(copy.guest.vm().affinityGroup(), stay.fromS)
         && inRack.stream()
-            .filter(other -> other.stay.fromS > read.sentS() || isNew(read, other))
+            .filter(other -> other.stay.fromS > read.sentS())
             .map(Copy::stay)
             .anyMatch(other ->
                 other.host.equals(stay.host)
@@ -100,17 +100,6 @@ final class SafeRacksCheck {
     List<GuestHistory> members =
         night.guests().stream().filter(guest -> guest.vm().affinityGroup().equals(group)).toList();
     return Splits.of(night, members).stream().anyMatch(split -> split.covers(atS));
-  }
-
-  /** Whether a tenant booted it too lately for its agent to have listed it. */
-  private static boolean isNew(RacksRead read, Copy copy) {
-    double sinceS = read.sentS() - GuestHistory.FOUND_WITHIN_S;
-    return !copy.stay.received
-        && copy.guest.boots.stream()
-            .anyMatch(boot ->
-                boot.host().equals(copy.stay.host)
-                    && sinceS < boot.atS()
-                    && boot.atS() <= copy.stay.fromS);
   }
 
   /** Whether the operator may have said that its host is off, while it held this copy. */

@@ -111,7 +111,7 @@ public final class SchedulerCore {
   public void disconnected(String host, double nowS) {
     connected.remove(host);
     if (leader != null) {
-      leader.disconnected(host);
+      leader.disconnected(host, nowS);
     }
   }
 
@@ -152,6 +152,15 @@ public final class SchedulerCore {
       reader.accept(Optional.empty());
     } else {
       leader.read(reader, nowS);
+    }
+  }
+
+  /** As {@link #read}, and a rack is safe in it only on listings that were made meanwhile. */
+  public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.readRacks(reader, nowS);
     }
   }
 }

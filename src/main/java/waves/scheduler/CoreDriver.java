@@ -68,6 +68,8 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final ReplicatedLog log;
   private final SharedRead<Optional<StatusSnapshot>> snapshots =
       new SharedRead<>(() -> read(view -> reader(view).snapshot()));
+  private final SharedRead<Optional<StatusSnapshot>> rackSnapshots =
+      new SharedRead<>(() -> read(SchedulerCore::readRacks, view -> reader(view).snapshot()));
   private final StatusCache statusCache;
   private final WarmReads warmReads;
   private final ExecutorService planning =
@@ -167,6 +169,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<StatusSnapshot>> snapshot() {
     return snapshots.get();
+  }
+
+  @Override
+  public CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacks() {
+    return rackSnapshots.get();
   }
 
   @Override
@@ -278,11 +285,20 @@ final class CoreDriver implements Backend, AutoCloseable {
     return statusCache.reader(view, clock.epochMs());
   }
 
-  /** A read changes nothing, so its failure is its own and not the loop's. */
+  private interface Read {
+    void begin(SchedulerCore core, Consumer<Optional<LeaderView>> reader, double nowS);
+  }
+
   private <T> CompletableFuture<Optional<T>> read(Function<LeaderView, T> copy) {
+    return read(SchedulerCore::read, copy);
+  }
+
+  /** A read changes nothing, so its failure is its own and not the loop's. */
+  private <T> CompletableFuture<Optional<T>> read(Read read, Function<LeaderView, T> copy) {
     var result = new CompletableFuture<Optional<T>>();
     loop.post(() ->
-        core.read(
+        read.begin(
+            core,
             view -> {
               try {
                 result.complete(view.map(copy));

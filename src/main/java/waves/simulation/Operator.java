@@ -124,7 +124,7 @@ final class Operator {
                           }
                         });
                     reads.forEach(scene::record);
-                    readRacks(replica, view.get(), vms.size(), sentS);
+                    readRacks(replica, core, vms.size());
                   }
                 },
                 replica.node.nowS()));
@@ -137,14 +137,22 @@ final class Operator {
         .reader(view, replica.epochMs());
   }
 
-  private void readRacks(Replica replica, LeaderView view, int vmsRead, double sentS) {
+  private void readRacks(Replica replica, SchedulerCore core, int vmsRead) {
     vmsReadSinceRacks += vmsRead;
-    if (vmsReadSinceRacks >= scene.world.site().vms().size() / RACK_READS_A_HALL) {
-      vmsReadSinceRacks = 0;
-      Status status = reader(replica, view).snapshot().status();
-      scene.record(
-          new Event.RacksRead(sentS, scene.nowS(), status.fromHall(), status.racks().safe()));
+    if (vmsReadSinceRacks < scene.world.site().vms().size() / RACK_READS_A_HALL) {
+      return;
     }
+    vmsReadSinceRacks = 0;
+    double sentS = scene.nowS();
+    core.readRacks(
+        answer ->
+            answer.ifPresent(view -> {
+              Status status = reader(replica, view).snapshot().status();
+              scene.record(
+                  new Event.RacksRead(
+                      sentS, scene.nowS(), status.fromHall(), status.racks().safe()));
+            }),
+        replica.node.nowS());
   }
 
   private List<Event.StatusRead> status(LeaderView view, Collection<String> vms, double sentS) {

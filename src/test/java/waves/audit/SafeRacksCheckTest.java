@@ -120,13 +120,13 @@ class SafeRacksCheckTest {
   }
 
   @Test
-  void aTenantsNewGuestMustBeNoticedWithinThirtySeconds() {
+  void aTenantsNewGuestMustBeNoticedByTheNextRead() {
     History night =
         History.clean()
             .add(new Event.Created(30, "new", "a1", 1, 1, 0))
             .add(new Event.Running(30, "new", "a1", 0, 0));
-    assertThat(verdict(night.racks(25, "a1").racks(55, "a1"))).isEqualTo(HELD);
-    assertThat(verdict(night.racks(61, "a1"))).isEqualTo(BROKEN);
+    assertThat(verdict(night.racks(25, "a1"))).isEqualTo(HELD);
+    assertThat(verdict(night.racks(31, "a1"))).isEqualTo(BROKEN);
   }
 
   @Test

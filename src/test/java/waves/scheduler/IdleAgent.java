@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Join;
@@ -33,6 +34,8 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   private final List<Guest> guests;
   private final List<Redialer> dialers;
   private volatile Members news = Members.getDefaultInstance();
+  private long listings;
+  private long relist;
   private volatile long follows;
   private volatile long incarnation;
 
@@ -77,9 +80,8 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
       incarnation = message.getWelcome().getIncarnation();
     } else if (message.hasWelcome()) {
       follows = message.getWelcome().getIncarnation();
-    } else if (message.hasGrant() && message.getGrant().getListingSeq() == 0 && incarnation > 0) {
-      var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(1).setAnswered(true);
-      connection.send(ToScheduler.newBuilder().setListing(listing.addAllGuests(guests)).build());
+    } else if (message.hasGrant() && incarnation > 0) {
+      list(connection, message.getGrant());
     } else if (message.hasMembers()) {
       news = message.getMembers();
     } else if (message.hasProbe()) {
@@ -105,6 +107,15 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   public void close() {
     incarnation = -1;
     dialers.forEach(Redialer::close);
+  }
+
+  private synchronized void list(Connection<ToScheduler> connection, Grant grant) {
+    if (grant.getListingSeq() == 0 || grant.getRelist() != relist) {
+      relist = grant.getRelist();
+      var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(++listings);
+      listing.setRelist(relist).setAnswered(true).addAllGuests(guests);
+      connection.send(ToScheduler.newBuilder().setListing(listing).build());
+    }
   }
 
   private void join() {

@@ -9,16 +9,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjDoubleConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.SchedulerCore;
+import waves.control.leader.LeaderView;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -206,11 +210,22 @@ final class Drill {
 
   /** What the API would answer now. The audit is told which racks it calls safe. */
   <T> T look(Function<StatusReader, T> read) {
+    return look(read, core -> core::read);
+  }
+
+  /** The same, for the reads that call racks safe. */
+  StatusSnapshot lookAtRacks() {
+    return look(StatusReader::snapshot, core -> core::readRacks);
+  }
+
+  private <T> T look(
+      Function<StatusReader, T> read,
+      Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {
     status();
     List<T> answers = new ArrayList<>();
     Replica leader = requireNonNull(simulation.log.leader());
-    requireNonNull(leader.core())
-        .read(
+    kind.apply(requireNonNull(leader.core()))
+        .accept(
             view -> answers.add(read.apply(simulation.operator.reader(leader, view.orElseThrow()))),
             leader.node.nowS());
     until(() -> !answers.isEmpty());

@@ -35,6 +35,7 @@ import waves.site.Evacuation;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
+import waves.world.World;
 
 /** Which racks are called safe to power off. Rack {@code rN} of a hall has the one host N. */
 class SafeRacksTest {
@@ -251,6 +252,48 @@ class SafeRacksTest {
     assertThat(status(drill).hosts().strays()).isEmpty();
   }
 
+  @Test
+  void aRackIsNotSafeOnceAGuestHasBeenStartedInIt() {
+    Drill drill = emptied();
+    assertThat(rack(drill, "r2").state()).isEqualTo(HostStatus.State.EMPTY);
+    drill.simulation.halls.host("a2").hypervisor.boot(Drill.hall(3).site().vms().get(2));
+    assertThat(rack(drill, "r2").state()).isEqualTo(HostStatus.State.OCCUPIED);
+  }
+
+  @Test
+  void aFrozenHostMakesOnlyItsOwnRackUnknownAndHoldsUpOneReadAlone() {
+    Drill drill = emptied().fault(Fault.Action.PAUSE, "a2", 4);
+    assertThat(status(drill).racks().safe()).containsExactly("r0", "r1");
+    double beganS = drill.simulation.scene.nowS();
+    assertThat(rack(drill, "r2").state()).isEqualTo(UNKNOWN);
+    assertThat(drill.simulation.scene.nowS() - beganS).isLessThan(0.5);
+    assertThat(status(drill.pass(10)).racks().safe()).containsExactly("r0", "r1", "r2");
+  }
+
+  @Test
+  void noRackIsSafeWhileAHostThatTheFilesLackHoldsAGuestOrFellSilentWithOne() {
+    World world = Drill.hall(2);
+    Site whole = world.site();
+    Site lacking =
+        new Site(
+            whole.links(),
+            whole.limits(),
+            whole.evacuation(),
+            whole.hosts().stream().filter(host -> !host.name().equals("a1")).toList(),
+            whole.vms().subList(0, 1),
+            List.of());
+    Drill drill = new Drill(world);
+    var request = Evacuate.newBuilder().setInventory(Inventories.encode(lacking));
+    drill.simulation.begin(Command.newBuilder().setEvacuate(request));
+    assertThat(rack(drill.pass(30), "r0").reasons()).singleElement().asString().contains("a1");
+    drill.fault(Fault.Action.KILL, "a1", 20).pass(15);
+    assertThat(status(drill).racks().safe()).isEmpty();
+    assertThat(drill.ledger().events().safeRacks()).isEmpty();
+    evacuate(drill, whole);
+    assertThat(status(drill.pass(60)).racks().safe()).containsExactly("r0", "r1", "r2");
+    assertThat(drill.ledger().events().safeRacks()).hasSize(3);
+  }
+
   private static Drill emptied() {
     return new Drill(Drill.hall(2)).evacuate().pass(30);
   }
@@ -265,15 +308,15 @@ class SafeRacksTest {
   }
 
   private static Status status(Drill drill) {
-    return drill.look(StatusReader::snapshot).status();
+    return drill.lookAtRacks().status();
   }
 
   private static Report report(Drill drill) {
-    return drill.look(StatusReader::snapshot).report();
+    return drill.lookAtRacks().report();
   }
 
   private static RackStatus rack(Drill drill, String name) {
-    return drill.look(StatusReader::snapshot).racks().stream()
+    return drill.lookAtRacks().racks().stream()
         .filter(rack -> rack.rack().equals(name))
         .findAny()
         .orElseThrow();

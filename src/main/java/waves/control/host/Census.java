@@ -55,7 +55,8 @@ final class Census {
     acknowledged = grant.getListingSeq();
     if (grant.getRelist() != 0 && grant.getRelist() != relist) {
       relist = grant.getRelist();
-      listSoon(nowS);
+      // A read waits for it.
+      dueAtS = asking ? dueAtS : nowS;
     }
   }
 

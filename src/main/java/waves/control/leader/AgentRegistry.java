@@ -51,10 +51,17 @@ final class AgentRegistry {
 
   private Set<String> changed = new HashSet<>();
   private Set<String> changedForRacks = new HashSet<>();
+  private long lastRequest;
   private double announceAtS = Session.LONG_AGO;
 
   AgentRegistry(
-      Ledger ledger, Outbox outbox, SchedulerEffects effects, Set<Session> toGrant, double nowS) {
+      long term,
+      Ledger ledger,
+      Outbox outbox,
+      SchedulerEffects effects,
+      Set<Session> toGrant,
+      double nowS) {
+    lastRequest = term << Integer.SIZE;
     electedAtS = nowS;
     ledger.agents().stream()
         .filter(agent -> !agent.getOff())
@@ -210,9 +217,7 @@ final class AgentRegistry {
       changed(host);
       toCheck.add(session);
     }
-    Listing latest = session.listing;
-    if (latest != null
-        && (session.relist == 0 || session.relist == latest.getRelist() || !latest.getAnswered())) {
+    if (session.isThroughWith(session.asked)) {
       unlisted.remove(session);
     }
     toGrant.add(session);
@@ -222,25 +227,37 @@ final class AgentRegistry {
   void applied(Entry entry, double nowS) {
     impediments.applied(entry, nowS);
     if (entry.getCommand().hasSurvey()) {
-      relistAll(entry.getEpochMs());
+      relistAll();
     }
     for (String vm : entry.getCommand().getMove().getVmsList()) {
       Tracked tracked = ledger.fleet().find(vm);
       if (tracked != null && impediments.current().guests().containsKey(vm)) {
-        relist(session(tracked.host().name()), entry.getEpochMs());
+        relist(session(tracked.host().name()), nextRequest());
       }
     }
   }
 
-  void relistAll(long number) {
+  void relistAll() {
+    long number = nextRequest();
     sessions.values().forEach(session -> relist(session, number));
   }
 
   private void relist(Session session, long number) {
     if (reachable(session.host)) {
       session.relist = number;
-      announceTo(session);
+      askToList(session.host, number);
     }
+  }
+
+  /** The number for a new request for listings. */
+  long nextRequest() {
+    return ++lastRequest;
+  }
+
+  void askToList(String host, long number) {
+    Session session = session(host);
+    session.asked = number;
+    announceTo(session);
   }
 
   /** How many connected hosts were asked for a new listing that has yet to be checked. */
@@ -281,7 +298,7 @@ final class AgentRegistry {
       return;
     }
     impediments.listed(session.host, listing);
-    if (!unlisted.contains(session)) {
+    if (session.isThroughWith(session.relist)) {
       session.relist = 0;
     }
     if (Census.compare(ledger, session.host, listing) instanceof Reconcile record) {

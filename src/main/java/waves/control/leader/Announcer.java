@@ -2,9 +2,11 @@ package waves.control.leader;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
@@ -35,18 +37,27 @@ final class Announcer {
   /** Keeps an entry short enough not to hold up a commit. */
   private static final int MOST_EVENTS = 100;
 
+  private record Request(long number, double atS) {}
+
   private final Ledger ledger;
   private final Outbox outbox;
   private final AgentRegistry registry;
+  private final RackCheck check;
   private final double electedAtS;
   private final Set<String> racksToJudge = new TreeSet<>();
   private final Map<String, Double> unblockedSinceS = new HashMap<>();
+
+  /** By rack that seems safe, the request for the listings that are to bear that out. */
+  private final Map<String, Request> requests = new HashMap<>();
+
+  private @Nullable String judgedDoubt;
   private long judgedRevision = -1;
   private Inbound judgedInbound = Inbound.NONE;
   private double dueAtS;
   private boolean submitted;
 
-  Announcer(Ledger ledger, Outbox outbox, AgentRegistry registry, double nowS) {
+  Announcer(Ledger ledger, Outbox outbox, AgentRegistry registry, RackCheck check, double nowS) {
+    this.check = check;
     this.ledger = ledger;
     this.outbox = outbox;
     this.registry = registry;
@@ -76,7 +87,11 @@ final class Announcer {
     Fleet fleet = ledger.fleet();
     String hall = fleet.site().evacuation().from();
     var racks = new SafeRacks(ledger);
-    if (judgedRevision != ledger.revision() || !judgedInbound.equals(racks.inbound())) {
+    String doubt = check.outsiderDoubt(RackCheck.ANY_LISTING);
+    if (judgedRevision != ledger.revision()
+        || !judgedInbound.equals(racks.inbound())
+        || !Objects.equals(judgedDoubt, doubt)) {
+      judgedDoubt = doubt;
       judgedRevision = ledger.revision();
       judgedInbound = racks.inbound();
       racksToJudge.addAll(fleet.racksToEmpty().keySet());
@@ -90,10 +105,15 @@ final class Announcer {
     for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
       String rack = left.next();
       PowerOff.Verdict objection = racks.objection(rack, this::sight);
+      if (objection == null && doubt != null) {
+        objection = new PowerOff.Verdict(PowerOff.State.UNKNOWN, doubt);
+      }
       if ((objection == null) == ledger.events().safeRacks().contains(rack)) {
         left.remove();
       } else if (objection == null) {
-        findings.addEventsBuilder().setKind(Kind.RACK_SAFE).setHall(hall).setRack(rack);
+        if (isBorneOut(rack, nowS)) {
+          findings.addEventsBuilder().setKind(Kind.RACK_SAFE).setHall(hall).setRack(rack);
+        }
       } else if (objection.state() != PowerOff.State.UNKNOWN || nowS > electedAtS + PATIENCE_S) {
         findings
             .addEventsBuilder()
@@ -103,6 +123,18 @@ final class Announcer {
             .setReason(String.valueOf(objection.reason()));
       }
     }
+  }
+
+  /** Whether its hosts have just listed their guests. If not, they are asked to. */
+  private boolean isBorneOut(String rack, double nowS) {
+    Request request = requests.get(rack);
+    if (request != null && nowS <= request.atS() + EVERY_S + RackCheck.PATIENCE_S) {
+      return check.hasListed(rack, request.number());
+    }
+    long number = registry.nextRequest();
+    requests.put(rack, new Request(number, nowS));
+    check.ask(rack, number);
+    return false;
   }
 
   private PowerOff.Sight sight(String host) {

@@ -39,7 +39,7 @@ final class Granter {
             .setTerm(term)
             .setSeq(++seq)
             .setIncarnation(session.incarnation)
-            .setRelist(session.relist)
+            .setRelist(session.asked)
             .setListingSeq(session.listing == null ? 0 : session.listing.getSeq());
     if (nowS >= leases.opensAtS() && session.proved.arrivedAtS() > Session.LONG_AGO) {
       grant

@@ -73,6 +73,7 @@ public final class Leader {
   private final Outbox outbox;
   private final Leases leases;
   private final AgentRegistry registry;
+  private final RackCheck rackCheck;
   private final Flights flights;
   private final Prover prover;
   private final Granter granter;
@@ -108,7 +109,8 @@ public final class Leader {
     this.effects = effects;
     outbox = new Outbox(term, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
-    registry = new AgentRegistry(ledger, outbox, effects, toGrant, nowS);
+    registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
+    rackCheck = new RackCheck(ledger, registry);
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
@@ -120,7 +122,7 @@ public final class Leader {
     steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
-    announcer = new Announcer(ledger, outbox, registry, nowS);
+    announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
     steers = new Chore(effects::epochMs);
     reads = new Chore(effects::epochMs);
@@ -229,15 +231,19 @@ public final class Leader {
     roundSoon(Urgency.FOLLOW_UP);
   }
 
-  public void disconnected(String host) {
+  public void disconnected(String host, double nowS) {
     registry.disconnected(host);
+    rackCheck.changed(host, nowS);
   }
 
   public void received(String host, ToScheduler message, double nowS) {
     switch (message.getBodyCase()) {
       case JOIN -> registry.join(host, message.getJoin(), () -> flights.costsSentBy(host));
       case REPORT -> reported(registry.session(host), message.getReport(), nowS);
-      case LISTING -> registry.listed(host, message.getListing());
+      case LISTING -> {
+        registry.listed(host, message.getListing());
+        rackCheck.changed(host, nowS);
+      }
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
@@ -295,7 +301,7 @@ public final class Leader {
           unanswered.remove(giveUp);
           replyTo.accept(Objects.requireNonNull(applied.reply()));
         };
-    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), effects.epochMs(), nowS);
+    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), nowS);
   }
 
   private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
@@ -324,15 +330,35 @@ public final class Leader {
   }
 
   public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
+    read(reader, RackCheck.ANY_LISTING).accept(nowS);
+  }
+
+  /** A read that first has the hosts of empty racks list their guests. */
+  public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    long request = registry.nextRequest();
+    rackCheck.ask(request, read(reader, request), nowS);
+    roundSoon(toGrant.isEmpty() ? Urgency.NONE : Urgency.FOLLOW_UP);
+  }
+
+  /** Takes on a read, and returns what begins it. */
+  private DoubleConsumer read(Consumer<Optional<LeaderView>> reader, long request) {
     Runnable giveUp = () -> reader.accept(Optional.empty());
     unanswered.add(giveUp);
     DoubleConsumer answer =
         atS -> {
           unanswered.remove(giveUp);
-          var view = new LeaderView(ledger, registry, flights, leases, planner.dispatcher(), atS);
+          var view =
+              new LeaderView(
+                  ledger,
+                  registry,
+                  () -> rackCheck.doubts(request),
+                  flights,
+                  leases,
+                  planner.dispatcher(),
+                  atS);
           reads.run(() -> reader.accept(Optional.of(view)), atS);
         };
-    prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
+    return nowS -> prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
   }
 
   private void outsidePauses(DoubleConsumer answer, double nowS) {
@@ -414,6 +440,7 @@ public final class Leader {
       tickAtS = Math.min(tickAtS, leases.opensAtS());
     }
     registry.tick(nowS);
+    rackCheck.tick(nowS);
     resolutions.tick(nowS);
     flights.remind(nowS);
     prover.tick(nowS);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.TrafficEstimate;
 import waves.control.ledger.Ledger;
@@ -21,6 +22,7 @@ import waves.planner.Move;
 public final class LeaderView {
   private final Ledger ledger;
   private final AgentRegistry registry;
+  private final Supplier<Map<String, String>> rackDoubts;
   private final Flights flights;
   private final Leases leases;
   private final @Nullable Dispatcher dispatcher;
@@ -62,12 +64,14 @@ public final class LeaderView {
   LeaderView(
       Ledger ledger,
       AgentRegistry registry,
+      Supplier<Map<String, String>> rackDoubts,
       Flights flights,
       Leases leases,
       @Nullable Dispatcher dispatcher,
       double nowS) {
     this.ledger = ledger;
     this.registry = registry;
+    this.rackDoubts = rackDoubts;
     this.flights = flights;
     this.leases = leases;
     this.dispatcher = dispatcher;
@@ -155,6 +159,14 @@ public final class LeaderView {
   /** Whether the host's agent has joined, is connected, and has answered this leader. */
   public boolean reachable(String host) {
     return registry.reachable(host);
+  }
+
+  /**
+   * By host, why its rack is not safe for this read, though the log and its listing may have it
+   * empty. The ledger must have an inventory.
+   */
+  public Map<String, String> rackDoubts() {
+    return rackDoubts.get();
   }
 
   /** Whether the host's listing is due, and not yet overdue. */

@@ -35,10 +35,10 @@ final class Resolutions {
   }
 
   /** Submits once the agents have had their chance to contradict the command. */
-  void whenKnown(Command command, DoubleConsumer submit, long epochMs, double nowS) {
+  void whenKnown(Command command, DoubleConsumer submit, double nowS) {
     boolean relists = inDoubt(command) != null;
     if (relists) {
-      registry.relistAll(epochMs);
+      registry.relistAll();
     }
     submitIfKnown(new Held(command, submit, relists ? nowS + RELISTING_S : nowS), nowS);
   }

@@ -44,7 +44,10 @@ final class Session {
   long incarnation;
   @Nullable Listing listing;
 
-  /** The new listing that it has been asked for and has yet to give, or 0. */
+  /** The number of the last request for a new listing. They rise, also from term to term. */
+  long asked;
+
+  /** That of a request whose listing has yet to be checked against the log, or 0. */
   long relist;
 
   double remindedAtS = LONG_AGO;
@@ -84,6 +87,20 @@ final class Session {
         .mapToLong(guest -> guest.getMemoryBytes() - guest.getPluggedBytes())
         .findAny()
         .orElse(0);
+  }
+
+  /** Whether its listing was begun after the request of this number, which this leader made. */
+  boolean hasListed(long number) {
+    return listing != null && number <= listing.getRelist() && listing.getRelist() <= asked;
+  }
+
+  boolean hypervisorAnswers() {
+    return listing != null && listing.getAnswered();
+  }
+
+  /** Whether that request is answered, or cannot be. */
+  boolean isThroughWith(long number) {
+    return listing != null && (number == 0 || hasListed(number) || !listing.getAnswered());
   }
 
   boolean heard() {

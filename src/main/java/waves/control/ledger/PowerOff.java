@@ -63,7 +63,12 @@ public record PowerOff(
   }
 
   /** A host's state, and unless it is safe, why not. */
-  public record Verdict(State state, @Nullable String reason) {}
+  public record Verdict(State state, @Nullable String reason) {
+    /** Unknown, if it would be safe but for a doubt that only a leader can have. */
+    public Verdict unless(@Nullable String doubt) {
+      return reason == null && doubt != null ? new Verdict(State.UNKNOWN, doubt) : this;
+    }
+  }
 
   public static PowerOff of(Ledger ledger, boolean closed) {
     return new PowerOff(

@@ -25,7 +25,11 @@ public interface Backend {
   /** Completes once the command is committed, or this scheduler is known not to lead. */
   CompletableFuture<Reply> command(Command command, Veto veto);
 
+  /** By each host's last listing, so not for an answer that calls a rack safe. */
   CompletableFuture<Optional<StatusSnapshot>> snapshot();
+
+  /** It waits for the hosts of empty racks to list their guests. */
+  CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacks();
 
   /** The evacuations that are over, oldest first. */
   CompletableFuture<Optional<List<PastEvacuation>>> past();

@@ -30,6 +30,10 @@ final class Leading {
     return led(backend.snapshot());
   }
 
+  StatusSnapshot snapshotOfRacks() {
+    return led(backend.snapshotOfRacks());
+  }
+
   List<PastEvacuation> past() {
     return led(backend.past());
   }

@@ -42,7 +42,7 @@ final class Lookups {
 
   Night night(Context context) {
     String wanted = context.queryParam("evacuation");
-    StatusSnapshot present = leader.snapshot();
+    StatusSnapshot present = leader.snapshotOfRacks();
     if (wanted == null || wanted.equals(Integer.toString(present.status().evacuation()))) {
       return present.night();
     }
@@ -60,7 +60,7 @@ final class Lookups {
   }
 
   Report report(Context context) {
-    Report report = leader.snapshot().report();
+    Report report = leader.snapshotOfRacks().report();
     return Boolean.parseBoolean(context.queryParam("vms")) ? report : report.withoutVms();
   }
 }

@@ -68,7 +68,7 @@ final class Routes {
             "Progress, links, and all that needs attention.",
             reads,
             Status.class,
-            _ -> leader.snapshot().status()),
+            _ -> leader.snapshotOfRacks().status()),
         read("/v1/vm", "One VM, and what it waits for.", reads, VmStatus.class, lookups::vm, name),
         read(
             "/v1/vms",
@@ -82,13 +82,13 @@ final class Routes {
             "Every host, and whether it is empty.",
             reads,
             HostStatus[].class,
-            _ -> leader.snapshot().hosts()),
+            _ -> leader.snapshotOfRacks().hosts()),
         read(
             "/v1/racks",
             "The racks of the hall, and which are safe to power off.",
             reads,
             RackStatus[].class,
-            _ -> leader.snapshot().racks()),
+            _ -> leader.snapshotOfRacks().racks()),
         read(
             "/v1/actions",
             "The commands given, oldest first.",

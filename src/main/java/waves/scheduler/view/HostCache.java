@@ -51,6 +51,19 @@ final class HostCache {
     return facts;
   }
 
+  /** The same, with one read's doubts, which are by host. */
+  List<HostFacts> facts(Map<String, String> doubts) {
+    if (doubts.isEmpty()) {
+      return facts;
+    }
+    List<HostFacts> doubted = new ArrayList<>(facts);
+    doubts.forEach((host, why) -> {
+      int place = requireNonNull(places.get(host));
+      doubted.set(place, facts.get(place).withDoubt(why));
+    });
+    return doubted;
+  }
+
   /** The hosts whose agent the leader does not hear. The set never changes. */
   Set<String> silent() {
     return silent;
@@ -123,7 +136,8 @@ final class HostCache {
         view.reachable(name),
         view.awaits(name),
         view.listing(name),
-        strays(view, name));
+        strays(view, name),
+        null);
   }
 
   private void watchIfNeeded(HostFacts host) {

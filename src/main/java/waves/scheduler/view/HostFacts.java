@@ -15,6 +15,7 @@ import waves.site.Link;
  *
  * @param listing what its hypervisor holds, unless a move has outdated that
  * @param strays the guests in that listing that the log does not have on this host
+ * @param doubt why its rack is not safe, though the log and that listing may have it empty
  */
 record HostFacts(
     Host host,
@@ -22,9 +23,14 @@ record HostFacts(
     boolean connected,
     boolean awaited,
     @Nullable Listing listing,
-    List<Stray> strays) {
+    List<Stray> strays,
+    @Nullable String doubt) {
   HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
-    this(host, agent, connected, false, listing, List.of());
+    this(host, agent, connected, false, listing, List.of(), null);
+  }
+
+  HostFacts withDoubt(String why) {
+    return new HostFacts(host, agent, connected, awaited, listing, strays, why);
   }
 
   PowerOff.Sight sight() {

@@ -119,7 +119,7 @@ final class HostRows {
   private HostStatus row(HostFacts facts, int vms, int unknownVms, PowerOff rule) {
     Host host = facts.host();
     PowerOff.Sight sight = facts.sight();
-    PowerOff.Verdict verdict = rule.judge(host, sight, vms, unknownVms);
+    PowerOff.Verdict verdict = rule.judge(host, sight, vms, unknownVms).unless(facts.doubt());
     return new HostStatus(
         host.name(),
         host.hall(),

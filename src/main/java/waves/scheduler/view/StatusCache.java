@@ -60,6 +60,7 @@ public final class StatusCache {
       takenAtRevision = revision;
       takenAtS = view.nowS();
     }
-    return new LeaderFacts(outlook, waits, hosts.facts(), hosts.silent(), hosts.unlisted());
+    return new LeaderFacts(
+        outlook, waits, hosts.facts(view.rackDoubts()), hosts.silent(), hosts.unlisted());
   }
 }

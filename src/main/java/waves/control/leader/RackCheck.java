@@ -1,0 +1,173 @@
+package waves.control.leader;
+
+import static waves.site.Problems.quote;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Ledger;
+import waves.control.proto.AgentState;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+import waves.site.Host;
+
+/**
+ * Has hypervisors list their guests afresh before a rack is called safe, and says what then remains
+ * in doubt. A host that the inventory lacks could stand in any rack. Failover forgets all this.
+ */
+final class RackCheck {
+  /** The longest that a read waits for a listing. */
+  static final double PATIENCE_S = 2;
+
+  /** For a read that calls no rack safe, and so takes each host's last listing. */
+  static final long ANY_LISTING = 0;
+
+  private record Round(long number, Set<String> awaited, double endS, DoubleConsumer then) {}
+
+  private final Ledger ledger;
+  private final AgentRegistry registry;
+  private final List<Round> rounds = new ArrayList<>();
+
+  /** By host, a round that it has missed and has yet to answer. No read waits for it meanwhile. */
+  private final Map<String, Long> missed = new HashMap<>();
+
+  /** The hosts that the inventory lacks, and that held a guest when they were last heard. */
+  private final SortedSet<String> occupiedOutsiders = new TreeSet<>();
+
+  RackCheck(Ledger ledger, AgentRegistry registry) {
+    this.ledger = ledger;
+    this.registry = registry;
+  }
+
+  /**
+   * Asks every host that could keep a rack from being safe, and goes on when they have answered.
+   */
+  void ask(long number, DoubleConsumer then, double nowS) {
+    Set<String> awaited = new LinkedHashSet<>();
+    if (ledger.hasInventory()) {
+      for (String rack : ledger.fleet().racksToEmpty().keySet()) {
+        awaited.addAll(ask(hostsIfVacant(rack), number));
+      }
+      awaited.addAll(ask(outsiders(), number));
+    }
+    awaited.removeAll(missed.keySet());
+    rounds.add(new Round(number, awaited, nowS + PATIENCE_S, then));
+    tick(nowS);
+  }
+
+  /** Asks for one rack's listings, and waits for none. */
+  void ask(String rack, long number) {
+    ask(hostsIfVacant(rack), number);
+    ask(outsiders(), number);
+  }
+
+  /** Returns those that can answer. */
+  private List<String> ask(Collection<String> hosts, long number) {
+    List<String> asked = hosts.stream().filter(registry::reachable).toList();
+    asked.forEach(host -> registry.askToList(host, number));
+    return asked.stream().filter(host -> registry.session(host).hypervisorAnswers()).toList();
+  }
+
+  /** Follows a host's listing, or the loss of its connection. */
+  void changed(String host, double nowS) {
+    Session session = registry.session(host);
+    missed.computeIfPresent(host, (_, number) -> session.hasListed(number) ? null : number);
+    for (Round round : rounds) {
+      if (!session.connected || session.hasListed(round.number())) {
+        round.awaited().remove(host);
+      }
+    }
+    tick(nowS);
+  }
+
+  void tick(double nowS) {
+    List<Round> over =
+        rounds.stream().filter(one -> one.awaited().isEmpty() || nowS >= one.endS()).toList();
+    rounds.removeAll(over);
+    for (Round round : over) {
+      round.awaited().forEach(host -> missed.putIfAbsent(host, round.number()));
+      round.then().accept(nowS);
+    }
+  }
+
+  /** By host, why a rack that the log has empty may not be, if only that round's listings count. */
+  Map<String, String> doubts(long number) {
+    String everywhere = outsiderDoubt(number);
+    Map<String, String> doubts = new HashMap<>();
+    if (everywhere != null || number != ANY_LISTING) {
+      for (String rack : ledger.fleet().racksToEmpty().keySet()) {
+        for (String host : hostsIfVacant(rack)) {
+          if (everywhere != null) {
+            doubts.put(host, everywhere);
+          } else if (!isAccountedFor(host, number)) {
+            doubts.put(host, host + " has yet to list its guests");
+          }
+        }
+      }
+    }
+    return doubts;
+  }
+
+  /** Whether all that could stand in the rack have listed their guests for that round. */
+  boolean hasListed(String rack, long number) {
+    return outsiderDoubt(number) == null
+        && hostsIfVacant(rack).stream().allMatch(host -> isAccountedFor(host, number));
+  }
+
+  /** Why a host that the inventory lacks keeps every rack from being safe, or null. */
+  @Nullable String outsiderDoubt(long number) {
+    List<String> outsiders = outsiders();
+    occupiedOutsiders.retainAll(outsiders);
+    String unheard = null;
+    for (String host : outsiders) {
+      Listing listing = registry.currentListing(host);
+      if (listing != null && holdsGuest(listing)) {
+        occupiedOutsiders.add(host);
+      } else if (listing != null && isAccountedFor(host, number)) {
+        occupiedOutsiders.remove(host);
+      } else if (registry.isConnected(host) || registry.awaits(host)) {
+        unheard = host;
+      }
+    }
+    String host = occupiedOutsiders.isEmpty() ? unheard : occupiedOutsiders.first();
+    return host == null
+        ? null
+        : "host %s %s guests, and may stand in this rack; add it to hosts.csv, and survey"
+            .formatted(quote(host), occupiedOutsiders.isEmpty() ? "has yet to list its" : "holds");
+  }
+
+  private boolean isAccountedFor(String host, long number) {
+    return number == ANY_LISTING
+        || ledger.agent(host).getOff()
+        || (registry.find(host) instanceof Session session && session.hasListed(number));
+  }
+
+  private static boolean holdsGuest(Listing listing) {
+    return listing.getGuestsList().stream().anyMatch(one -> one.getState() != GuestState.ABSENT);
+  }
+
+  /** None if the log has a VM in the rack, which no listing could then make safe. */
+  private List<String> hostsIfVacant(String rack) {
+    Fleet fleet = ledger.fleet();
+    List<Host> hosts = fleet.racksToEmpty().get(rack);
+    return hosts.stream().allMatch(host -> fleet.residents(host.name()).isEmpty())
+        ? hosts.stream().map(Host::name).toList()
+        : List.of();
+  }
+
+  private List<String> outsiders() {
+    return ledger.agents().stream()
+        .filter(agent -> !agent.getOff() && ledger.fleet().findHost(agent.getHost()) == null)
+        .map(AgentState::getHost)
+        .toList();
+  }
+}
