@@ -134,6 +134,8 @@ final class Hindsight {
         .filter(host -> !failed(host))
         .filter(host ->
             !night.world.defects().has(Defects.Kind.NO_START, host.name(), night.since(sinceS)))
+        .filter(host ->
+            !night.world.defects().has(Defects.Kind.NO_RESUME, host.name(), night.since(sinceS)))
         .filter(host -> night.steering.cordoned(host.name()).most(sinceS, night.endS) == 0)
         .min(Comparator.comparingInt(host -> placed.get(host.name()).size()))
         .orElse(null);

@@ -66,6 +66,19 @@ class DoubtTest {
   }
 
   @Test
+  void withBothHostsOffAResolveLeavesItGoneWhereItLastRan() {
+    String destination = powerFailsAfterTheResume();
+    drill.simulation.injector.cutPower("a0");
+    drill.pass(10);
+    hostOff(destination);
+    hostOff("a0");
+    assertThat(vm().reason()).contains("no copy is left");
+    assertThat(resolve().getResult()).isEqualTo(ACCEPTED);
+    assertThat(vm().state()).isEqualTo(VmStatus.State.GONE);
+    assertThat(vm().host()).isEqualTo(destination);
+  }
+
+  @Test
   void anEarlierAttemptsDoubtResolvesNoLaterOne() {
     drill.simulation.injector.cutPower(inDoubt());
     drill.at(

@@ -107,7 +107,10 @@ final class Upheavals {
 
   /** Whether `resolve` would be a false word, since the source's copy is older than the disks. */
   boolean hasOutdatedCopy(String vm) {
-    return diedUnheard.stream().anyMatch(attempt -> attempt.getVm().equals(vm));
+    Ledger ledger = simulation.ledger();
+    return diedUnheard.stream()
+        .filter(attempt -> attempt.getVm().equals(vm))
+        .anyMatch(attempt -> ledger == null || ledger.attempts().find(attempt.getId()) != null);
   }
 
   /** As the runbook says for a guest in doubt whose disks may have changed. */
@@ -117,7 +120,6 @@ final class Upheavals {
         hypervisor(attempt.getSource()).delete(attempt.getVm());
       }
     }
-    diedUnheard.clear();
   }
 
   /** Of a host that has a move to settle, which then refuses to resume its guest. */

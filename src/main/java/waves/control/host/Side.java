@@ -19,6 +19,8 @@ abstract sealed class Side permits Source, Destination {
   /** How often a copy whose fate is open is looked at. */
   static final double WATCH_S = 0.5;
 
+  private static final String UNANSWERED = "its hypervisor does not say what it holds";
+
   /** A command to the hypervisor. */
   enum Task {
     INSPECT,
@@ -115,6 +117,9 @@ abstract sealed class Side permits Source, Destination {
   final void hear(Holding holding, double nowS) {
     awaited = null;
     copy = holding.copy();
+    if (trouble.isEmpty() || trouble.equals(UNANSWERED)) {
+      trouble = copy == GuestState.UNKNOWN && outcome != Outcome.UNDECIDED ? UNANSWERED : "";
+    }
     inspected(holding, nowS);
   }
 

@@ -202,11 +202,7 @@ final class Flights {
       settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? pauseS : 0));
     }
     if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
-      revert(
-          flight,
-          revertOf(flight)
-              .setGone(true)
-              .setReason("both of its copies were lost in the switchover"));
+      revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
     }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
       return Urgency.STEER;
@@ -263,7 +259,9 @@ final class Flights {
 
   /** It counts only for as long as the destination has the agent that it has now. */
   Revert.Builder revertOf(Flight flight) {
+    boolean noCopy = isOff(flight.sender) || flight.reports.source().getCopy() == GuestState.ABSENT;
     return Revert.newBuilder()
+        .setGone(noCopy && isInDoubt(flight))
         .setAttempt(flight.attempt())
         .setIncarnation(flight.receiver.incarnation);
   }

@@ -327,7 +327,9 @@ final class Commands {
           "the switchover of %s has changed meanwhile; see `waves status`".formatted(vm));
     }
     moves.revert(
-        attempt, "%s lost the guest; resolved by %s".formatted(attempt.getDestination(), user));
+        attempt,
+        doubted,
+        "%s lost the guest; resolved by %s".formatted(attempt.getDestination(), user));
   }
 
   private String knownHost(String host) throws Refusal {

@@ -254,11 +254,7 @@ final class MoveRecords {
         explained
             ? Ascii.truncate(revert.getReason(), MOST_REASON_CHARS, "...")
             : attempt.getDestination() + " lost the guest before resuming it";
-    if (explained && revert.getGone()) {
-      revert(attempt, attempt.getDestination(), true, reason);
-    } else {
-      revert(attempt, reason);
-    }
+    revert(attempt, revert, reason);
   }
 
   /** The attempt, unless it has ended or its destination has another agent by now. */
@@ -269,6 +265,14 @@ final class MoveRecords {
             && ledger.agent(attempt.getDestination()).getIncarnation() == revert.getIncarnation()
         ? attempt
         : null;
+  }
+
+  void revert(Attempt attempt, Revert record, String reason) {
+    if (ledger.format().atLeast(Format.V3) && record.getGone()) {
+      revert(attempt, attempt.getDestination(), true, reason);
+    } else {
+      revert(attempt, reason);
+    }
   }
 
   void revert(Attempt attempt, String reason) {

@@ -155,11 +155,14 @@ record VmRows(
           "Its last attempt has ended, but %s has yet to confirm that.".formatted(other));
     }
     if (earlier != null && !earlier.hindrance().words().isEmpty()) {
-      return new Reason(
-          "Its last attempt has ended, but is not cleared up. %s."
-              .formatted(earlier.hindrance().words()));
+      return new Reason(unfinished(earlier));
     }
     return dispatched(vm, QUEUED);
+  }
+
+  private static String unfinished(OpenAttempt flight) {
+    return "Its last attempt has ended, but is not cleared up. %s."
+        .formatted(flight.hindrance().words());
   }
 
   /** The dispatcher's word on a VM, if it has one. */
@@ -221,6 +224,9 @@ record VmRows(
     return switch (state) {
       case STAYING, EXCLUDED, CANCELLED, MOVED -> {
         Reason settled = settled(vm, state);
+        if (flight != null && !flight.hindrance().words().isEmpty()) {
+          settled = new Reason(settled.text() + " " + unfinished(flight), settled.fix());
+        }
         yield silent.contains(host)
             ? new Reason(
                 "%s But the agent of %s does not answer, so it is not known to run."

@@ -444,6 +444,14 @@ class HostAgentTest {
   }
 
   @Test
+  void aHypervisorThatDoesNotAnswerIsGivenAsTheCause() {
+    welcome(attempt(false, 1, Outcome.COMMITTED));
+    agent.inspected(ID, Holding.UNKNOWN, 0);
+    agent.wake(1);
+    assertThat(did.report.getAttempts(0).getTrouble()).contains("does not say what it holds");
+  }
+
+  @Test
   void aSlowResumeIsWaitedFor() {
     committedHere();
     agent.inspected(ID, OWN_PAUSED, 1);

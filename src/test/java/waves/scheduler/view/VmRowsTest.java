@@ -44,7 +44,6 @@ class VmRowsTest {
   private final Set<String> silent = new HashSet<>();
   private final VmRows rows =
       rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of()), Waits.NONE);
-  private Hindrance hindrance = Hindrance.NONE;
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
@@ -230,7 +229,8 @@ class VmRowsTest {
             .build();
     var copy = new VmStatus.Copy(1, "a-1", "b-1", 2, 0, 0, 0, 0, 0, 0, stoppedForS);
     flights.put(
-        vm, new OpenAttempt(attempt, source, destination, false, false, false, copy, hindrance));
+        vm,
+        new OpenAttempt(attempt, source, destination, false, false, false, copy, Hindrance.NONE));
   }
 
   private static Tracked vm(String name, Host host) {
