@@ -1,7 +1,5 @@
 package waves.agent.libvirt;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -17,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import waves.net.SecureSocket;
+import waves.site.Json;
 
 /** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
 final class Arrival implements WritableByteChannel {
@@ -27,7 +26,7 @@ final class Arrival implements WritableByteChannel {
 
   private final String vm;
   private final Libvirt libvirt;
-  private final ArrivalNotes notes;
+  private final Keeper keeper;
   private final SocketChannel socket;
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -36,11 +35,16 @@ final class Arrival implements WritableByteChannel {
   private int left;
   private @Nullable String failure;
 
+  /** Takes the definition. If it throws, the copy is never whole. */
+  interface Keeper {
+    void keep(Definition definition) throws IOException;
+  }
+
   /** Connects to the QEMU that Prepare has started. */
-  Arrival(String vm, Libvirt libvirt, Path path, ArrivalNotes notes) throws IOException {
+  Arrival(String vm, Libvirt libvirt, Path path, Keeper keeper) throws IOException {
     this.vm = vm;
     this.libvirt = libvirt;
-    this.notes = notes;
+    this.keeper = keeper;
     try {
       socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
     } finally {
@@ -107,7 +111,7 @@ final class Arrival implements WritableByteChannel {
 
   private void endRecord() throws IOException {
     if (is(StreamRecord.DEFINITION)) {
-      notes.keepDefinition(body.toString(UTF_8));
+      keeper.keep(Json.MAPPER.readValue(body.toByteArray(), Definition.class));
     } else if (is(StreamRecord.PERFORMED)) {
       cookie.complete(body.toByteArray());
     } else if (!is(StreamRecord.MEMORY)) {

@@ -13,7 +13,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.Polling;
-import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Watchdog;
 
 /**
@@ -24,13 +23,13 @@ final class Attachment implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Attachment.class);
   private static final Duration CLAIM_POLL = Duration.ofMillis(250);
 
-  /** For the agent alone: a definition can hold passwords. */
-  final QemuFolder notes;
+  final Notes notes;
 
   /** For the calls that concern no one guest. Its end is the daemon's. */
   final Libvirt daemon;
 
   private final Path socket;
+  private final Path folder;
   private final Path streams;
   private final Runnable onLost;
   private final Claim claim;
@@ -40,11 +39,12 @@ final class Attachment implements Closeable {
 
   Attachment(Path socket, Path folder, Runnable onLost) throws IOException {
     this.socket = socket;
+    this.folder = folder;
     this.onLost = onLost;
     streams = Files.createDirectories(folder.resolve("streams"));
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-    notes = new QemuFolder(Files.createDirectories(folder.resolve("notes"), ownerOnly));
+    notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);
     try {
@@ -82,8 +82,12 @@ final class Attachment implements Closeable {
     return streams.resolve(Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
   }
 
+  Places places() throws IOException {
+    return new Places(folder);
+  }
+
   Watchdog watchdog(String vm) {
-    return LibvirtWatchdog.of(socket, notes.file(vm, "watchdog"));
+    return LibvirtWatchdog.of(socket, vm, notes.file(vm, "watchdog"));
   }
 
   @Override

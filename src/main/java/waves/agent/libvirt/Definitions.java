@@ -1,67 +1,189 @@
 package waves.agent.libvirt;
 
-import static waves.agent.libvirt.Libvirt.on;
-
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.w3c.dom.Element;
+import waves.site.Json;
 
 /**
- * Moves a domain's stored definition.
+ * Moves a domain's stored definition, so that at most one host would ever start it.
  *
- * <p>A source that rebooted after a commit would start its definition beside the guest that has
- * moved. So autostart is off for the whole move. A note in the definition says that it was on: that
- * outlives a reboot, and travels to the destination.
+ * <p>The destination stores it before the copy, without autostart. The source gives up its
+ * autostart before the destination can confirm. Whichever the log leaves the guest with then
+ * {@linkplain #keep keeps} it, and the other {@linkplain #drop drops} it. Meanwhile each bears a
+ * {@link Label}, which is all that a rebooted host knows.
  */
 record Definitions(Libvirt libvirt) {
-  private static final String NAMESPACE = "urn:waves:move";
-  private static final int ELEMENT = 2;
-  private static final int STORED = 2;
+  private static final Logger LOG = LoggerFactory.getLogger(Definitions.class);
 
-  /** Removes a saved image and the records of snapshots, and keeps the NVRAM and TPM files. */
-  private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
+  /** How a definition came to be part of a move. */
+  enum Origin {
+    /** It is the source's. */
+    SENT,
+    /** The attempt brought it here. */
+    BROUGHT,
+    /**
+     * It stands in for a transient guest's until the outcome. libvirt deletes the TPM state of a
+     * transient domain whose arrival fails, though the source still uses that.
+     */
+    STAND_IN,
+    /** The destination already had one for this guest, so it stays whatever the outcome. */
+    FOUND
+  }
 
-  /** Turns autostart off, and returns the definition, or nothing for a transient domain. */
-  String pack(Domain domain) throws IOException {
-    if (!isStored(domain)) {
-      return "";
+  /**
+   * The text of {@link Mark#MOVE}.
+   *
+   * @param owed what is to be turned on if the guest stays here
+   * @param digest of the definition that was sent from here, or empty
+   * @param resumed whether the guest has run here since it arrived
+   */
+  record Label(long attempt, Origin origin, Autostart owed, String digest, boolean resumed) {
+    static final long ANY_ATTEMPT = -1;
+
+    /** The first release's mark had no text, and said only that autostart was on. */
+    static final Label BLANK =
+        new Label(ANY_ATTEMPT, Origin.SENT, new Autostart(true, false), "", false);
+
+    boolean isOf(long other) {
+      return attempt == other || attempt == ANY_ATTEMPT;
     }
-    if (libvirt.autostarts(domain)) {
-      setNote(domain, "<autostart/>");
-      libvirt.setAutostart(domain, false);
+  }
+
+  Definition read(Domain domain) throws IOException {
+    List<String> checkpoints = new Checkpoints(libvirt).read(domain);
+    return libvirt.isStored(domain)
+        ? new Definition(xml(domain), Autostart.of(libvirt, domain), checkpoints)
+        : new Definition("", Autostart.OFF, checkpoints);
+  }
+
+  Optional<Label> label(Domain domain) throws IOException {
+    String text = libvirt.isStored(domain) ? Mark.MOVE.read(libvirt, domain).orElse(null) : null;
+    return text == null
+        ? Optional.empty()
+        : Optional.of(text.isEmpty() ? Label.BLANK : Json.MAPPER.readValue(text, Label.class));
+  }
+
+  /** At the source, before the copy. It spares most guests a write to disk in their pause. */
+  void announce(Domain domain, long attempt) throws IOException {
+    if (libvirt.isStored(domain)) {
+      write(domain, sent(attempt, xml(domain), Autostart.OFF));
     }
-    return libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_INACTIVE | Libvirt.XML_MIGRATABLE);
   }
 
-  void install(String xml) throws IOException {
-    restoreAutostart(libvirt.define(xml));
-  }
-
-  void restoreAutostart(Domain domain) throws IOException {
-    XdrWriter note = on(domain).integer(ELEMENT).optional(NAMESPACE).integer(STORED);
-    if (isStored(domain)
-        && libvirt.unless(Refused.NO_METADATA, Procedure.METADATA, note).isPresent()) {
-      libvirt.setAutostart(domain, true);
-      setNote(domain, null);
+  /** At the source, once the guest is stopped: no boot will start it here. */
+  void release(Domain domain, long attempt, Definition definition) throws IOException {
+    if (definition.xml().isEmpty()) {
+      return;
+    }
+    Label label = sent(attempt, definition.xml(), definition.autostart());
+    if (!label(domain).equals(Optional.of(label))) {
+      write(domain, label);
+    }
+    if (label.owed().starts()) {
+      label.owed().turn(libvirt, domain, false);
+      // libvirt syncs a definition, but not the removal of its link, which a power cut could undo.
+      write(domain, label);
     }
   }
 
-  void remove(Domain domain) throws IOException {
-    var _ =
-        libvirt.unless(Refused.NO_DOMAIN, Procedure.UNDEFINE, on(domain).integer(UNDEFINE_FLAGS));
+  /** Whether the domain has a stored definition that no earlier attempt has merely left behind. */
+  boolean isHostsOwn(Domain domain) throws IOException {
+    return libvirt.isStored(domain)
+        && label(domain).filter(label -> label.origin() != Origin.FOUND).isEmpty();
   }
 
-  private boolean isStored(Domain domain) throws IOException {
-    return libvirt.call(Procedure.IS_PERSISTENT, on(domain)).integer() != 0;
+  /** At the destination, before the commit. */
+  void store(Element xml, long attempt, Origin origin, Autostart owed) throws IOException {
+    String label = Json.MAPPER.writeValueAsString(new Label(attempt, origin, owed, "", false));
+    try {
+      var _ = libvirt.define(Mark.MOVE.printWith(xml, label));
+    } catch (Refused e) {
+      throw new IOException("this host cannot store the guest's definition: " + e.getMessage(), e);
+    }
   }
 
-  private void setNote(Domain domain, @Nullable String xml) throws IOException {
-    libvirt.call(
-        Procedure.SET_METADATA,
-        on(domain)
-            .integer(ELEMENT)
-            .optional(xml)
-            .optional("waves")
-            .optional(NAMESPACE)
-            .integer(STORED));
+  /** Stores what came to the first release's agent, with that release's mark if any. */
+  void inherit(String xml, boolean resumed) throws IOException {
+    Domain domain = libvirt.define(xml);
+    if (resumed && label(domain).isPresent()) {
+      keep(domain, Label.BLANK.owed(), false);
+    }
+  }
+
+  void noteResumed(Domain domain, long attempt) throws IOException {
+    Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
+    if (label != null && !label.resumed()) {
+      write(domain, new Label(attempt, label.origin(), label.owed(), "", true));
+    }
+  }
+
+  /**
+   * The guest is this host's.
+   *
+   * @param boot whether the host has booted while autostart was held back
+   */
+  void keep(Domain domain, Autostart owed, boolean boot) throws IOException {
+    if (!libvirt.isStored(domain)) {
+      return;
+    }
+    Label label = label(domain).orElse(null);
+    if (label != null && label.origin() == Origin.STAND_IN) {
+      libvirt.undefine(domain);
+      return;
+    }
+    if (boot && owed.starts() && !domain.isActive()) {
+      start(domain);
+    }
+    new Autostart(owed.always(), owed.once() && !boot).turn(libvirt, domain, true);
+    if (label != null) {
+      Mark.MOVE.write(libvirt, domain, null);
+    }
+  }
+
+  /** The guest is another host's. What is in use, or holds an edit that has not moved, stays. */
+  void drop(Domain domain, long attempt) throws IOException {
+    Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
+    if (label != null && !domain.isActive()) {
+      boolean edited =
+          !label.digest().isEmpty() && !label.digest().equals(Description.digest(xml(domain)));
+      if (label.origin() != Origin.FOUND && !edited) {
+        libvirt.undefine(domain);
+        return;
+      }
+      Mark.MOVE.write(libvirt, domain, null);
+    }
+    if (libvirt.isStored(domain)) {
+      LOG.warn(
+          "left a definition that is in use, was edited, or is not this move's vm={} attempt={}",
+          domain.name(),
+          attempt);
+    }
+  }
+
+  /** Like libvirt's own autostart, it tries once. */
+  private void start(Domain domain) throws IOException {
+    try {
+      libvirt.start(domain);
+      LOG.info("started a guest whose autostart was held back vm={}", domain.name());
+    } catch (Refused e) {
+      LOG.warn("cannot start vm={} cause=\"{}\"", domain.name(), e.getMessage());
+    }
+  }
+
+  private static Label sent(long attempt, String xml, Autostart owed) {
+    return new Label(attempt, Origin.SENT, owed, Description.digest(xml), false);
+  }
+
+  private void write(Domain domain, Label label) throws IOException {
+    Mark.MOVE.write(libvirt, domain, Json.MAPPER.writeValueAsString(label));
+  }
+
+  private String xml(Domain domain) throws IOException {
+    return Mark.strip(
+        libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_INACTIVE | Libvirt.XML_MIGRATABLE));
   }
 }

@@ -1,7 +1,6 @@
 package waves.agent.libvirt;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -11,38 +10,46 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Progress;
+import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Watchdog;
+import waves.site.Json;
 
 /** The source's side of one migration, from Perform on, and the stream that it gives. */
 final class Departure implements ReadableByteChannel {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
   private static final int SCRATCH_BYTES = 64 << 10;
 
-  final Libvirt libvirt;
+  final long attempt;
   final Domain domain;
   final Outgoing copy;
 
+  private final Libvirt libvirt;
+  private final Notes notes;
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private final AtomicBoolean open = new AtomicBoolean(true);
-  private ByteBuffer pending;
+  private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
   private volatile boolean stopped;
+  private volatile String digestAtStop = "";
 
   /** The domain's job must be open on this client. */
   Departure(
       Libvirt libvirt,
       Domain domain,
+      long attempt,
       byte[] cookie,
-      String definition,
-      Path socket,
-      Pacing pacing,
-      Watchdog watchdog)
+      Attachment attachment,
+      Pacing pacing)
       throws IOException {
     this.libvirt = libvirt;
     this.domain = domain;
-    pending = StreamRecord.DEFINITION.of(definition.getBytes(UTF_8));
+    this.attempt = attempt;
+    notes = attachment.notes;
+    Path socket = attachment.streamSocket();
+    Watchdog watchdog = attachment.watchdog(domain.name());
     var launch =
         new Outgoing.Launch() {
           @Override
@@ -67,31 +74,55 @@ final class Departure implements ReadableByteChannel {
     var _ = libvirt.connection.ended().thenRun(copy::close);
   }
 
+  Progress progress() throws IOException {
+    if (!stopped) {
+      requireRunning();
+    }
+    return copy.progress();
+  }
+
   void stopAndFinish() throws IOException {
-    copy.stop(() -> {
-      stopped = true;
-      libvirt.suspend(domain);
-    });
+    digestAtStop = liveDigest();
+    requireRunning();
+    copy.stop(this::suspend);
+  }
+
+  /** A copy that fails by itself is left to say why. */
+  private void requireRunning() throws IOException {
+    if (libvirt.state(domain) == State.MIGRATING) {
+      close();
+      throw new IOException("the guest was suspended during its copy");
+    }
+  }
+
+  private void suspend() throws IOException {
+    notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
+    stopped = true;
+    libvirt.suspend(domain);
+    State state = libvirt.state(domain);
+    if (state == State.PAUSED && performed.isDone()) { // The job had just failed.
+      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.PAUSED));
+    }
+    if (state != State.MIGRATING) {
+      throw new IOException("the guest, or its copy, had already come to a stop");
+    }
   }
 
   boolean hasStopped() {
     return stopped;
   }
 
-  /**
-   * Breaks QEMU's stream, and waits for libvirt to notice.
-   *
-   * @return true if the final copy was made all the same. The job is then still open, with the
-   *     guest stopped. Otherwise libvirt has ended the job and resumed the guest
-   */
-  boolean interrupt() throws IOException {
-    open.set(false);
-    copy.close();
-    try {
-      var _ = libvirt.await(performed);
-      return true;
-    } catch (Refused failed) {
-      return false;
+  /** Closes it, and waits for libvirt to end the job. */
+  void interrupt() throws IOException {
+    close();
+    synchronized (this) { // A handover that is under way ends first.
+      try {
+        if (libvirt.connection.isOpen()) {
+          var _ = libvirt.await(performed);
+        }
+      } catch (Refused failed) {
+        LOG.debug("the copy of {} has failed", domain.name(), failed);
+      }
     }
   }
 
@@ -128,7 +159,7 @@ final class Departure implements ReadableByteChannel {
     // What was drained since the close is missing, so nothing more may be passed on.
     requireOpen();
     if (read < 0) {
-      pending = StreamRecord.PERFORMED.of(libvirt.await(performed).opaque());
+      pending = handOver(libvirt.await(performed).opaque());
       ended = true;
       return 0;
     }
@@ -137,26 +168,59 @@ final class Departure implements ReadableByteChannel {
     return StreamRecord.HEADER_BYTES + read;
   }
 
+  /**
+   * Returns the last records, once nothing would run the guest here unasked. libvirt lets autostart
+   * change only now that the job is over. So it does for other clients, whose calls may have waited
+   * for that.
+   */
+  private synchronized ByteBuffer handOver(byte[] cookie) throws IOException {
+    requireOpen();
+    String status = libvirt.monitor(domain).call("query-status").path("status").asText();
+    if (!status.equals("postmigrate")
+        || libvirt.state(domain) != State.MIGRATING
+        || !liveDigest().equals(digestAtStop)) {
+      throw new IOException(domain.name() + " was changed or resumed during its final copy");
+    }
+    var definitions = new Definitions(libvirt);
+    Definition definition = definitions.read(domain);
+    notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));
+    definitions.release(domain, attempt, definition);
+    return ByteBuffer.wrap(
+        Bytes.concat(
+            StreamRecord.DEFINITION.of(Json.MAPPER.writeValueAsBytes(definition)).array(),
+            StreamRecord.PERFORMED.of(cookie).array()));
+  }
+
+  private String liveDigest() throws IOException {
+    return Description.liveDigest(libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_MIGRATABLE));
+  }
+
   @Override
   public boolean isOpen() {
     return open.get() && copy.isOpen();
   }
 
-  /** libvirt would answer a broken final copy by resuming the guest, so that one is drained. */
   @Override
   public void close() {
-    if (!open.getAndSet(false)) {
-      return;
-    }
-    if (stopped && !performed.isDone()) {
-      Thread.startVirtualThread(this::drain);
-    } else {
-      copy.close();
+    if (open.getAndSet(false)) {
+      Thread.startVirtualThread(this::end);
     }
   }
 
-  private void drain() {
+  /**
+   * libvirt answers a broken copy by resuming the guest, whoever stopped it. So a final copy is
+   * drained instead.
+   */
+  private void end() {
     try (copy) {
+      if (performed.isDone()) {
+        return;
+      } else if (!stopped) {
+        if (libvirt.state(domain) != State.MIGRATING) {
+          return;
+        }
+        copy.stop(() -> {});
+      }
       var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
       while (copy.read(scratch) >= 0) {
         scratch.clear();

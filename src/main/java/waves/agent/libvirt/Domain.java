@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.UUID;
 
 /**
@@ -8,7 +9,8 @@ import java.util.UUID;
  * @param id that of its QEMU, or -1 if it is only defined
  */
 public record Domain(String name, UUID uuid, int id) {
-  boolean isActive() {
+  @JsonIgnore
+  public boolean isActive() {
     return id >= 0;
   }
 }

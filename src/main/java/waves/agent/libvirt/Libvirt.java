@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.w3c.dom.Element;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 import waves.site.Json;
@@ -21,26 +22,38 @@ public final class Libvirt implements Closeable {
   static final Duration PATIENCE = Duration.ofSeconds(35);
 
   static final int XML_SECURE = 1;
-  static final int XML_INACTIVE = 2;
+  public static final int XML_INACTIVE = 2;
   static final int XML_MIGRATABLE = 8;
 
   private static final int AUTH_POLKIT = 2;
   private static final int LIST_ACTIVE = 1;
+  private static final int LIST_PERSISTENT = 4;
   private static final int CREATE_PAUSED = 1;
   private static final int MEMORY_PHYSICAL = 2;
+
+  /** Removes a saved image and a shut-off domain's checkpoints, and keeps NVRAM and TPM files. */
+  private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
 
   /** Before this, libvirt is not known to turn on {@code switchover-ack}. */
   private static final long LEAST_VERSION = 11_003_000;
 
   /** What a domain is doing. */
-  enum State {
+  public enum State {
     RUNNING,
-    /** Starting, or paused at either end of a migration that libvirt has not finished. */
-    IN_MIGRATION,
+    STARTING,
+    /** Paused by a migration, at either end. */
+    MIGRATING,
+    /** Paused, since an order to resume it has failed. */
+    STUCK,
     PAUSED,
     /** Asleep, crashed or shutting down. It has a QEMU, which a resume would not run. */
     HALTED,
-    OFF
+    OFF;
+
+    /** For an arriving copy: whether Finish has yet to end. */
+    boolean isUnfinished() {
+      return this == STARTING || this == MIGRATING;
+    }
   }
 
   record Size(long memoryBytes, int vcpus) {}
@@ -87,7 +100,16 @@ public final class Libvirt implements Closeable {
 
   /** The domains that have a QEMU. */
   List<Domain> active() throws IOException {
-    XdrReader reply = call(Procedure.LIST_DOMAINS, new XdrWriter().integer(1).integer(LIST_ACTIVE));
+    return list(LIST_ACTIVE);
+  }
+
+  /** The domains that have a stored definition. */
+  List<Domain> stored() throws IOException {
+    return list(LIST_PERSISTENT);
+  }
+
+  private List<Domain> list(int which) throws IOException {
+    XdrReader reply = call(Procedure.LIST_DOMAINS, new XdrWriter().integer(1).integer(which));
     List<Domain> domains = new ArrayList<>();
     for (int left = reply.integer(); left > 0; left--) {
       domains.add(reply.domain());
@@ -101,7 +123,7 @@ public final class Libvirt implements Closeable {
     return reply.isPresent() ? Optional.of(reply.get().domain()) : Optional.empty();
   }
 
-  State state(Domain domain) throws IOException {
+  public State state(Domain domain) throws IOException {
     Optional<XdrReader> reply = unless(Refused.NO_DOMAIN, Procedure.STATE, on(domain).integer(0));
     if (reply.isEmpty()) {
       return State.OFF;
@@ -111,7 +133,13 @@ public final class Libvirt implements Closeable {
     // virDomainState, and for a paused domain, virDomainPausedReason.
     return switch (state) {
       case 1, 2 -> State.RUNNING;
-      case 3 -> reason == 2 || reason == 11 ? State.IN_MIGRATION : State.PAUSED;
+      case 3 ->
+          switch (reason) {
+            case 2 -> State.MIGRATING;
+            case 11 -> State.STARTING;
+            case 14 -> State.STUCK;
+            default -> State.PAUSED;
+          };
       case 5 -> State.OFF;
       default -> State.HALTED;
     };
@@ -126,31 +154,47 @@ public final class Libvirt implements Closeable {
   }
 
   /** Whether a long job, such as a migration or a backup, keeps other changes out. */
-  boolean hasJob(Domain domain) throws IOException {
+  public boolean hasJob(Domain domain) throws IOException {
     return call(Procedure.JOB_INFO, on(domain)).integer() != 0;
   }
 
-  String xml(Domain domain, int flags) throws IOException {
+  public String xml(Domain domain, int flags) throws IOException {
     return call(Procedure.XML, on(domain).integer(flags)).string();
+  }
+
+  Element pool(String name) throws IOException {
+    XdrReader found = call(Procedure.POOL_LOOK_UP, new XdrWriter().string(name));
+    XdrWriter pool =
+        new XdrWriter().string(found.string()).hyper(found.hyper()).hyper(found.hyper());
+    return Xml.parse(call(Procedure.POOL_XML, pool.integer(0)).string());
   }
 
   public Domain define(String xml) throws IOException {
     return call(Procedure.DEFINE, new XdrWriter().string(xml)).domain();
   }
 
-  public void setAutostart(Domain domain, boolean on) throws IOException {
-    call(Procedure.SET_AUTOSTART, on(domain).integer(on ? 1 : 0));
+  public boolean isStored(Domain domain) throws IOException {
+    return call(Procedure.IS_PERSISTENT, on(domain)).integer() != 0;
   }
 
-  public boolean autostarts(Domain domain) throws IOException {
-    return call(Procedure.AUTOSTART, on(domain)).integer() != 0;
+  public void undefine(Domain domain) throws IOException {
+    var _ = unless(Refused.NO_DOMAIN, Procedure.UNDEFINE, on(domain).integer(UNDEFINE_FLAGS));
+  }
+
+  public void start(Domain domain) throws IOException {
+    call(Procedure.CREATE, on(domain).integer(0));
+  }
+
+  /** Kills its QEMU, and gives its files back to their first owner and label. */
+  public void destroy(Domain domain) throws IOException {
+    call(Procedure.DESTROY, on(domain));
   }
 
   public void startPaused(Domain domain) throws IOException {
     call(Procedure.CREATE, on(domain).integer(CREATE_PAUSED));
   }
 
-  void suspend(Domain domain) throws IOException {
+  public void suspend(Domain domain) throws IOException {
     call(Procedure.SUSPEND, on(domain));
   }
 

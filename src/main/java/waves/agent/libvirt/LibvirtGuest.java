@@ -5,12 +5,14 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -22,15 +24,11 @@ import waves.agent.qemu.QemuVersion;
  * serves only five calls of a connection at a time.
  */
 final class LibvirtGuest {
-  /** QEMU's own values for what a throttle sets and libvirt does not put back. */
-  private static final Map<String, Object> USUAL_THROTTLE =
-      Map.of("max-cpu-throttle", 99, "throttle-trigger-threshold", 50);
-
   final Pacing pacing = new Pacing();
 
   private final String vm;
   private final Attachment attachment;
-  private final ArrivalNotes notes;
+  private final Notes notes;
 
   /** Keeps a listing's dry run from waiting behind this agent's own job. */
   private final ReentrantLock jobs = new ReentrantLock();
@@ -38,6 +36,7 @@ final class LibvirtGuest {
   private @Nullable Libvirt client;
   private Description.@Nullable Answer answer;
   private volatile @Nullable Departure departure;
+  private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
@@ -45,28 +44,10 @@ final class LibvirtGuest {
   LibvirtGuest(String vm, Attachment attachment) {
     this.vm = vm;
     this.attachment = attachment;
-    notes = new ArrivalNotes(attachment.notes, vm);
+    notes = attachment.notes;
   }
 
-  /** libvirt kills what an earlier agent had not finished, but not at once. */
-  void awaitEndOfEarlierArrival() throws IOException {
-    Polling.await(
-        Libvirt.PATIENCE,
-        "libvirt",
-        "end the unfinished copy of " + vm,
-        () -> state(active()) != State.IN_MIGRATION);
-  }
-
-  /** Its source drops the definition once it is seen to run here, so this stores that first. */
   Optional<Guest> inspect() throws IOException {
-    Optional<Guest> guest = look();
-    if (guest.filter(found -> found.state() == Guest.State.RUNNING).isPresent()) {
-      settleNotes();
-    }
-    return guest;
-  }
-
-  private Optional<Guest> look() throws IOException {
     Domain domain = active();
     State state = state(domain);
     if (domain == null || state == State.OFF) {
@@ -82,23 +63,25 @@ final class LibvirtGuest {
       return Optional.empty();
     }
     int vcpus = state == State.RUNNING ? size.vcpus() : 0;
-    return Optional.of(new Guest(vm, classify(state), size.memoryBytes(), vcpus));
+    return Optional.of(new Guest(vm, classify(domain, state), size.memoryBytes(), vcpus));
   }
 
-  private Guest.State classify(State state) {
+  private Guest.State classify(Domain domain, State state) throws IOException {
     Arrival under = arrival;
     if (state == State.RUNNING) {
       return Guest.State.RUNNING;
-    } else if (!notes.isUnrun()) {
+    }
+    Note note = notes.read(vm).filter(Note::neverRan).orElse(null);
+    if (note == null || !custody().owns(domain, note.attempt())) {
       return Guest.State.STOPPED;
     }
-    boolean whole = state == State.PAUSED || (under != null && under.isWhole());
+    boolean whole = !state.isUnfinished() || (under != null && under.isWhole());
     return whole && !preparing ? Guest.State.RECEIVED : Guest.State.RECEIVING;
   }
 
   /** Its state, with all that can be told beforehand against a live move. */
   Optional<Guest> examine(Optional<String> hostObjection) throws IOException {
-    Guest guest = look().orElse(null);
+    Guest guest = inspect().orElse(null);
     if (guest == null || guest.state() != Guest.State.RUNNING) {
       return Optional.ofNullable(guest);
     }
@@ -117,9 +100,6 @@ final class LibvirtGuest {
         return "";
       } else if (client().hasJob(domain)) {
         return "libvirt is busy with another job on it";
-      }
-      if (state(domain) == State.RUNNING) {
-        settleNotes();
       }
       var _ = new Phases(client()).dryRun(domain);
       return "";
@@ -158,14 +138,17 @@ final class LibvirtGuest {
   Description describe() throws IOException {
     Domain domain = requireRunning();
     requireFit(QemuVersion.of(client().monitor(domain).call("query-version")).objection());
-    return new Description(new Phases(client()).dryRun(domain), Cpu.of(client(), domain));
+    return new Description(
+        new Phases(client()).dryRun(domain),
+        Cpu.of(client(), domain),
+        new Definitions(client()).read(domain));
   }
 
   void accept(Description.Answer given) {
     answer = given;
   }
 
-  ReadableByteChannel send() throws IOException {
+  ReadableByteChannel send(long attempt) throws IOException {
     Description.Answer given = answer;
     answer = null;
     if (given == null || departure != null) {
@@ -174,22 +157,14 @@ final class LibvirtGuest {
     jobs.lock();
     try {
       Domain domain = requireRunning();
-      settleNotes();
       Libvirt libvirt = client();
-      String definition = new Definitions(libvirt).pack(domain);
+      custody().depart(domain, attempt);
       try {
-        if (!Description.digest(new Phases(libvirt).begin(domain)).equals(given.digest())) {
+        String live = new Phases(libvirt).begin(domain).xml();
+        if (!Description.liveDigest(live).equals(given.digest())) {
           throw new IOException(vm + " was changed while its destination started");
         }
-        var begun =
-            new Departure(
-                libvirt,
-                domain,
-                given.cookie(),
-                definition,
-                attachment.streamSocket(),
-                pacing,
-                attachment.watchdog(vm));
+        var begun = new Departure(libvirt, domain, attempt, given.cookie(), attachment, pacing);
         departure = begun;
         return begun;
       } catch (IOException e) {
@@ -214,18 +189,13 @@ final class LibvirtGuest {
     turnedAt = Instant.now();
   }
 
-  /** The job of a guest that was stopped stays open, since only that can resume or drop it well. */
+  /** A final copy runs to its end, since libvirt would resume the guest of a broken one. */
   void cancel() throws IOException {
     Departure under = departure;
     if (under != null && under.hasStopped()) {
       under.close();
-      return;
-    }
-    if (endDeparture() != null) {
-      client().close(); // Somebody else has stopped it, and it stays so.
-    }
-    if (state(active()) != State.IN_MIGRATION) {
-      tidyAfterAbort();
+    } else {
+      endDeparture();
     }
   }
 
@@ -240,13 +210,13 @@ final class LibvirtGuest {
       throw new IOException("this host cannot give %s its CPU: %s".formatted(vm, objection.get()));
     }
     arrival = null;
-    notes.markUnrun(attempt);
+    var reception = new Reception(vm, attempt, description, libvirt, attachment);
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
-      byte[] cookie = new Phases(libvirt).prepare(vm, description.begun(), socket);
-      arrival = new Arrival(vm, libvirt, socket, notes);
-      return new Description.Answer(cookie, Description.digest(description.begun()));
+      byte[] cookie = reception.prepare(socket);
+      arrival = new Arrival(vm, libvirt, socket, reception::keep);
+      return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;
     }
@@ -260,32 +230,28 @@ final class LibvirtGuest {
     return under;
   }
 
-  void resume() throws IOException {
-    boolean arriving = notes.isUnrun();
-    Departure performed = endDeparture();
+  boolean owns(long attempt) throws IOException {
     Domain domain = active();
+    return domain != null && custody().owns(domain, attempt);
+  }
+
+  void resume(long attempt) throws IOException {
+    endDeparture(attempt);
+    Domain domain = ownCopy(attempt);
     if (domain == null) {
-      tidyAfterAbort();
       throw new IOException("this host has no copy of " + vm);
     }
-    if (performed != null) {
-      new Phases(performed.libvirt).cancelDeparture(domain);
-    } else if (arriving) {
+    if (notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
       finishArrival(domain);
-      notes.markMayHaveRun();
     }
-    try {
-      client().resume(domain);
-      turnedAt = Instant.now();
-    } catch (Refused e) {
-      State state = state(domain);
-      if (state != State.RUNNING && state != State.HALTED) {
-        throw e;
-      }
-    }
-    settleNotes();
-    if (!arriving) {
-      tidyAfterAbort();
+    custody().resume(domain, attempt, () -> turnedAt = Instant.now());
+  }
+
+  void pause(long attempt) throws IOException {
+    Domain domain = ownCopy(attempt);
+    if (domain != null && state(domain) == State.RUNNING) {
+      notes.change(vm, attempt, note -> note.at(Note.Stage.PAUSED));
+      client().suspend(domain);
     }
   }
 
@@ -294,8 +260,12 @@ final class LibvirtGuest {
     Arrival under = arrival;
     if (under != null && under.isWhole()) {
       arrival = null;
-      new Phases(client()).finish(vm, under.awaitFullState());
-    } else if (state(domain) == State.IN_MIGRATION) {
+      try {
+        new Phases(client()).finish(vm, under.awaitFullState());
+      } catch (Refused e) {
+        throw new ResumeRefusedException(String.valueOf(e.getMessage()), e);
+      }
+    } else if (state(domain).isUnfinished()) {
       throw new IOException(vm + " has not fully arrived");
     } else {
       // A daemon that restarted in mid-Finish kills the copy, and holds this back until it has.
@@ -307,61 +277,82 @@ final class LibvirtGuest {
     return Optional.ofNullable(turnedAt);
   }
 
-  void destroy() throws IOException {
+  void destroy(long attempt) throws IOException {
     jobs.lock();
     try {
-      boolean arriving = notes.isUnrun();
-      Arrival under = arrival;
-      arrival = null;
-      if (arriving) {
+      endDeparture(attempt);
+      Domain domain = ownCopy(attempt);
+      State state = state(domain);
+      if (state == State.RUNNING) {
+        throw new ForeignCopyException(vm + " is running here");
+      }
+      if (state.isUnfinished() && notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
         var _ = new Phases(client()).cancelArrival(vm);
+        domain = ownCopy(attempt);
       }
-      if (under != null) {
-        under.close();
-      }
-      Departure performed = endDeparture();
-      if (performed != null) {
-        new Phases(performed.libvirt).confirm(performed.domain);
-      }
-      Domain domain = client().find(vm).orElse(null);
-      if (domain != null && domain.isActive()) {
+      endArrival(attempt);
+      if (domain != null) {
         new Phases(client()).discard(domain);
-      } else if (domain != null && !arriving) {
-        new Definitions(client()).remove(domain);
       }
-      notes.clear();
       pacing.expectThrottle(false);
     } finally {
       jobs.unlock();
     }
   }
 
-  /** Returns the departure if its job is still open. */
-  private @Nullable Departure endDeparture() throws IOException {
+  void settle(long attempt, Ending ending) throws IOException {
+    jobs.lock();
+    try {
+      endDeparture(attempt);
+      endArrival(attempt);
+      if (ended instanceof Departure over && ending == Ending.STAYED && owns(over.attempt)) {
+        Polling.await(Libvirt.PATIENCE, vm, "end its stream", over.copy::isOver);
+        over.copy.disarm(client().monitor(over.domain));
+      }
+      ended = null;
+      custody().settle(attempt, ending);
+    } finally {
+      jobs.unlock();
+    }
+  }
+
+  /** Null if the VM has no copy here. */
+  private @Nullable Domain ownCopy(long attempt) throws IOException {
+    Domain domain = active();
+    if (domain == null || custody().owns(domain, attempt)) {
+      return domain;
+    } else if (state(domain) == State.OFF) {
+      return null;
+    }
+    throw new ForeignCopyException("the domain %s here is not this move's copy".formatted(vm));
+  }
+
+  private void endArrival(long attempt) throws IOException {
+    Arrival under = arrival;
+    if (under != null && notes.read(vm, attempt).isPresent()) {
+      arrival = null;
+      under.close();
+    }
+  }
+
+  private void endDeparture(long attempt) throws IOException {
+    Departure under = departure;
+    if (under != null && under.attempt == attempt) {
+      endDeparture();
+    }
+  }
+
+  private void endDeparture() throws IOException {
     Departure under = departure;
     departure = null;
-    return under != null && under.libvirt.connection.isOpen() && under.interrupt() ? under : null;
-  }
-
-  private void tidyAfterAbort() throws IOException {
-    Domain domain = client().find(vm).orElse(null);
-    if (domain != null) {
-      new Definitions(client()).restoreAutostart(domain);
-      if (domain.isActive()) {
-        var _ = client().monitor(domain).call("migrate-set-parameters", USUAL_THROTTLE);
-      }
+    if (under != null) {
+      ended = under;
+      under.interrupt();
     }
   }
 
-  /** For a guest that runs. With its mark still there, it is not the copy that was arriving. */
-  private void settleNotes() throws IOException {
-    synchronized (notes) {
-      Optional<String> definition = notes.definition();
-      if (definition.isPresent() && !notes.isUnrun()) {
-        new Definitions(client()).install(definition.get());
-      }
-      notes.clear();
-    }
+  private Custody custody() throws IOException {
+    return new Custody(vm, client(), notes);
   }
 
   private void requireFit(Optional<String> objection) throws IOException {

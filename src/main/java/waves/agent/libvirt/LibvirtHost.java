@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
@@ -21,6 +24,8 @@ import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
 final class LibvirtHost implements Hypervisor, Handshake {
+  private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
+
   private final Attachment attachment;
   private final UndrivenGuests undriven;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
@@ -33,9 +38,7 @@ final class LibvirtHost implements Hypervisor, Handshake {
   static LibvirtHost attach(Attachment attachment, UndrivenGuests undriven) throws IOException {
     var host = new LibvirtHost(attachment, undriven);
     try {
-      for (String vm : attachment.notes.vms(ArrivalNotes.MARK)) {
-        host.of(vm).awaitEndOfEarlierArrival();
-      }
+      attachment.notes.inherit(attachment.daemon);
       return host;
     } catch (IOException e) {
       host.close();
@@ -48,11 +51,22 @@ final class LibvirtHost implements Hypervisor, Handshake {
     Optional<String> objection = attachment.daemon.objection();
     List<Guest> found = new ArrayList<>();
     for (Domain domain : attachment.daemon.active()) {
-      of(domain.name()).examine(objection).ifPresent(found::add);
+      examine(domain.name(), objection).ifPresent(found::add);
     }
     found.sort(Comparator.comparing(Guest::vm));
     found.addAll(undriven.list(process -> isDriven(process, found)));
     return found;
+  }
+
+  /** One guest's trouble leaves only that guest unknown. */
+  private Optional<Guest> examine(String vm, Optional<String> objection) throws IOException {
+    try {
+      return of(vm).examine(objection);
+    } catch (IOException e) {
+      attachment.require();
+      String why = "libvirt cannot be asked about it: " + e.getMessage();
+      return Optional.of(new Guest(vm, Guest.State.UNDRIVEN, 0, 0, 0, why));
+    }
   }
 
   /** A domain may have started since the listing began. */
@@ -86,8 +100,13 @@ final class LibvirtHost implements Hypervisor, Handshake {
   public Map<String, List<String>> guestsByCpu() throws IOException {
     Map<String, List<String>> byCpu = new TreeMap<>();
     for (Domain domain : attachment.daemon.active()) {
-      String cpu = Json.MAPPER.writeValueAsString(Cpu.of(attachment.daemon, domain));
-      byCpu.computeIfAbsent(cpu, _ -> new ArrayList<>()).add(domain.name());
+      try {
+        String cpu = Json.MAPPER.writeValueAsString(Cpu.of(attachment.daemon, domain));
+        byCpu.computeIfAbsent(cpu, _ -> new ArrayList<>()).add(domain.name());
+      } catch (Refused e) {
+        // Its destination still asks, before it starts a copy.
+        LOG.warn("cannot tell the CPU of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+      }
     }
     return byCpu;
   }
@@ -125,12 +144,12 @@ final class LibvirtHost implements Hypervisor, Handshake {
 
   @Override
   public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send();
+    return of(vm).send(attempt);
   }
 
   @Override
   public Progress progress(String vm) throws IOException {
-    return of(vm).departure().copy.progress();
+    return of(vm).departure().progress();
   }
 
   @Override
@@ -165,14 +184,24 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public void resume(String vm) throws IOException {
-    of(vm).resume();
+  public boolean owns(String vm, long attempt) throws IOException {
+    return of(vm).owns(attempt);
+  }
+
+  @Override
+  public void resume(String vm, long attempt) throws IOException {
+    of(vm).resume(attempt);
+  }
+
+  @Override
+  public void pause(String vm, long attempt) throws IOException {
+    of(vm).pause(attempt);
   }
 
   @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     attachment.require();
-    return new ArrivalNotes(attachment.notes, vm).provesUnrun(attempt);
+    return attachment.notes.read(vm, attempt).filter(Note::neverRan).isPresent();
   }
 
   @Override
@@ -181,8 +210,36 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public void destroy(String vm) throws IOException {
-    of(vm).destroy();
+  public void destroy(String vm, long attempt) throws IOException {
+    of(vm).destroy(attempt);
+  }
+
+  @Override
+  public void settle(String vm, long attempt, Ending ending) throws IOException {
+    of(vm).settle(attempt, ending);
+  }
+
+  /** Only those that may have run here, since no other can have landed. */
+  @Override
+  public Map<String, Long> unsettledArrivals() throws IOException {
+    Map<String, Long> arrivals = new TreeMap<>();
+    var definitions = new Definitions(attachment.daemon);
+    for (Domain domain : attachment.daemon.stored()) {
+      try {
+        definitions
+            .label(domain)
+            .filter(Definitions.Label::resumed)
+            .ifPresent(label -> arrivals.put(domain.name(), label.attempt()));
+      } catch (Refused e) {
+        LOG.warn("cannot read the definition of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+      }
+    }
+    for (Note note : attachment.notes.all()) {
+      if (note.arriving() && !note.neverRan()) {
+        arrivals.put(note.vm(), note.attempt());
+      }
+    }
+    return arrivals;
   }
 
   @Override

@@ -1,23 +1,27 @@
 package waves.agent.libvirt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Watchdog;
 
 /** The {@link Watchdog} of a libvirt guest. */
 public final class LibvirtWatchdog {
   private LibvirtWatchdog() {}
 
-  /** The log is one of the VM's files, and so gives its name in ASCII. */
-  static Watchdog of(Path socket, Path log) {
-    return new Watchdog(LibvirtWatchdog.class, List.of(socket.toString(), log.toString()), log);
+  /** The name is passed in ASCII, which arrives whatever the locale. */
+  static Watchdog of(Path socket, String vm, Path log) {
+    return new Watchdog(
+        LibvirtWatchdog.class, List.of(socket.toString(), URLEncoder.encode(vm, UTF_8)), log);
   }
 
   public static void main(String[] args) throws IOException {
-    String vm = QemuFolder.vmOf(Path.of(args[1]));
+    String vm = URLDecoder.decode(args[1], UTF_8);
     System.exit(
         Watchdog.watch(() -> {
           Libvirt libvirt = Libvirt.connect(Path.of(args[0]), Watchdog.PATIENCE);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.w3c.dom.Element;
 
 /**
  * The five phases of a libvirt migration. libvirt's own client calls them in one go, and so leaves
@@ -14,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 record Phases(Libvirt libvirt) {
   private static final int LIVE = 1;
-  private static final int UNDEFINE_SOURCE = 1 << 4;
   private static final int PAUSED = 1 << 5;
   private static final int CHANGE_PROTECTION = 1 << 8;
   private static final int UNSAFE = 1 << 9;
+  private static final int OFFLINE = 1 << 10;
   private static final int AUTO_CONVERGE = 1 << 13;
   private static final int JOB = LIVE | CHANGE_PROTECTION;
   private static final byte[] NO_COOKIE = {};
@@ -57,18 +58,32 @@ record Phases(Libvirt libvirt) {
   }
 
   /**
-   * It is answered after the final copy, with a cookie. Until then libvirt meets any failure by
-   * resuming the guest.
+   * Sends the guest, and ends the job after the final copy with the guest still stopped. It is then
+   * answered, with a cookie. Until then libvirt meets any failure by resuming the guest.
+   *
+   * <p>The job is not kept for Confirm. libvirt saves a job whose client hangs up as cancelled, and
+   * a daemon that finds that when it starts resumes the guest. With no job it never does.
    */
   CompletableFuture<Packet> perform(
       Domain domain, byte[] cookie, Path socket, boolean mayThrottle) {
-    return libvirt.connection.send(
-        Procedure.PERFORM,
-        on(domain)
-            .optional(null)
-            .parameters(Map.of("migrate_uri", uri(socket)))
-            .opaque(cookie)
-            .integer(JOB | (mayThrottle ? AUTO_CONVERGE : 0)));
+    return libvirt
+        .connection
+        .send(
+            Procedure.PERFORM,
+            on(domain)
+                .optional(null)
+                .parameters(Map.of("migrate_uri", uri(socket)))
+                .opaque(cookie)
+                .integer(JOB | (mayThrottle ? AUTO_CONVERGE : 0)))
+        .thenCompose(performed ->
+            performed.isOk()
+                ? endJob(domain).thenApply(ended -> ended.isOk() ? performed : ended)
+                : CompletableFuture.completedFuture(performed));
+  }
+
+  /** Cancelling an offline migration neither resumes nor kills the guest. */
+  private CompletableFuture<Packet> endJob(Domain domain) {
+    return libvirt.connection.send(Procedure.CONFIRM, confirmation(domain, JOB | OFFLINE, true));
   }
 
   /** Makes the copy an ordinary paused domain. It takes the disks' locks. */
@@ -100,33 +115,37 @@ record Phases(Libvirt libvirt) {
             .integer(cancelled ? 1 : 0));
   }
 
-  /** Ends a performed job, and resumes the guest. */
-  void cancelDeparture(Domain domain) throws IOException {
-    confirm(domain, JOB, true);
-  }
-
-  /** Ends a job by killing the domain and removing its definition. */
-  void confirm(Domain domain) throws IOException {
-    confirm(domain, JOB | UNDEFINE_SOURCE, false);
-  }
-
   /**
-   * The same for a domain with no job. A plain destroy would give its disks back to their first
-   * owner and label, and so cut off the copy that runs elsewhere.
+   * Kills a stopped copy of a guest that runs elsewhere. A plain destroy would give its files back
+   * to their first owner and label, and so cut off the other copy. A migration does not, so one is
+   * begun and confirmed. That is for guests with files alone: their locks keep the copy stopped if
+   * a daemon should find this job cancelled.
    */
   void discard(Domain domain) throws IOException {
-    var _ = begin(domain, JOB | UNSAFE);
-    confirm(domain);
+    if (writesFiles(Xml.parse(libvirt.xml(domain, 0)))) {
+      var _ = begin(domain, JOB | UNSAFE);
+      libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
+    } else {
+      libvirt.destroy(domain);
+    }
   }
 
-  private void confirm(Domain domain, int flags, boolean cancelled) throws IOException {
-    libvirt.call(
-        Procedure.CONFIRM,
-        on(domain)
-            .parameters(Map.of())
-            .opaque(NO_COOKIE)
-            .integer(flags)
-            .integer(cancelled ? 1 : 0));
+  private static boolean writesFiles(Element domain) {
+    Element devices = Xml.child(domain, "devices");
+    return Xml.child(Xml.child(domain, "os"), "nvram") != null
+        || !Xml.children(devices, "tpm|memory").isEmpty()
+        || Xml.children(devices, "disk").stream()
+            .anyMatch(disk ->
+                !disk.getAttribute("type").matches("network|block")
+                    && Xml.child(disk, "readonly") == null);
+  }
+
+  private static XdrWriter confirmation(Domain domain, int flags, boolean cancelled) {
+    return on(domain)
+        .parameters(Map.of())
+        .opaque(NO_COOKIE)
+        .integer(flags)
+        .integer(cancelled ? 1 : 0);
   }
 
   private static String uri(Path socket) {

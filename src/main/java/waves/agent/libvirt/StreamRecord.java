@@ -7,12 +7,12 @@ import java.nio.ByteBuffer;
  * its kind, a length and that many bytes.
  */
 enum StreamRecord {
-  /** The stored definition, which is empty for a transient domain. */
-  DEFINITION,
   /** A piece of QEMU's own stream. */
   MEMORY,
+  /** The {@link Definition} as it is at the stop, in JSON. */
+  DEFINITION,
   /**
-   * Perform's cookie. libvirt may resume the source by itself until Perform has returned, so the
+   * Perform's cookie. libvirt may resume the source by itself until its job has ended, so the
    * destination confirms nothing without this.
    */
   PERFORMED;

@@ -2,12 +2,18 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.transform.TransformerException;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
+import javax.xml.transform.stream.StreamResult;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
@@ -22,12 +28,40 @@ final class Xml {
     try {
       var factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      factory.setNamespaceAware(true);
       return factory
           .newDocumentBuilder()
           .parse(new InputSource(new StringReader(xml)))
           .getDocumentElement();
     } catch (ParserConfigurationException | SAXException e) {
       throw new IOException("libvirt's XML cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  static String print(Element root) throws IOException {
+    var text = new StringWriter();
+    try {
+      TransformerFactory.newDefaultInstance()
+          .newTransformer()
+          .transform(new DOMSource(root), new StreamResult(text));
+    } catch (TransformerException e) {
+      throw new IOException(e);
+    }
+    return text.toString();
+  }
+
+  /** Empty if there is no such child. */
+  static String text(@Nullable Element parent, String name) {
+    Element child = child(parent, name);
+    return child == null ? "" : child.getTextContent();
+  }
+
+  static UUID uuid(Element domain) throws IOException {
+    try {
+      return UUID.fromString(text(domain, "uuid"));
+    } catch (IllegalArgumentException e) {
+      throw new IOException("the guest's definition has no UUID", e);
     }
   }
 

@@ -46,7 +46,7 @@ final class LibvirtDaemon implements Closeable {
         """
             .formatted(shared));
     host =
-        new ProcessBuilder("setsid", script.toString(), home.toString())
+        new ProcessBuilder("setsid", "bash", script.toString(), home.toString())
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true)
             .start();

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import waves.agent.libvirt.Autostart;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
@@ -114,7 +115,7 @@ final class LibvirtHosts implements RealHosts {
     try (Libvirt libvirt = daemon(host).connect()) {
       Domain domain = libvirt.define(xml);
       Witness witness = witnesses.add(domain.name());
-      libvirt.setAutostart(domain, true);
+      new Autostart(true, false).turn(libvirt, domain, true);
       libvirt.startPaused(domain);
       met(domain.name()).orTimeout(MEET_LIMIT_S, TimeUnit.SECONDS).join();
       libvirt.resume(domain);

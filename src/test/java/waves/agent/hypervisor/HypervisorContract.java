@@ -183,7 +183,7 @@ public abstract class HypervisorContract {
       assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
       destination.resume(VM, 1);
     } else {
-      assertThat(destination.guests()).isEmpty();
+      await().until(() -> destination.guests().isEmpty());
       assertThat(destination.neverResumed(VM, 1)).isTrue();
       assertThat(destination.neverResumed(VM, 2)).isFalse();
       source.cancel(VM);

@@ -3,9 +3,12 @@ package waves.lab.qemu;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,10 +27,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.libvirt.Autostart;
+import waves.agent.libvirt.Checkpoints;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.audit.evidence.Event;
@@ -88,9 +96,12 @@ final class LibvirtDriverIT extends HypervisorContract {
     QemuDriverIT.assertSamplesPages(source);
     copyWhole(source, destination);
     assertThat(definition(SOURCE)).isEqualTo("manual");
-    destination.resume(VM);
+    destination.resume(VM, 1);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+    land();
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
-    source.destroy(VM);
+    assertThat(xml(DESTINATION, 0) + xml(DESTINATION, Libvirt.XML_INACTIVE))
+        .doesNotContain("urn:waves");
     assertThat(definition(SOURCE)).isEqualTo("none");
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 2);
     assertThat(of(Event.Running.class)).allMatch(run -> run.state() == 0);
@@ -106,9 +117,9 @@ final class LibvirtDriverIT extends HypervisorContract {
     await()
         .atMost(LIMIT)
         .until(() -> of(Event.Throttled.class).stream().anyMatch(e -> e.throttle() == 0.6));
-    source.cancel(VM);
-    destination.destroy(VM);
+    turnBack();
     assertThat(migrationSettings()).isEqualTo(before);
+    assertThat(xml(SOURCE, 0) + xml(SOURCE, Libvirt.XML_INACTIVE)).doesNotContain("urn:waves");
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     assertThat(definition(DESTINATION)).isEqualTo("none");
   }
@@ -146,16 +157,15 @@ final class LibvirtDriverIT extends HypervisorContract {
   void aCopyThatItsDaemonDropsAfterTheCommitIsProvedNeverToHaveRun() throws Exception {
     traps.arm(Traps.Step.RESUME);
     copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM));
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
     trapped.take();
     destination = restartLibvirt(DESTINATION);
     assertFails(resume);
     assertThat(destinationLost).isTrue();
-    assertThat(destination.guests()).isEmpty();
+    await().atMost(LIMIT).until(() -> destination.guests().isEmpty());
     assertThat(destination.neverResumed(VM, 1)).isTrue();
 
-    source.cancel(VM);
-    source.resume(VM);
+    turnBack();
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 2);
     assertThat(of(Event.Running.class)).allMatch(e -> e.host().equals(SOURCE) && e.state() == 0);
@@ -166,7 +176,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   void aFinishedCopyOutlivesItsDaemonAndItsSourceIsDroppedWithNoJob() throws Exception {
     traps.arm(Traps.Step.RESUME);
     copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM));
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
     trapped.take();
     traps.arm(Traps.Step.RESUME);
     traps.release(VM);
@@ -177,8 +187,8 @@ final class LibvirtDriverIT extends HypervisorContract {
     source = restartLibvirt(SOURCE);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
 
-    destination.resume(VM);
-    source.destroy(VM);
+    destination.resume(VM, 1);
+    land();
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
     assertThat(definition(SOURCE)).isEqualTo("none");
@@ -192,10 +202,8 @@ final class LibvirtDriverIT extends HypervisorContract {
       source.stopAndFinish(VM);
       source = restartLibvirt(SOURCE);
     }
-    source.cancel(VM);
-    source.resume(VM);
+    turnBack();
     assertThat(definition(SOURCE)).isEqualTo("autostart");
-    destination.destroy(VM);
     move(source, destination);
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 3);
     assertThat(of(Event.Running.class)).allMatch(run -> run.state() == 0);
@@ -212,7 +220,7 @@ final class LibvirtDriverIT extends HypervisorContract {
       in.write(buffer.flip());
     }
     destination.awaitFullState(VM);
-    destination.resume(VM);
+    destination.resume(VM, 1);
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 2);
     assertThat(of(Event.Running.class).getLast().state()).isZero();
   }
@@ -281,6 +289,305 @@ final class LibvirtDriverIT extends HypervisorContract {
         .withMessageContainingAll("cannot give vm-1 its CPU", "avx512f");
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void aDaemonThatIsRestartedInASwitchoverLeavesTheSourceStopped() throws IOException {
+    copyWhole(source, destination);
+    // A daemon resumes a guest only for a job that it finds.
+    administer(SOURCE, (libvirt, domain) -> assertThat(libvirt.hasJob(domain)).isFalse());
+    signal("TERM", process(SOURCE, "/libvirtd"));
+    await().untilTrue(sourceLost);
+    source = restartLibvirt(SOURCE);
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+    assertThat(source.owns(VM, 1)).isTrue();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aRevertAfterTheResumeLeavesNothingAtTheDestination() throws IOException {
+    String before = migrationSettings();
+    copyWhole(source, destination);
+    destination.resume(VM, 1);
+    destination = reboot(DESTINATION);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+    turnBack();
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    assertThat(migrationSettings()).isEqualTo(before);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void autostartOnceIsHeldBackAndTravels() throws IOException {
+    administer(
+        SOURCE, (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false));
+    administer(SOURCE, (libvirt, domain) -> new Autostart(false, true).turn(libvirt, domain, true));
+    copyWhole(source, destination);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    destination.resume(VM, 1);
+    land();
+    assertThat(definition(DESTINATION)).isEqualTo("once");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aSourceThatRebootsInASwitchoverStartsItsGuestOnlyIfThatStays() throws IOException {
+    copyAndHold(source, destination);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    source = reboot(SOURCE);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    source.settle(VM, 1, Ending.STAYED);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void hostsThatRebootAfterTheLandingStillSettle() throws IOException {
+    copyWhole(source, destination);
+    destination.resume(VM, 1);
+    source = reboot(SOURCE);
+    destination = reboot(DESTINATION);
+    assertThat(destination.unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
+    land();
+    assertThat(definition(SOURCE)).isEqualTo("none");
+    assertThat(definition(DESTINATION)).isEqualTo("autostart");
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+    assertThat(destination.unsettledArrivals()).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anEditDuringTheCopyTravelsAndOneAfterTheStopIsKept() throws IOException {
+    copyAndHold(source, destination);
+    edit(SOURCE, "</name>", "</name><title>in the copy</title>");
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    edit(SOURCE, "in the copy", "after the stop");
+    destination.resume(VM, 1);
+    land();
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).contains("in the copy");
+    assertThat(xml(SOURCE, Libvirt.XML_INACTIVE)).contains("after the stop");
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    assertThat(definition(DESTINATION)).isEqualTo("autostart");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatItsOwnerSuspendsInTheCopyStaysSoAndKeepsItsAutostart() throws IOException {
+    Future<?> relay = copyAndHold(source, destination);
+    administer(SOURCE, Libvirt::suspend);
+    source.cancel(VM);
+    assertThat(relay).succeedsWithin(LIMIT);
+    turnBack();
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aNamesakeAtTheDestinationIsLeftAlone() throws IOException {
+    String other = xml(SOURCE, Libvirt.XML_INACTIVE).replaceFirst("<uuid>.*</uuid>", "");
+    try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+      Domain namesake = libvirt.define(other);
+      assertThatIOException().isThrownBy(() -> shakeHands(source, destination));
+      libvirt.startPaused(namesake);
+    }
+    assertThat(destination.owns(VM, 1)).isFalse();
+    assertThatThrownBy(() -> destination.destroy(VM, 1)).isInstanceOf(ForeignCopyException.class);
+    assertThatThrownBy(() -> destination.resume(VM, 1)).isInstanceOf(ForeignCopyException.class);
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    assertThat(states(destination)).containsExactly(Guest.State.STOPPED);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatWasStartedAnewIsNoLongerTheAttempts() throws IOException {
+    copyWhole(source, destination);
+    for (String host : List.of(SOURCE, DESTINATION)) {
+      Hypervisor hypervisor = host.equals(SOURCE) ? source : destination;
+      assertThat(hypervisor.owns(VM, 1)).isTrue();
+      assertThat(hypervisor.owns(VM, 2)).isFalse();
+      administer(host, Libvirt::destroy);
+      administer(host, Libvirt::startPaused);
+      assertThatThrownBy(() -> hypervisor.destroy(VM, 1)).isInstanceOf(ForeignCopyException.class);
+      assertThat(states(hypervisor)).containsExactly(Guest.State.STOPPED);
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDefinitionThatTheDestinationAlreadyHadOutlivesAnAbort() throws IOException {
+    try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+      String same = xml(SOURCE, Libvirt.XML_INACTIVE);
+      Domain twin = libvirt.define(same.replace("</name>", "</name><title>its own</title>"));
+      copyAndHold(source, destination);
+      turnBack();
+      assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).contains("its own");
+      new Autostart(true, false).turn(libvirt, twin, true);
+    }
+    assertThatIOException()
+        .isThrownBy(() -> shakeHands(source, destination))
+        .withMessageContaining("would autostart a second copy");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDefinitionThatTheDestinationWillNotTakeIsRefusedBeforeTheCopy() throws IOException {
+    Handshake receiver = destination.handshake().orElseThrow();
+    String description = new String(source.handshake().orElseThrow().describe(VM), UTF_8);
+    int stored = description.indexOf("\"definition\"");
+    String unknown =
+        description.substring(0, stored)
+            + description.substring(stored).replace("<acpi/>", "<acpi/><unheard-of/>");
+    assertThatIOException()
+        .isThrownBy(() -> receiver.prepare(VM, 1, unknown.getBytes(UTF_8)))
+        .withMessageContainingAll("cannot store", "unheard-of");
+
+    Path own = Files.writeString(probes.resolve("hosts-own-file"), "x".repeat(512));
+    String disk = "<disk type='file'><source file='%s'/><target dev='vdb'/></disk></devices>";
+    byte[] reaching = description.replace("</devices>", disk.formatted(own)).getBytes(UTF_8);
+    assertThatIOException()
+        .isThrownBy(() -> receiver.prepare(VM, 1, reaching))
+        .withMessageContainingAll("would reach into this host", own.toString());
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anOrdinaryGuestWithALongNameMoves() throws IOException {
+    String name = "web-of-the-accounting-" + "データベース".repeat(5);
+    String ordinary =
+        """
+        <disk type='file'><source file='%s'/><target dev='vda' bus='virtio'/></disk>
+        <disk type='file' device='cdrom'><target dev='hdc'/></disk>
+        <interface type='user'><model type='virtio'/></interface>
+        <serial type='pty'/>
+        <channel type='unix'><target type='virtio' name='ga'/></channel>
+        <rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>
+        </devices>
+        """
+            .formatted(Files.write(root.resolve("disk"), new byte[1 << 20]));
+    bootAnother(name, "</devices>", ordinary);
+    assertThat(source.guests()).extracting(Guest::obstacle).containsExactly("", "");
+    Handshake sender = source.handshake().orElseThrow();
+    sender.accept(
+        name, destination.handshake().orElseThrow().prepare(name, 1, sender.describe(name)));
+    var in = destination.startReceiving(name, 1, MEMORY_BYTES);
+    ReadableByteChannel out = source.startSending(name, 1);
+    source.stopAndFinish(name);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(name);
+    destination.resume(name, 1);
+    source.destroy(name, 1);
+    assertThat(destination.guests()).extracting(Guest::vm).containsExactly(name);
+    assertThat(source.guests()).extracting(Guest::vm).containsExactly(VM);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void checkpointsTravel() throws IOException {
+    String checkpoint =
+        "<domaincheckpoint><name>%s</name>%s<creationTime>1</creationTime></domaincheckpoint>";
+    List<String> chain =
+        List.of(
+            checkpoint.formatted("monday", ""),
+            checkpoint.formatted("friday", "<parent><name>monday</name></parent>"));
+    administer(SOURCE, (libvirt, domain) -> new Checkpoints(libvirt).store(domain, chain));
+    copyWhole(source, destination);
+    destination.resume(VM, 1);
+    land();
+    administer(
+        DESTINATION,
+        (libvirt, domain) ->
+            assertThat(new Checkpoints(libvirt).read(domain))
+                .hasSize(2)
+                .last()
+                .asString()
+                .contains("friday", "monday"));
+  }
+
+  /** libvirt deletes the TPM state of an arriving domain that it drops, if that is transient. */
+  @Test
+  @Execution(CONCURRENT)
+  void evenATransientGuestIsDefinedWhileItArrives() throws IOException {
+    administer(SOURCE, Libvirt::undefine);
+    copyWhole(source, destination);
+    administer(DESTINATION, (libvirt, domain) -> assertThat(libvirt.isStored(domain)).isTrue());
+    destination.resume(VM, 1);
+    land();
+    administer(DESTINATION, (libvirt, domain) -> assertThat(libvirt.isStored(domain)).isFalse());
+    assertThat(definition(SOURCE)).isEqualTo("none");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aCopyThatLibvirtIsSlowToFinishKeepsNoAgentOutAndIsResumedLater() throws IOException {
+    copyWhole(source, destination);
+    ProcessHandle qemu = process(DESTINATION, "/qemu-system-x86_64");
+    Path home = hosts.daemon(DESTINATION).home;
+    Path status =
+        Path.of("/proc/%d/root%s/run/libvirt/qemu/run/vm-1.xml".formatted(qemu.pid(), home));
+    signal("STOP", qemu);
+    try {
+      Future<?> resume = beside(() -> destination.resume(VM, 1));
+      await().atMost(LIMIT).until(() -> Files.readString(status).contains("finish3"));
+      destination.close();
+      assertFails(resume);
+
+      destination = attach(DESTINATION, () -> {});
+      assertThat(states(destination)).containsExactly(Guest.State.RECEIVING);
+      assertThat(destination.owns(VM, 1)).isTrue();
+    } finally {
+      signal("CONT", qemu);
+    }
+    await().atMost(LIMIT).until(() -> states(destination).equals(List.of(Guest.State.RECEIVED)));
+    destination.resume(VM, 1);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void whatTheFirstReleasesAgentLeftIsTakenOver() throws IOException {
+    administer(
+        SOURCE, (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false));
+    edit(
+        SOURCE,
+        "</name>",
+        "</name><metadata><waves:autostart xmlns:waves='urn:waves:move'/></metadata>");
+    source.settle(VM, 7, Ending.STAYED);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+
+    destination.close();
+    Files.writeString(
+        hosts.daemon(DESTINATION).home.resolve("notes/vm-1.unrun"),
+        "7 " + Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
+    destination = attach(DESTINATION, () -> {});
+    assertThat(destination.neverResumed(VM, 7)).isTrue();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aThrottledCopyThatStandsStillIsEndedEvenIfTheDaemonIsFrozen() throws IOException {
+    source.expectThrottle(VM);
+    shakeHands(source, destination);
+    ProcessHandle daemon = process(SOURCE, "/libvirtd");
+    ReadableByteChannel out = source.startSending(VM, 1);
+    signal("STOP", daemon);
+    try {
+      await().atMost(Duration.ofSeconds(30)).until(() -> !out.isOpen());
+    } finally {
+      signal("CONT", daemon);
+    }
+    turnBack();
+    move(source, destination);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+  }
+
   /** Emulation has no AVX-512. */
   private static String needingAvx512(String text) {
     return text.replace("</cpu>", "<feature policy='require' name='avx512f'/></cpu>");
@@ -304,7 +611,68 @@ final class LibvirtDriverIT extends HypervisorContract {
   private String definition(String host) throws IOException {
     try (Libvirt libvirt = hosts.daemon(host).connect()) {
       Domain domain = libvirt.find(VM).orElse(null);
-      return domain == null ? "none" : libvirt.autostarts(domain) ? "autostart" : "manual";
+      return domain == null ? "none" : flags(Autostart.of(libvirt, domain));
+    }
+  }
+
+  private static String flags(Autostart autostart) {
+    return autostart.always() ? "autostart" : autostart.once() ? "once" : "manual";
+  }
+
+  private ProcessHandle process(String host, String program) {
+    return hosts
+        .daemon(host)
+        .processes(info -> info.command().orElse("").endsWith(program))
+        .getFirst();
+  }
+
+  private static void signal(String name, ProcessHandle process) throws IOException {
+    Programs.run(List.of("sh", "-c", "kill -%s %d".formatted(name, process.pid())));
+  }
+
+  /** What the agents do once the log says that the guest has landed. */
+  private void land() throws IOException {
+    source.destroy(VM, 1);
+    source.settle(VM, 1, Ending.LEFT);
+    destination.settle(VM, 1, Ending.ARRIVED);
+  }
+
+  /** What they do after an abort or a revert. */
+  private void turnBack() throws IOException {
+    source.cancel(VM);
+    source.resume(VM, 1);
+    source.settle(VM, 1, Ending.STAYED);
+    destination.destroy(VM, 1);
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+  }
+
+  /** Leaves a host as a boot would, before any autostart: with no guest, and no notes. */
+  private Hypervisor reboot(String host) throws IOException {
+    administer(host, Libvirt::destroy);
+    (host.equals(SOURCE) ? source : destination).close();
+    MoreFiles.deleteDirectoryContents(hosts.daemon(host).home.resolve("notes"));
+    return attach(host, () -> {});
+  }
+
+  /** What another client of the daemon does. */
+  private interface Administration {
+    void apply(Libvirt libvirt, Domain domain) throws IOException;
+  }
+
+  private void administer(String host, Administration step) throws IOException {
+    try (Libvirt libvirt = hosts.daemon(host).connect()) {
+      step.apply(libvirt, libvirt.find(VM).orElseThrow());
+    }
+  }
+
+  private void edit(String host, String part, String replacement) throws IOException {
+    String edited = xml(host, Libvirt.XML_INACTIVE).replace(part, replacement);
+    administer(host, (libvirt, _) -> assertThat(libvirt.define(edited).name()).isEqualTo(VM));
+  }
+
+  private String xml(String host, int flags) throws IOException {
+    try (Libvirt libvirt = hosts.daemon(host).connect()) {
+      return libvirt.xml(libvirt.find(VM).orElseThrow(), flags);
     }
   }
 

@@ -1,0 +1,14 @@
+# A destination that was declared off autostarted a second copy
+
+**Found by** a model-run test of the libvirt driver. The destination lost power after the resume, the source took the guest
+back, and the destination booted.
+
+**Cause.** Autostart was turned on at the resume, while the commit could still be reverted.
+
+**Fix.** It waits until the log says that the guest has landed. The definition's label says what is owed, so a destination
+that reboots just then still turns it on, and starts the guest.
+
+**Test.** `LibvirtDriverIT.theDefinitionMovesWithTheGuestAndNeverAutostartsInTwoPlaces` and
+`hostsThatRebootAfterTheLandingStillSettle`.
+
+**Cost.** After a reboot in that moment, the guest starts only once the agent has reached a leader.

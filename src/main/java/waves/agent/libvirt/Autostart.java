@@ -1,0 +1,30 @@
+package waves.agent.libvirt;
+
+import static waves.agent.libvirt.Libvirt.on;
+
+import java.io.IOException;
+
+/** Whether a host starts a domain when it boots: at every boot, and at the next one. */
+public record Autostart(boolean always, boolean once) {
+  public static final Autostart OFF = new Autostart(false, false);
+
+  public static Autostart of(Libvirt libvirt, Domain domain) throws IOException {
+    return new Autostart(
+        libvirt.call(Procedure.AUTOSTART, on(domain)).integer() != 0,
+        libvirt.call(Procedure.AUTOSTART_ONCE, on(domain)).integer() != 0);
+  }
+
+  boolean starts() {
+    return always || once;
+  }
+
+  /** Sets those of its flags that are on to this value, and leaves the others as they are. */
+  public void turn(Libvirt libvirt, Domain domain, boolean value) throws IOException {
+    if (always) {
+      libvirt.call(Procedure.SET_AUTOSTART, on(domain).integer(value ? 1 : 0));
+    }
+    if (once) {
+      libvirt.call(Procedure.SET_AUTOSTART_ONCE, on(domain).integer(value ? 1 : 0));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.libvirt.Definitions.Label;
+import waves.agent.libvirt.Libvirt.State;
+import waves.agent.libvirt.Note.Stage;
+import waves.agent.qemu.Disks;
+
+/**
+ * What an attempt may do to a VM here, and must undo. It goes by notes and marks alone, so a later
+ * agent does the same.
+ */
+record Custody(String vm, Libvirt libvirt, Notes notes) {
+  private static final Logger LOG = LoggerFactory.getLogger(Custody.class);
+
+  /** Makes a running guest the attempt's. It comes before the job, which would keep it out. */
+  void depart(Domain domain, long attempt) throws IOException {
+    var definitions = new Definitions(libvirt);
+    Optional<Label> earlier = definitions.label(domain);
+    if (earlier.isPresent()) { // The log sends it from here, so that move left it here.
+      definitions.keep(domain, earlier.get().owed(), false);
+    }
+    var settings = MigrationSettings.of(libvirt.monitor(domain));
+    notes.write(new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings));
+    Mark.COPY.write(libvirt, domain, Long.toString(attempt));
+    definitions.announce(domain, attempt);
+  }
+
+  /**
+   * A UUID outlives a reboot, and a restarted daemon gives ids out again. The mark does neither.
+   */
+  boolean owns(Domain domain, long attempt) throws IOException {
+    Note note = notes.read(vm).orElse(null);
+    Optional<String> mark;
+    try {
+      mark = Mark.COPY.read(libvirt, domain);
+    } catch (Refused e) {
+      if (libvirt.state(domain) != State.OFF) {
+        throw e;
+      }
+      return false;
+    }
+    if (note == null) { // Only the first release's agent leaves a stopped source so.
+      return mark.isEmpty() && libvirt.state(domain) == State.MIGRATING;
+    }
+    Domain noted = note.domain();
+    return note.attempt() == attempt
+        && (noted == null
+            ? mark.isEmpty()
+            : mark.equals(Optional.of(Long.toString(attempt)))
+                && noted.uuid().equals(domain.uuid())
+                && (!noted.isActive() || noted.id() == domain.id()));
+  }
+
+  /** Runs the attempt's own copy, if it is the attempt that keeps it stopped. */
+  void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
+    Note note = notes.read(vm, attempt).orElse(null);
+    Stage stage = note == null ? Stage.STOPPED : note.stage();
+    if (keepsStopped(stage, libvirt.state(domain))) {
+      boolean first = note != null && note.neverRan();
+      if (stage != Stage.UNRUN) {
+        Disks.requireUsable(libvirt.monitor(domain));
+      }
+      if (first) {
+        notes.change(vm, attempt, unrun -> unrun.at(Stage.ORDERED));
+      }
+      try {
+        libvirt.resume(domain);
+        onRunning.run();
+      } catch (Refused e) {
+        State state = libvirt.state(domain);
+        if (state == State.OFF) {
+          throw e;
+        } else if (state != State.RUNNING && state != State.HALTED) {
+          if (first) {
+            notes.change(vm, attempt, ordered -> ordered.at(Stage.REFUSED));
+          }
+          throw new ResumeRefusedException(String.valueOf(e.getMessage()), e);
+        }
+      }
+    }
+    notes.change(vm, attempt, resumed -> resumed.at(Stage.RUNNING));
+    if (note != null && note.arriving()) {
+      try {
+        new Definitions(libvirt).noteResumed(domain, attempt);
+      } catch (IOException e) {
+        LOG.warn("cannot mark the definition of vm={} cause=\"{}\"", vm, e.getMessage());
+      }
+    }
+  }
+
+  private static boolean keepsStopped(Stage stage, State state) {
+    return switch (stage) {
+      case RUNNING -> false;
+      case STOPPED -> state == State.MIGRATING || state == State.STUCK;
+      case PAUSED, UNRUN, REFUSED, ORDERED -> state != State.RUNNING;
+    };
+  }
+
+  void settle(long attempt, Ending ending) throws IOException {
+    Domain domain = libvirt.find(vm).orElse(null);
+    Note note = notes.read(vm, attempt).orElse(null);
+    if (domain != null && (ending == Ending.LEFT || ending == Ending.TURNED_BACK)) {
+      new Definitions(libvirt).drop(domain, attempt);
+    } else if (domain != null) {
+      keepDefinition(domain, attempt, note);
+      if (note != null && domain.isActive() && owns(domain, attempt)) {
+        tidy(domain, note);
+      }
+    }
+    notes.forget(vm, attempt);
+  }
+
+  /**
+   * A label with no note has outlived a reboot. A note with no label has outlived a redefinition.
+   */
+  private void keepDefinition(Domain domain, long attempt, @Nullable Note note) throws IOException {
+    var definitions = new Definitions(libvirt);
+    Label label = definitions.label(domain).filter(found -> found.isOf(attempt)).orElse(null);
+    if (label != null) {
+      definitions.keep(domain, label.owed(), note == null && !label.equals(Label.BLANK));
+    } else if (note != null
+        && note.domain() instanceof Domain noted
+        && noted.uuid().equals(domain.uuid())) {
+      definitions.keep(domain, note.owed(), false);
+    }
+  }
+
+  private void tidy(Domain domain, Note note) throws IOException {
+    if (note.settings() instanceof MigrationSettings settings) {
+      if (libvirt.hasJob(domain)) {
+        throw new IOException("libvirt is still busy with a job on " + vm);
+      }
+      settings.restore(libvirt.monitor(domain));
+    }
+    // One that somebody suspended in its copy keeps the mark, or it would pass for an earlier
+    // release's.
+    if (libvirt.state(domain) != State.MIGRATING) {
+      Mark.COPY.write(libvirt, domain, null);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package waves.agent.libvirt;
+
+import java.util.List;
+
+/**
+ * What a host keeps of a domain, besides its QEMU.
+ *
+ * @param xml the stored definition, without the driver's marks; empty for a transient domain
+ */
+record Definition(String xml, Autostart autostart, List<String> checkpoints) {}

@@ -1,0 +1,254 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.w3c.dom.Element;
+import org.w3c.dom.NamedNodeMap;
+
+/**
+ * Refuses a definition that would reach into this host. libvirt does whatever one says, as root, so
+ * without this one agent's key would be root on every other host.
+ *
+ * <p>Sections, devices and their kinds pass only if they are listed here. Within those, every path
+ * must be one of the {@link Places}, or a file that libvirt or the system provides for guests.
+ */
+record DefinitionCheck(String vm, Places places, Pools pools) {
+  /** This host's storage pools. */
+  interface Pools {
+    Element describe(String pool) throws IOException;
+  }
+
+  private static final String SECTIONS =
+      "name|uuid|hwuuid|genid|title|description|metadata|maxMemory|memory|currentMemory|blkiotune"
+          + "|memtune|memoryBacking|vcpus?|iothreads|iothreadids|defaultiothread|cputune|numatune"
+          + "|resource|sysinfo|os|features|cpu|clock|on_\\w+|pm|perf|devices|seclabel|keywrap"
+          + "|launchSecurity|throttlegroups";
+
+  private static final String ANY = ".*";
+  private static final String STREAMS = "null|vc|pty|file|unix|tcp|spice(vmc|port)|qemu-vdagent";
+
+  /** The devices that pass, each with the values of its {@code type} that do. */
+  private static final Map<String, String> DEVICES =
+      Map.of(
+          "emulator|controller|lease|sound|video|hub|redirfilter|rng|tpm|memory", ANY,
+          "watchdog|memballoon|nvram|panic|iommu|vsock|crypto", ANY,
+          "disk", "file|block|network|volume",
+          "interface", "network|bridge|direct|ethernet|user|vhostuser|null",
+          "input", "mouse|tablet|keyboard",
+          "graphics", "vnc|spice",
+          "audio", "none|spice",
+          "serial|parallel|console|channel|redirdev|smartcard", STREAMS);
+
+  /** What is text for people or for the guest, whatever it looks like. */
+  private static final String PROSE =
+      "(name|title|description|metadata|resource|blkiotune|os/cmdline|devices/lease/(key|lockspace)"
+          + "|devices/disk/(serial|vendor|product))";
+
+  private static final String PATH_ATTRIBUTES =
+      "file|path|dir|socket|template|logFile|tap|vhost|keyfile|agentsock|rendernode|evdev";
+  private static final String NO_PATH_ATTRIBUTES = "tty|name|passwd|query";
+  private static final String PATH_ELEMENTS =
+      "emulator|loader|nvram|kernel|initrd|shim|dtb|table|path|database";
+
+  private static final String EMULATORS =
+      "/usr/(local/)?(bin|libexec)/(qemu-system-\\w+|qemu-kvm|kvm)";
+  private static final String READ_ONLY =
+      "/usr/share/(qemu[^/]*|OVMF|ovmf|AAVMF|edk2[^/]*|seabios|ipxe|virtio-win)/.+"
+          + "|/usr/lib/ipxe/.+|/boot/vmlinuz[^/]*"
+          + "|/var/lib/libvirt/(boot/.+|.+\\.iso)|/etc/ceph/[^/]+\\.conf";
+  private static final String NETWORK_POOLS = "netfs|rbd|gluster|iscsi|iscsi-direct|vstorage";
+  private static final String HARMLESS = "/dev/(null|u?random|hwrng|net/tun|vhost-net)";
+
+  /** libvirt makes these anew for each QEMU. */
+  private static final String OWN_SOCKETS = ".*/libvirt/qemu/((run/)?channel|(lib/)?domain-\\d).*";
+
+  /** The only arguments that pass: a further monitor, which dials a socket and takes no calls. */
+  private static final Pattern MONITOR =
+      Pattern.compile("-chardev\nsocket,id=(\\w+),path=([^,\n]+)\n-mon\nchardev=\\1,mode=control");
+
+  private static final int MONITOR_ARGUMENTS = 4;
+
+  private static final String LOOPBACK = "(?i)localhost.*|127\\..*|0[.0]*|\\[?[0:]*:[0:]*1?]?";
+
+  /** Returns the definition as libvirt is to be given it. */
+  Element admit(String xml) throws IOException {
+    Element domain = Xml.parse(xml);
+    if (!domain.getTagName().equals("domain")
+        || !domain.getAttribute("type").matches("qemu|kvm")
+        || Xml.children(domain, "name").size() != 1
+        || Xml.children(domain, "uuid").size() != 1
+        || !Xml.text(domain, "name").equals(vm)) {
+      throw new IOException("the definition that came is not that of a QEMU guest named " + vm);
+    }
+    for (Element section : Xml.children(domain, ANY)) {
+      check(section, section.getLocalName());
+    }
+    return domain;
+  }
+
+  /** Its place is the names from below the root down to it, as in {@code devices/disk/source}. */
+  private void check(Element element, String place) throws IOException {
+    String type = element.getAttribute("type");
+    String part = type.isEmpty() ? place : place + "[" + type + "]";
+    if (place.matches(PROSE) || places.allowsPart(part)) {
+      return;
+    } else if (place.equals("commandline")) {
+      checkArguments(element);
+      return;
+    } else if (!isKnown(element, place) || isUnconfined(element, place)) {
+      throw refusal(
+          "<%s%s>".formatted(element.getTagName(), type.isEmpty() ? "" : " type='" + type + "'"),
+          part);
+    }
+    checkPaths(element, place);
+    for (Element child : Xml.children(element, ANY)) {
+      check(child, place + "/" + child.getLocalName());
+    }
+  }
+
+  private static boolean isKnown(Element element, String place) {
+    String name = element.getTagName();
+    if (!place.contains("/")) {
+      return name.matches(SECTIONS);
+    } else if (place.matches("devices/[^/]+")) {
+      return DEVICES.entrySet().stream()
+          .anyMatch(kind ->
+              name.matches(kind.getKey()) && element.getAttribute("type").matches(kind.getValue()));
+    }
+    return element.getNamespaceURI() == null;
+  }
+
+  /** Whether it runs a program, loosens QEMU's confinement, or opens a service of the host. */
+  private static boolean isUnconfined(Element element, String place) {
+    String type = element.getAttribute("type");
+    return switch (place) {
+      case "seclabel" -> !type.equals("dynamic") && !element.getAttribute("model").equals("none");
+      case "seclabel/baselabel", "devices/interface/script", "devices/interface/downscript" -> true;
+      case "devices/interface/source/ip", "devices/interface/source/route" -> true;
+      case "devices/disk" ->
+          element.getAttribute("rawio").equals("yes")
+              || element.getAttribute("sgio").equals("unfiltered");
+      case "devices/tpm/backend" -> !type.equals("emulator");
+      case "devices/rng/backend" -> !element.getAttribute("model").matches("random|builtin");
+      default ->
+          switch (element.getLocalName()) {
+            case "host" -> element.getAttribute("name").matches(LOOPBACK);
+            case "source" ->
+                switch (parent(element).getAttribute("type")) {
+                  case "tcp" -> !element.getAttribute("mode").equals("bind");
+                  case "direct" -> element.getAttribute("mode").equals("passthrough");
+                  case "dir", "nvme", "vhostvdpa" -> true;
+                  default -> false;
+                };
+            default -> false;
+          };
+    };
+  }
+
+  private void checkPaths(Element element, String place) throws IOException {
+    String name = element.getLocalName();
+    String holder = parent(element).getAttribute("type");
+    if (name.equals("source") && holder.matches("pty|unix")) {
+      checkStream(element, holder, place);
+    }
+    if (element.hasAttribute("pool")) {
+      checkVolume(element, place);
+    }
+    NamedNodeMap attributes = element.getAttributes();
+    for (int i = 0; i < attributes.getLength(); i++) {
+      String key = attributes.item(i).getLocalName();
+      String value = attributes.item(i).getNodeValue();
+      if (key.matches(PATH_ATTRIBUTES)
+          || (key.equals("dev") && place.matches("(devices/disk|os/nvram).*/source"))
+          || (value.startsWith("/") && !key.matches(NO_PATH_ATTRIBUTES))) {
+        checkPath(value, place, key.equals("template") || isOnlyRead(element, place));
+      }
+    }
+    String text = element.getTextContent();
+    if ((name.matches(PATH_ELEMENTS) || place.equals("devices/rng/backend")) && !text.isBlank()) {
+      checkPath(text, place, isOnlyRead(element, place));
+    }
+  }
+
+  /**
+   * libvirt is left to pick a terminal or a socket. Any other could join the guest to a program.
+   */
+  private void checkStream(Element source, String type, String place) throws IOException {
+    String path = source.getAttribute("path");
+    if (type.equals("unix") && !path.isEmpty() && !path.matches(OWN_SOCKETS)) {
+      throw refusal("the socket " + path, place);
+    }
+    source.removeAttribute("path");
+  }
+
+  private void checkVolume(Element source, String place) throws IOException {
+    Element pool = pools.describe(source.getAttribute("pool"));
+    if (!pool.getAttribute("type").matches(NETWORK_POOLS)) {
+      String folder = Xml.text(Xml.child(pool, "target"), "path");
+      checkPath(folder + "/" + source.getAttribute("volume"), place, isOnlyRead(source, place));
+    }
+  }
+
+  private void checkArguments(Element section) throws IOException {
+    List<Element> all = Xml.children(section, ANY);
+    Matcher monitor =
+        MONITOR.matcher(
+            String.join("\n", all.stream().map(word -> word.getAttribute("value")).toList()));
+    if (all.size() != MONITOR_ARGUMENTS
+        || !all.stream().allMatch(word -> word.getLocalName().equals("arg"))
+        || !monitor.matches()
+        || monitor.group(2).matches(OWN_SOCKETS)) {
+      throw refusal("arguments of its own for QEMU", "commandline");
+    }
+    checkPath(monitor.group(2), "commandline", false);
+  }
+
+  private static boolean isOnlyRead(Element element, String place) {
+    if (place.startsWith("devices/disk/")) {
+      return place.matches(".*/(backingStore/.*|config)")
+          || (place.equals("devices/disk/source")
+              && Xml.child(parent(element), "readonly") != null);
+    } else if (place.equals("os/loader")) {
+      return element.getAttribute("readonly").equals("yes")
+          || element.getAttribute("type").equals("rom");
+    }
+    return place.matches("os/(kernel|initrd|shim|dtb|acpi/table)|devices/\\w+/rom");
+  }
+
+  private void checkPath(String text, String place, boolean onlyRead) throws IOException {
+    boolean passes;
+    if (!text.startsWith("/") || (text + "/").contains("/../")) {
+      passes = false; // It is relative, or goes up.
+    } else if (place.equals("devices/emulator")) {
+      passes = text.matches(EMULATORS) || places.allowsPart(text); // libvirt runs it.
+    } else {
+      passes = isProvided(text, place, onlyRead) || places.admits(text);
+    }
+    if (!passes) {
+      throw refusal(text + ", which is not on shared storage", text);
+    }
+  }
+
+  private boolean isProvided(String path, String place, boolean onlyRead) {
+    String own = Pattern.quote(vm);
+    return path.matches(HARMLESS)
+        || (onlyRead && path.matches(READ_ONLY))
+        || (place.startsWith("os/nvram")
+            && path.matches("/var/lib/libvirt/qemu/nvram/" + own + "_VARS\\.\\w+"))
+        || (place.matches("devices/(serial|console)/(log|source)")
+            && path.matches("/var/log/libvirt/qemu/" + own + "[-._](serial|console)\\d*\\.log"));
+  }
+
+  private IOException refusal(String what, String line) {
+    return new IOException(
+        "the definition of %s would reach into this host with %s. If that is meant, add \"%s\" to %s"
+            .formatted(vm, what, line, places.list));
+  }
+
+  private static Element parent(Element element) {
+    return (Element) element.getParentNode();
+  }
+}

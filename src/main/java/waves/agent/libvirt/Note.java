@@ -1,0 +1,55 @@
+package waves.agent.libvirt;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a later agent must know of an attempt's copy here. Each stage is noted before it is true.
+ *
+ * @param domain null for a copy that the first release's agent made, which bears no mark. Its id is
+ *     -1 until its QEMU has started
+ * @param owed the autostart that is held back
+ * @param settings a source's, from before the copy
+ */
+record Note(
+    String vm,
+    long attempt,
+    boolean arriving,
+    Stage stage,
+    @Nullable Domain domain,
+    Autostart owed,
+    @Nullable MigrationSettings settings) {
+  /** How far the copy has come. */
+  enum Stage {
+    /** The attempt has not stopped it, or has run it since. */
+    RUNNING,
+    /** Stopped for its final copy. libvirt runs it again by itself if that fails. */
+    STOPPED,
+    /** Stopped outside a migration, so libvirt takes it for anybody's pause. */
+    PAUSED,
+    /**
+     * It has never been told to run here, so the source may take the guest back. libvirt kills an
+     * unfinished copy when its agent or its daemon dies, even after the commit.
+     */
+    UNRUN,
+    /** The same, after an order that was refused. */
+    REFUSED,
+    /** It has arrived and may have run. */
+    ORDERED
+  }
+
+  boolean neverRan() {
+    return stage == Stage.UNRUN || stage == Stage.REFUSED;
+  }
+
+  Note at(Stage next) {
+    return new Note(vm, attempt, arriving, next, domain, owed, settings);
+  }
+
+  Note of(Domain started) {
+    return new Note(vm, attempt, arriving, stage, started, owed, settings);
+  }
+
+  Note owing(Autostart held) {
+    return new Note(vm, attempt, arriving, stage, domain, held, settings);
+  }
+}

@@ -1,0 +1,118 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.qemu.QemuFolder;
+import waves.site.Json;
+
+/**
+ * A host's {@link Note}s, one for each VM. A power cut can undo a change to one, so they count only
+ * until the machine reboots.
+ */
+final class Notes {
+  private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
+  private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final Path folder;
+  private final String boot;
+
+  Notes(Path folder) throws IOException {
+    this.folder = folder;
+    boot = Files.readString(BOOT).strip();
+  }
+
+  /** One of a VM's files, whose name is short however long the VM's is. */
+  Path file(String vm, String kind) {
+    return folder.resolve(Description.digest(vm) + "." + kind);
+  }
+
+  Optional<Note> read(String vm) throws IOException {
+    return read(file(vm, boot));
+  }
+
+  Optional<Note> read(String vm, long attempt) throws IOException {
+    return read(vm).filter(note -> note.attempt() == attempt);
+  }
+
+  List<Note> all() throws IOException {
+    List<Note> notes = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*." + boot)) {
+      for (Path file : files) {
+        read(file).ifPresent(notes::add);
+      }
+    }
+    return notes;
+  }
+
+  synchronized void write(Note note) throws IOException {
+    Json.write(file(note.vm(), boot), note);
+  }
+
+  /** Does nothing if the attempt has no note. */
+  synchronized void change(String vm, long attempt, UnaryOperator<Note> change) throws IOException {
+    Optional<Note> note = read(vm, attempt);
+    if (note.isPresent()) {
+      write(change.apply(note.get()));
+    }
+  }
+
+  synchronized void forget(String vm, long attempt) throws IOException {
+    if (read(vm, attempt).isPresent()) {
+      Files.delete(file(vm, boot));
+    }
+  }
+
+  /**
+   * Takes over what the first release's agent left: a mark for each copy that it had not resumed,
+   * and each definition that it had yet to store.
+   */
+  void inherit(Libvirt libvirt) throws IOException {
+    var earlier = new QemuFolder(folder);
+    for (String vm : earlier.vms("unrun")) {
+      String[] words = Files.readString(earlier.file(vm, "unrun")).strip().split(" ");
+      if (words.length == 2 && words[1].equals(boot)) {
+        write(
+            new Note(
+                vm, Long.parseLong(words[0]), true, Note.Stage.UNRUN, null, Autostart.OFF, null));
+      }
+      Files.delete(earlier.file(vm, "unrun"));
+    }
+    for (String vm : earlier.vms("xml")) {
+      inheritDefinition(libvirt, vm, earlier.file(vm, "xml"));
+    }
+  }
+
+  /** It is stored only for the guest that it came with. */
+  private void inheritDefinition(Libvirt libvirt, String vm, Path file) {
+    try {
+      String xml = Files.readString(file);
+      Domain domain = libvirt.find(vm).filter(Domain::isActive).orElse(null);
+      var definitions = new Definitions(libvirt);
+      if (domain != null
+          && domain.uuid().equals(Xml.uuid(Xml.parse(xml)))
+          && definitions.read(domain).xml().isEmpty()) {
+        definitions.inherit(xml, read(vm).isEmpty());
+      }
+      Files.delete(file);
+    } catch (IOException e) {
+      LOG.warn("cannot store the definition in {} cause=\"{}\"", file, e.getMessage());
+    }
+  }
+
+  private static Optional<Note> read(Path file) throws IOException {
+    try {
+      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), Note.class));
+    } catch (NoSuchFileException none) {
+      return Optional.empty();
+    }
+  }
+}

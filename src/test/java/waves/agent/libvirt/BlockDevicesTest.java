@@ -1,0 +1,58 @@
+package waves.agent.libvirt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BlockDevicesTest {
+  @TempDir Path root;
+
+  @Test
+  void onlyARemoteVolumeThatTheHostDoesNotUseIsShared() throws IOException {
+    device("pci0/ata1/block/sda");
+    device("platform/host3/session1/block/sdb");
+    device("pci0/host4/rport-4:0-1/block/sdc");
+    device("platform/host3/session1/block/sdd");
+    Files.createFile(device("platform/host3/session1/block/sdd/sdd1").resolve("partition"));
+    device("virtual/block/dm-0");
+    device("virtual/block/dm-1");
+    stack("dm-0", "sdc");
+    stack("dm-1", "sda");
+    Files.writeString(
+        Files.createDirectories(root.resolve("proc/self")).resolve("mounts"),
+        "/dev/sdd1 / ext4 rw 0 0\n");
+    Files.writeString(root.resolve("proc/swaps"), "Filename Type\n");
+
+    assertThat(isShared("sdb")).as("an iSCSI volume").isTrue();
+    assertThat(isShared("dm-0")).as("a map of a Fibre Channel volume").isTrue();
+    assertThat(isShared("sdc")).as("a part of that map").isFalse();
+    assertThat(isShared("sdd")).as("the volume that the host boots from").isFalse();
+    assertThat(isShared("dm-1")).as("a map of a local disk").isFalse();
+    assertThat(isShared("mem")).as("no block device").isFalse();
+  }
+
+  private boolean isShared(String name) throws IOException {
+    return new BlockDevices(root).isShared(Path.of("/dev", name));
+  }
+
+  private Path device(String place) throws IOException {
+    Path entry = Files.createDirectories(root.resolve("sys/devices").resolve(place));
+    Path all = Files.createDirectories(root.resolve("sys/class/block"));
+    return Files.createSymbolicLink(all.resolve(entry.getFileName()), entry);
+  }
+
+  private void stack(String upper, String lower) throws IOException {
+    link(upper, "slaves", lower);
+    link(lower, "holders", upper);
+  }
+
+  private void link(String from, String kind, String to) throws IOException {
+    Path all = root.resolve("sys/class/block");
+    Files.createSymbolicLink(
+        Files.createDirectories(all.resolve(from).resolve(kind)).resolve(to), all.resolve(to));
+  }
+}
