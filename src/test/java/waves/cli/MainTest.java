@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import waves.site.Json;
@@ -32,6 +34,25 @@ class MainTest {
     assertThat(Main.commandLine(line).setErr(new PrintWriter(err)).execute(line))
         .isEqualTo(Exit.BAD_INPUT);
     assertThat(err.toString()).contains("both --with and --without");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "qemu:/run?strat=/bin/true, should be qemu:FOLDER",
+    "qemu:/run?start=/no/such/program, cannot be run",
+    "libvirt:/run/socket, should be libvirt:SOCKET"
+  })
+  void anAgentsCheckTriesItsHypervisorsUri(String uri, String why) {
+    assertThat(
+            waves(
+                "agent",
+                "--check",
+                "--host=a",
+                "--cluster=none",
+                "--listen=127.0.0.1:1",
+                "--hypervisor=" + uri))
+        .isEqualTo(Exit.BAD_INPUT);
+    assertThat(err.toString()).contains(why);
   }
 
   @Test

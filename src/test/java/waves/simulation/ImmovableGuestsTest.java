@@ -221,6 +221,25 @@ class ImmovableGuestsTest {
     assertThat(drill.events(Event.Stopped.class)).hasSizeLessThanOrEqualTo(3 + 5 * 4);
   }
 
+  @Test
+  void pausesThatEndAThrottledCopyDoNotCountAgainstItsGuest() {
+    var drill = new Drill(Drill.writing(Drill.hall(1), 3000, "vm0")).evacuate();
+    for (int i = 0; i < 4; i++) {
+      int before = drill.events(Event.Throttled.class).size();
+      drill.until(() ->
+          drill.events(Event.Throttled.class).stream()
+              .skip(before)
+              .anyMatch(event -> event.throttle() > 0));
+      drill.ask(Command.newBuilder().setSetPaused(true));
+      long attempt = drill.pass(3).ledger().attempts().ofVm("vm0").getLast().getId();
+      SimulatedHost source = requireNonNull(drill.simulation.halls.hosts.get("a0"));
+      source.tell(agent -> agent.failed(attempt, "it stood still", source.node.nowS()));
+      drill.pass(3).ask(Command.newBuilder().setSetPaused(false));
+      assertThat(status(drill).coldMoves()).isEmpty();
+    }
+    assertThat(drill.finish().moved()).isOne();
+  }
+
   private static World with(World world, Defects.Kind kind, double untilS, String... targets) {
     return world.withDefects(
         new Defects(

@@ -31,10 +31,19 @@ public final class Disks {
     }
     for (JsonNode node : nodes) {
       String name = node.path("node-name").asText();
-      if (!isActive(node) && node.path("drv").asText().equals("qcow2") && !name.equals(PROBE)) {
+      if (!isActive(node) && isAtRisk(node) && !name.equals(PROBE)) {
         probe(qmp, fileOf(qmp, name), node.path("file").asText());
       }
     }
+  }
+
+  /** Whether the guest has a disk that could be dropped so. */
+  static boolean anyIsAtRisk(QemuCommands qmp) throws IOException {
+    return nodes(qmp).valueStream().anyMatch(Disks::isAtRisk);
+  }
+
+  private static boolean isAtRisk(JsonNode node) {
+    return node.path("drv").asText().equals("qcow2");
   }
 
   /** Whether QEMU has taken over a disk, as it does to run a guest that it has received. */

@@ -72,6 +72,7 @@ public final class Outgoing implements ReadableByteChannel {
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
   private volatile boolean stopping;
+  private volatile boolean alwaysFinishes;
   private int scraps;
   private volatile int throttlePct;
   private volatile boolean sparing;
@@ -230,6 +231,14 @@ public final class Outgoing implements ReadableByteChannel {
     }
   }
 
+  /**
+   * Has a final copy that is given up drained to its end. If it broke, QEMU would take the guest's
+   * {@link Disks} back at once, whether or not their storage answers.
+   */
+  void alwaysFinish() {
+    alwaysFinishes = true;
+  }
+
   /** Takes in one of QEMU's events. Those from before a stop must come before its answer. */
   void heard(JsonNode event) {
     String name = event.path("event").asText();
@@ -284,7 +293,9 @@ public final class Outgoing implements ReadableByteChannel {
   public void abandon(String why) {
     if (!closed.complete(why)) {
       return;
-    } else if (!canThrottle() || socket.isReleased()) {
+    }
+    boolean finishes = socket.isReleased();
+    if (finishes ? !alwaysFinishes : !canThrottle()) {
       socket.close();
       over.complete(true);
       return;
@@ -293,7 +304,9 @@ public final class Outgoing implements ReadableByteChannel {
     Thread drain = Thread.startVirtualThread(socket::drain);
     Thread.startVirtualThread(() -> {
       try {
-        qmp.call("migrate_cancel");
+        if (!finishes) {
+          qmp.call("migrate_cancel");
+        }
       } catch (IOException unheard) {
         // The drain ends it.
       }

@@ -215,6 +215,7 @@ final class QemuGuest {
       throw new IOException(vm + " is already being migrated");
     }
     disarm(qmp);
+    boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
     maySend = true;
@@ -226,6 +227,9 @@ final class QemuGuest {
             pacing,
             memoryBytes(qmp),
             QemuWatchdog.of(folder, vm));
+    if (disksAtRisk) {
+      started.alwaysFinish();
+    }
     outgoing = started;
     return started;
   }
@@ -255,13 +259,13 @@ final class QemuGuest {
   void cancel() throws IOException {
     pacing.expectThrottle(false);
     closeOutgoing();
+    if (ended instanceof Outgoing copy) {
+      monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
+    }
     Qmp qmp = monitor.find();
     if (qmp != null && maySend && custody(qmp).isOfAnAttempt()) {
       endMigration(qmp);
       disarm(qmp);
-    }
-    if (ended instanceof Outgoing copy) {
-      monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
     }
     maySend = false;
   }

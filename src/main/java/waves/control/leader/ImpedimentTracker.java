@@ -19,6 +19,7 @@ import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
@@ -110,8 +111,11 @@ final class ImpedimentTracker {
   private void check(Tracked tracked, Guest guest, String host) {
     String vm = tracked.name();
     Obstacle obstacle = GuestCheck.obstacle(tracked.vm(), guest);
+    // A hypervisor that hangs keeps its aborted attempt from ever being cleared away.
+    boolean hangs = guest.getState() == GuestState.UNKNOWN;
     if (!Objects.equals(obstacle, listed.get(vm))
         && ledger.attempts().ofVm(vm).stream()
+            .filter(attempt -> !hangs || attempt.getOutcome() != Outcome.ABORTED)
             .noneMatch(attempt -> Attempts.awaits(attempt, host))) {
       listed.compute(vm, (_, _) -> obstacle);
       guests.forget(vm);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,23 @@ final class QemuHazardsIT extends OrdinaryQemus {
     copy(64 * MIB);
     flipDisk();
     assertRefusesToResume(source, "once the storage is back");
+    assertRefusesToResume(source, "once the storage is back");
+    flipDisk();
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  /** A copy that may be throttled gives its disks up as soon as the guest stops. */
+  @Test
+  void aFinalCopyThatIsGivenUpWhileTheStorageIsAwayCostsNoDisk() throws IOException {
+    boot(withDisk(), 2048 * MIB);
+    source.expectThrottle(VM);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    await().until(() -> migration().at("/ram/duplicate").asLong() > 0);
+    source.stopAndFinish(VM);
+    Channels.newInputStream(out).readNBytes(3 << 20);
+    flipDisk();
+    source.cancel(VM);
     assertRefusesToResume(source, "once the storage is back");
     flipDisk();
     source.resume(VM, 1);
