@@ -24,9 +24,8 @@ Three faults of 2427b3e had one root: an entry, once logged, is replayed by ever
 ## Faults
 
 Stopping at a broken invariant, as a single process should, would here stop all replicas at the same entry, again at each
-restart. So the ledger reports the fault, aborts an undecided attempt that is at fault, and goes on (71d842d). An entry that
-throws halfway may be partly applied. It is so on every replica alike, and its sender is told. Rolling it back would need
-a copy of the fleet before each entry, and was not built.
+restart. So the ledger reports the fault, aborts an undecided attempt that is at fault, and goes on (71d842d). In formats 1
+and 2 an entry that throws halfway stays partly applied. From format 3 it is [undone](bugs/entry-half-applied.md).
 
 The dropped VM is kept as a record that is gone, made from the attempt. The same step mends a damaged snapshot of format 1.
 Making every reader tolerate a missing VM was the other way, but each new reader would have had to remember it.
@@ -36,7 +35,7 @@ Making every reader tolerate a missing VM was the other way, but each new reader
 A limit on bytes does not bound memory: two bytes on the wire make a whole VM. So a command is measured on the wire, before it
 is parsed, against a third of the heap. With 512 MiB, five different inventories of 130,000 VMs in a row were taken and then
 replayed, and one of 400,000 was refused. A folder that the large `exclude` had stopped opens, as repeated names are dropped before parsing.
-Guests that agents find are bounded only by the 500,000 VMs of a site, and not by the heap.
+Guests that agents find are [bounded by the inventory](bugs/found-guests-fill-the-heap.md).
 
 ## The clock
 

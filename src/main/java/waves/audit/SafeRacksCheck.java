@@ -60,10 +60,7 @@ final class SafeRacksCheck {
         // The answer may be of any moment until it was given.
         continue;
       } else if (stay.fromS > read.sentS()) {
-        if (stay.received
-            && !mayBeAskedLater(read, copy)
-            && !mayTurnBackToHostInUse(read, copy, all)
-            && reported.add(copy)) {
+        if (stay.received && !mayBeAskedLater(read, copy) && reported.add(copy)) {
           findings.lack(
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
@@ -74,32 +71,6 @@ final class SafeRacksCheck {
             night.since(read.sentS()), rack, stay.host, name(copy));
       }
     }
-  }
-
-  /**
-   * A split group may turn back to a host that has held another guest since the read, and still
-   * does, or lost it too lately to be noticed.
-   */
-  private boolean mayTurnBackToHostInUse(RacksRead read, Copy copy, List<Copy> inRack) {
-    Stay stay = copy.stay;
-    return isSplit(copy.guest.vm().affinityGroup(), stay.fromS)
-        && inRack.stream()
-            .filter(other -> other.stay.fromS > read.sentS())
-            .map(Copy::stay)
-            .anyMatch(other ->
-                other.host.equals(stay.host)
-                    && other.fromS < stay.fromS
-                    && other.toS >= read.atS()
-                    && other.toS > stay.fromS - (other.lost ? GuestHistory.FOUND_WITHIN_S : 0));
-  }
-
-  private boolean isSplit(String group, double atS) {
-    if (group.isEmpty()) {
-      return false;
-    }
-    List<GuestHistory> members =
-        night.guests().stream().filter(guest -> guest.vm().affinityGroup().equals(group)).toList();
-    return Splits.of(night, members).stream().anyMatch(split -> split.covers(atS));
   }
 
   /** Whether the operator may have said that its host is off, while it held this copy. */
@@ -125,7 +96,6 @@ final class SafeRacksCheck {
           switch (request.action()) {
             case MOVE_BACK, INCLUDE -> named;
             case UNCORDON -> request.names().contains(copy.stay.host);
-            case HALLS -> mayBeUnlisted(copy.stay.host, read);
             default -> false;
           };
       if (sends) {
@@ -143,27 +113,6 @@ final class SafeRacksCheck {
             .filter(mate -> mate.affinityGroup().equals(vm.affinityGroup()))
             .map(Vm::name)
             .toList();
-  }
-
-  /** Whether the inventory may have lacked the host then, so that later files added it. */
-  private boolean mayBeUnlisted(String host, RacksRead read) {
-    Set<Double> lacking = new HashSet<>();
-    for (Request request : night.requests) {
-      if (request.action() == Action.LEAVE_OUT && request.names().contains(host)) {
-        lacking.add(request.sentS());
-      }
-    }
-    List<Setting.Change> changes =
-        night.requests.stream()
-            .filter(files -> files.action() == Action.HALLS && files.outcome() != Outcome.REFUSED)
-            .map(files ->
-                new Setting.Change(
-                    files.sentS(),
-                    files.atS(),
-                    files.outcome() == Outcome.ACKNOWLEDGED,
-                    lacking.contains(files.sentS()) ? 1 : 0))
-            .toList();
-    return new Setting(0, changes).most(read.sentS(), read.atS()) > 0;
   }
 
   private static boolean mayCommitAfter(Request request, double atS) {

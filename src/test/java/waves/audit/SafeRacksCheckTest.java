@@ -67,11 +67,10 @@ class SafeRacksCheckTest {
   }
 
   @Test
-  void aGroupMayTurnBackToAHostOnlyWhileThatHoldsAGuest() {
+  void aGroupMayNotTurnBackThereThoughAnotherGuestHasComeSince() {
     History night = split().move("solo", "a1", "b1", 10, 0.05).racks(30, "a1");
     night.ask(31, Action.MOVE_BACK, 0, "solo").add(new Event.Receiving(40, "solo", "a1"));
-    assertThat(verdict(night.add(new Event.Receiving(50, "web", "a1")))).isEqualTo(HELD);
-    assertThat(verdict(night.add(new Event.Destroyed(45, "solo", "a1")))).isEqualTo(BROKEN);
+    assertThat(verdict(night.add(new Event.Receiving(50, "web", "a1")))).isEqualTo(BROKEN);
   }
 
   @Test
@@ -112,11 +111,10 @@ class SafeRacksCheckTest {
   }
 
   @Test
-  void laterFilesExcuseAGuestOnlyOnAHostThatTheyAdded() {
+  void laterFilesExcuseNoGuestEvenOnAHostThatTheyAdded() {
     History night = entered().ask(20, Action.HALLS, 0, "a", "b").ask(31, Action.HALLS, 0, "a", "b");
     assertThat(verdict(night)).isEqualTo(BROKEN);
-    assertThat(verdict(night.ask(20, Action.LEAVE_OUT, 0, "a1"))).isEqualTo(HELD);
-    assertThat(verdict(night.ask(25, Action.HALLS, 0, "a", "b"))).isEqualTo(BROKEN);
+    assertThat(verdict(night.ask(20, Action.LEAVE_OUT, 0, "a1"))).isEqualTo(BROKEN);
   }
 
   @Test

@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -97,11 +97,12 @@ class StoredNightIT {
   /**
    * The hosts are stand-ins whose agents have restarted, with each guest where the night had it.
    */
-  @Test
-  void aNightOfTheLastReleaseIsFinished() throws Exception {
-    Night then = unpack(Path.of("src/test/stored/2427b3e"));
+  @ParameterizedTest
+  @CsvSource({"2427b3e, 3", "d6cb82d, 1"})
+  void aNightOfAnEarlierReleaseIsFinished(String release, int shrink) throws Exception {
+    Night then = unpack(Path.of("src/test/stored", release));
     Map<String, VmStatus> rows = Maps.uniqueIndex(then.vms(), VmStatus::vm);
-    Site demo = World.asGuessed(SiteReader.read(Path.of("examples/demo"))).shrink(3).site();
+    Site demo = World.asGuessed(SiteReader.read(Path.of("examples/demo"))).shrink(shrink).site();
     List<Vm> guests =
         demo.vms().stream().map(vm -> vm.on(requireNonNull(rows.get(vm.name())).host())).toList();
 

@@ -204,6 +204,13 @@ final class Meddler {
       throw new IllegalStateException("the true inventory was refused");
     }
     undo.forEach(this::ask);
+    if (simulation.ledger() instanceof Ledger ledger) {
+      // Files can add a host cordoned.
+      ledger
+          .controls()
+          .cordoned()
+          .forEach(host -> ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host))));
+    }
     ask(Command.newBuilder().setSetPaused(false));
     SetSchedule.Builder now = SetSchedule.newBuilder().setStartEpochMs(inS(0));
     ask(Command.newBuilder().setSetSchedule(now.setDeadlineEpochMs(inS(3600))));

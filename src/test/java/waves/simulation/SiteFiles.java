@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.Tracked;
 import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
 import waves.site.Evacuation;
@@ -18,8 +20,8 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /**
- * The operator's files, which may be stale or wrong. They never hide what only they could tell: a
- * running VM's group and limits, or a host that holds guests. No cluster could make up for that.
+ * The operator's files, which may be stale or wrong. They drop and restore any VM that an agent has
+ * listed, with its group and limits. They never hide a host that holds guests.
  */
 final class SiteFiles {
   /** Files may list them, and they do not exist. */
@@ -35,6 +37,7 @@ final class SiteFiles {
   private final Set<String> misreported = new HashSet<>();
   private final Set<String> everLeftOut = new HashSet<>();
   private final Set<String> vmsEverLeftOut = new HashSet<>();
+  private final Set<String> hidden = new HashSet<>();
   private int eventsRead;
   private Evacuation halls;
 
@@ -75,6 +78,13 @@ final class SiteFiles {
         && vm.maxThrottle() == site.limits().maxThrottle();
   }
 
+  /** Whether an agent has listed it, so that the cluster has to remember its row. */
+  private boolean wasListed(Vm vm) {
+    return simulation.ledger() instanceof Ledger ledger
+        && ledger.fleet().find(vm.name()) instanceof Tracked known
+        && known.state().getSeen();
+  }
+
   /** The cluster may have been told, or left to believe, something false of the VM. */
   void noteMisreported(String vm) {
     misreported.add(vm);
@@ -86,7 +96,7 @@ final class SiteFiles {
 
   /** Whether the cluster has been kept from a group or a limit that only the files could tell. */
   boolean haveHidden(Vm vm) {
-    return !isPlain(vm) && vmsEverLeftOut.contains(vm.name());
+    return hidden.contains(vm.name());
   }
 
   boolean everLeftOut(String host) {
@@ -145,7 +155,8 @@ final class SiteFiles {
     for (Vm vm : site.vms()) {
       Vm listed = fresh || !names.contains(stale(vm).host()) ? vm.on(lastHost(vm)) : stale(vm);
       boolean runs = anyCopyOf(vm);
-      if (!names.contains(listed.host()) || (runs ? isPlain(vm) && oneIn(10) : oneIn(2))) {
+      if (!names.contains(listed.host())
+          || (runs ? (isPlain(vm) || wasListed(vm)) && oneIn(10) : oneIn(2))) {
         misreported.add(vm.name());
       } else if (runs && isPlain(vm) && oneIn(20)) {
         misreported.add(vm.name());
@@ -190,6 +201,9 @@ final class SiteFiles {
     for (Vm vm : site.vms()) {
       if (!listed.contains(vm.name())) {
         vmsEverLeftOut.add(vm.name());
+        if (!isPlain(vm) && !wasListed(vm)) {
+          hidden.add(vm.name());
+        }
         hearsay.leftOut(vm.name(), simulation.scene.nowS());
       }
     }

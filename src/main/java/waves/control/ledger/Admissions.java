@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Outcome;
 import waves.planner.Goal;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -100,10 +101,22 @@ public final class Admissions {
     }
     for (Attempt attempt : ledger.attempts().ofVm(vm.name())) {
       Stream.of(attempt.getSource(), attempt.getDestination())
-          .filter(host -> Attempts.awaits(attempt, host))
+          .filter(host -> Attempts.awaits(attempt, host) && !isLeftOver(ledger, attempt, host))
           .forEach(hosts::add);
     }
     return hosts;
+  }
+
+  /** A copy that is only to be dropped, by an agent that has since been lost, may never be. */
+  private static boolean isLeftOver(Ledger ledger, Attempt attempt, String host) {
+    long incarnation =
+        host.equals(attempt.getSource())
+            ? attempt.getSourceIncarnation()
+            : attempt.getDestinationIncarnation();
+    return ledger.format().atLeast(Format.V3)
+        && !MoveRecords.undecided(attempt)
+        && attempt.getOutcome() != Outcome.COMMITTED
+        && ledger.agent(host).getIncarnation() != incarnation;
   }
 
   /** When the VM may switch over, which is only when every member of its group may. */

@@ -113,8 +113,7 @@ public final class Census {
     return fleet.find(guest.getVm()) != null
         || (guest.getVm().length() <= SiteCheck.MOST_NAME_CHARS
             && fleet.all().size() + foundAlready
-                < Math.min(
-                    SiteCheck.MOST_VMS, 2 * fleet.site().vms().size() + InventoryChange.SPARE_VMS));
+                < Math.min(SiteCheck.MOST_VMS, 2 * fleet.site().vms().size() + LeftOut.SPARE_VMS));
   }
 
   /**

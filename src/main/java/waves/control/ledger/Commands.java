@@ -192,8 +192,11 @@ final class Commands {
     Reply.Builder reply = requests.exclude(command.getExclude());
     if (!command.getExclude().getExcluded()) {
       List<Tracked> named = requests.lookUp(command.getExclude().getVmsList());
-      (ledger.format().atLeast(Format.V3) ? requests.withAllMates(named) : named)
-          .forEach(hosts::requestIfLeaving);
+      if (ledger.format().atLeast(Format.V3)) {
+        Newcomers.takeIn(ledger, requests.withAllMates(named).stream().map(Tracked::name).toList());
+      } else {
+        named.forEach(hosts::requestIfLeaving);
+      }
     }
     return reply;
   }

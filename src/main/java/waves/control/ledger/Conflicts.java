@@ -74,7 +74,7 @@ final class Conflicts {
     if (other.getExcluded() && !asked.state().getExcluded()) {
       conflict = "is excluded";
       wayOn = "`waves exclude` both or neither";
-    } else if (other.getCancelled()) {
+    } else if (other.getCancelled() || (other.getCalledOff() && !asked.state().getCalledOff())) {
       conflict = "is cancelled";
     } else if (!other.getGoalHall().isEmpty() && !other.getGoalHall().equals(hall)) {
       conflict = "was asked to be in " + other.getGoalHall();

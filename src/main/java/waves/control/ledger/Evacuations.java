@@ -129,7 +129,8 @@ final class Evacuations {
 
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
-    WayBack way = WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs);
+    WayBack way =
+        WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs, ledger.format());
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), epochMs);
     if (way.moving().isEmpty()) {
       throw new Refusal(
@@ -164,7 +165,9 @@ final class Evacuations {
   }
 
   private boolean isOpen(String host) {
-    return ledger.fleet().findHost(host) != null && ledger.controls().takesVms(host);
+    return ledger.fleet().findHost(host) != null
+        && !ledger.fleet().isBeingEmptied(host)
+        && ledger.controls().takesVms(host);
   }
 
   /** Replaces the plan that the evacuation follows, if one is given. */

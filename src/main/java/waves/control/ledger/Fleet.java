@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -468,6 +469,25 @@ public final class Fleet {
 
   void putSplit(SplitState split) {
     splits.put(split.getGroup(), split);
+  }
+
+  boolean isRetreating(String group) {
+    return splits.get(group) instanceof SplitState split && split.getRetreating();
+  }
+
+  /**
+   * Notes the hall that a split group is now to leave, which a later request may have changed.
+   * Returns false if it is on its way nowhere.
+   */
+  boolean faceItsGoal(String group) {
+    SplitState split = splits.get(group);
+    Optional<Tracked> due =
+        members(group).stream().map(this::get).filter(vm -> vm.due() && inPlay(vm)).findFirst();
+    if (split == null || due.isEmpty()) {
+      return false;
+    }
+    putSplit(split.toBuilder().setFromHall(due.get().host().hall()).build());
+    return true;
   }
 
   void setRetreating(String group, boolean retreating) {

@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,8 +87,10 @@ final class HostRecords {
     ledger.putAgent(ledger.agent(host).toBuilder().clearOff().build());
     Fleet fleet = ledger.fleet();
     if (!fleet.get(vm).present() && fleet.get(vm).host().name().equals(host)) {
+      Tracked before = fleet.get(vm);
       setPresence(vm, host, true);
-      requestIfLeaving(fleet.get(vm));
+      Newcomers.turnUp(fleet, vm, before);
+      takeIn(List.of(vm));
     }
   }
 
@@ -142,7 +146,8 @@ final class HostRecords {
       // Several hosts' records may have been made against the same count.
       boolean fits = !ledger.format().atLeast(Format.V3) || Census.hasRoom(fleet, guest, 0);
       if (fits && Census.isStray(ledger, guest, host.name())) {
-        if (fleet.find(guest.getVm()) == null) {
+        Tracked before = fleet.find(guest.getVm());
+        if (before == null) {
           discover(guest, host);
         }
         setPresence(guest.getVm(), host.name(), true);
@@ -155,9 +160,11 @@ final class HostRecords {
           fleet.update(guest.getVm(), state -> state.setSeen(true).clearMissing().setHome(home));
         }
         if (ledger.format().atLeast(Format.V3)) {
-          fleet.update(guest.getVm(), state -> Newcomers.turnUp(fleet, state));
+          Newcomers.turnUp(fleet, guest.getVm(), before);
+          takeIn(List.of(guest.getVm()));
+        } else {
+          requestIfLeaving(fleet.get(guest.getVm()));
         }
-        requestIfLeaving(fleet.get(guest.getVm()));
       }
     }
     if (record.hasExcessBytes()) {
@@ -198,7 +205,11 @@ final class HostRecords {
             .build();
     VmState.Builder state =
         VmState.newBuilder().setVm(guest.getVm()).setHost(host.name()).setHome(host.name());
-    ledger.fleet().add(Inventories.decode(spec), state.setFound(spec).build());
+    ledger
+        .fleet()
+        .add(
+            Inventories.decode(spec),
+            state.setFound(spec).setNeverListed(ledger.format().atLeast(Format.V3)).build());
   }
 
   private void setPresence(String vm, String host, boolean present) {
@@ -212,12 +223,30 @@ final class HostRecords {
     ledger.revise();
   }
 
-  /** A VM that turns up goes where its group was asked to be, or leaves with its host's others. */
-  void requestIfLeaving(Tracked tracked) {
-    if (ledger.format().atLeast(Format.V3)) {
-      Newcomers.takeIn(ledger, List.of(tracked.name()));
-      return;
+  /** Gives these VMs their requests. A group that copies without one of them begins again. */
+  void takeIn(List<String> vms) {
+    Newcomers.takeIn(ledger, vms);
+    Set<String> groups =
+        vms.stream()
+            .map(ledger.fleet()::get)
+            .filter(Tracked::due)
+            .map(Tracked::group)
+            .collect(toSet());
+    for (Attempt attempt : List.copyOf(ledger.attempts().all())) {
+      if (MoveRecords.undecided(attempt) && !attempt.getStaged()) {
+        String group = ledger.fleet().get(attempt.getVm()).group();
+        if (!group.isEmpty() && groups.contains(group)) {
+          moves.abort(attempt, "its group has gained a member");
+        }
+      }
     }
+  }
+
+  /**
+   * In formats 1 and 2, a VM that turns up takes a mate's request, or leaves with its host's
+   * others.
+   */
+  void requestIfLeaving(Tracked tracked) {
     Fleet fleet = ledger.fleet();
     Settings settings = ledger.settings();
     for (String name : fleet.members(tracked.group())) {

@@ -2,30 +2,24 @@ package waves.control.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmState;
 import waves.site.Host;
-import waves.site.Limits;
 import waves.site.Vm;
-import waves.site.VmRules;
 
 /**
  * Takes an inventory over the one before. The ledger's word on a VM that has moved outranks the
  * operator's files, and a VM of which anything was asked is kept though the files leave it out.
  */
 final class InventoryChange {
-  /** The ledger grows to twice the VMs that are listed, and this many more, at most. */
-  static final int SPARE_VMS = 10_000;
-
   private final Ledger ledger;
   private final Intake intake;
   private final Fleet next;
   private final boolean sameHalls;
   private final long epochMs;
+  private final LeftOut leftOut;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
   InventoryChange(Ledger ledger, Intake intake, long epochMs) throws Refusal {
@@ -39,6 +33,7 @@ final class InventoryChange {
     sameHalls =
         old.getFromHall().equals(inventory.getFromHall())
             && old.getToHall().equals(inventory.getToHall());
+    leftOut = new LeftOut(ledger, next, sameHalls);
     if (known && !isRepeat()) {
       check(ledger.fleet());
       if (ledger.format().atLeast(Format.V3)) {
@@ -88,7 +83,7 @@ final class InventoryChange {
       requireKept(old, attempt.getDestination());
     }
     if (ledger.format().atLeast(Format.V2)) {
-      requireBounded(old);
+      leftOut.requireBounded(old);
       for (String host : old.waysBack().keySet()) {
         if (old.findHost(host) != null && !ledger.agent(host).getOff()) {
           requireKept(old, host);
@@ -99,23 +94,9 @@ final class InventoryChange {
       return;
     }
     for (Tracked tracked : old.all()) {
-      if (tracked.due() || (tracked.present() && matters(tracked))) {
+      if (tracked.due() || (tracked.present() && LeftOut.matters(tracked))) {
         requireKept(old, tracked.host().name());
       }
-    }
-  }
-
-  /** Or a series of inventories, each within the limits, could fill any memory. */
-  private void requireBounded(Fleet old) throws Refusal {
-    int listed = next.all().size();
-    if (old.all().size() <= listed + SPARE_VMS) {
-      return;
-    }
-    long kept = old.all().stream().filter(this::isKeptThoughLeftOut).count();
-    if (kept > listed + SPARE_VMS && listed + kept > old.all().size()) {
-      throw new Refusal(
-          "the files leave out %,d VMs that have moved, or that a command named; list them"
-              .formatted(kept));
     }
   }
 
@@ -133,7 +114,10 @@ final class InventoryChange {
       return "";
     }
     boolean goesOn = ledger.format().atLeast(Format.V3) && ledger.hasInventory() && sameHalls;
-    String note = goesOn ? cordonAddedHosts() : "";
+    String note =
+        ledger.format().atLeast(Format.V3) && ledger.hasInventory()
+            ? AddedHosts.cordon(ledger, next)
+            : "";
     Fleet old = ledger.hasInventory() ? ledger.fleet() : new Fleet(Inventory.getDefaultInstance());
     if (opensRecord() && old.all().stream().anyMatch(vm -> vm.state().getAttempts() > 0)) {
       ledger.archive().close(ledger, epochMs);
@@ -151,7 +135,10 @@ final class InventoryChange {
       if (known != null) {
         carried++;
         next.put(
-            place, isUnchanged(known, vm) ? known.state() : carry(known, vm).clearFound().build());
+            place,
+            isUnchanged(known, vm)
+                ? known.state()
+                : carry(known, vm).clearFound().clearNeverListed().build());
       } else {
         // The intake may have reused the record of a VM that has since been left out.
         next.put(place, Fleet.stateAsListed(vm));
@@ -188,7 +175,7 @@ final class InventoryChange {
       ledger.history().clearUsage();
     }
     if (ledger.format().atLeast(Format.V3)) {
-      Newcomers.takeIn(ledger, old.inventory().getHostsCount() == 0 ? List.of() : changed);
+      hosts.takeIn(old.inventory().getHostsCount() == 0 ? List.of() : changed);
     } else if (!old.all().isEmpty()) {
       changed.forEach(vm -> hosts.requestIfLeaving(next.get(vm)));
     }
@@ -200,41 +187,10 @@ final class InventoryChange {
     if (known == null
         || known.present() != vm.present()
         || !known.host().name().equals(vm.host().name())) {
-      next.update(vm.name(), state -> state.setTurnedUp(true).clearLeftHost());
+      Newcomers.turnUp(next, vm.name(), known);
     } else if (!known.group().equals(vm.group())) {
       next.update(vm.name(), VmState.Builder::clearLeftHost);
     }
-  }
-
-  /**
-   * While a VM is asked back, a rack is safe only if all its hosts are cordoned. A host that the
-   * files add to such a rack must be so too.
-   */
-  private String cordonAddedHosts() {
-    Fleet old = ledger.fleet();
-    if (Inbound.of(ledger).returning() == null) {
-      return "";
-    }
-    Set<String> cordoned = new TreeSet<>(ledger.controls().cordoned());
-    Set<String> added = new TreeSet<>();
-    for (Host host : next.racksToEmpty().values()) {
-      if (!cordoned.contains(host.name())
-          && old.racksToEmpty().get(host.rack()).stream()
-              .allMatch(other -> cordoned.contains(other.name()))) {
-        added.add(host.name());
-      }
-    }
-    if (added.isEmpty()) {
-      return "";
-    }
-    cordoned.addAll(added);
-    ledger.changeSettings(settings -> settings.clearCordoned().addAllCordoned(cordoned));
-    return "%,d new in %s, such as %s, %s cordoned, since a VM was asked back and the rack may have been called safe; `waves cordon --undo` opens a host"
-        .formatted(
-            added.size(),
-            next.inventory().getFromHall(),
-            added.iterator().next(),
-            added.size() == 1 ? "is" : "are");
   }
 
   /** Other halls make another evacuation, with a record of its own. Format 1 had one for all. */
@@ -242,82 +198,12 @@ final class InventoryChange {
     return !sameHalls && ledger.format().atLeast(Format.V2);
   }
 
-  private static boolean wasTried(VmState state) {
-    return state.getAttempts() > 0 || state.getTriedEarlier();
-  }
-
-  /** Whether the log knows something of it that neither files nor hypervisors could give back. */
-  private static boolean matters(Tracked vm) {
-    VmState state = vm.state();
-    return vm.due() || wasTried(state) || isSingledOut(state);
-  }
-
-  private static boolean isSingledOut(VmState state) {
-    return state.getExcluded()
-        || state.getCancelled()
-        || state.getCalledOff()
-        || state.hasMaxDowntimeS()
-        || state.hasMaxThrottle();
-  }
-
-  private boolean isKeptThoughLeftOut(Tracked known) {
-    if (ledger.format().atLeast(Format.V3)
-        && known.seen()
-        && next.find(known.name()) == null
-        && (hasOwnRules(known.listed())
-            || known.listed().coldMoveReason() != null
-            || (sameHalls && known.pending()))) {
-      // It may run again, and no hypervisor could tell these.
-      return true;
-    }
-    return (matters(known) || runsUnderRules(known))
-        && next.find(known.name()) == null
-        && (next.findHost(known.host().name()) != null || outlastsItsHost(known));
-  }
-
-  /**
-   * Whether a VM that is gone would be treated otherwise if it ran again and had been forgotten.
-   */
-  private boolean outlastsItsHost(Tracked gone) {
-    return ledger.format().atLeast(Format.V2)
-        && (isSingledOut(gone.state())
-            || !ledger.attempts().ofVm(gone.name()).isEmpty()
-            || hasOwnRules(gone.listed())
-            || (gone.listed().coldMoveReason() != null && ledger.format().atLeast(Format.V3)));
-  }
-
-  private boolean hasOwnRules(Vm vm) {
-    Limits usual = next.site().limits();
-    return !vm.affinityGroup().isEmpty()
-        || !vm.spreadGroup().isEmpty()
-        || vm.maxDowntimeS() != usual.maxDowntimeS()
-        || vm.maxThrottle() != usual.maxThrottle()
-        || !vm.compression().allowed()
-        || !vm.rules().equals(VmRules.NONE);
-  }
-
-  /** Its agent would find it again at once, and it would then be moved with no rules. */
-  private boolean runsUnderRules(Tracked known) {
-    Vm vm = known.listed();
-    return ledger.format().atLeast(Format.V2)
-        && known.present()
-        && known.seen()
-        && next.findHost(known.host().name()) != null
-        && !(vm.rules().equals(VmRules.NONE) && vm.spreadGroup().isEmpty());
-  }
-
   private void keepIfLeftOut(Tracked known) {
-    if (isKeptThoughLeftOut(known)) {
-      Vm listed = known.listed();
+    if (leftOut.keeps(known)) {
+      Tracked kept = leftOut.asKept(known);
       // To leave a VM out of the files is the operator's word that it is not there.
-      boolean hostless =
-          ledger.format().atLeast(Format.V3) && next.findHost(known.host().name()) == null;
-      Tracked kept =
-          hostless
-              ? Tracked.of(listed, known.host(), known.state().toBuilder().setGone(true).build())
-              : known;
-      VmState.Builder state = carry(kept, listed).clearMissing();
-      next.add(listed, state.setFound(Inventories.encode(listed)).build());
+      VmState.Builder state = carry(kept, kept.listed()).clearMissing();
+      next.add(kept.listed(), state.setFound(Inventories.encode(kept.listed())).build());
     }
   }
 
@@ -372,7 +258,7 @@ final class InventoryChange {
   private VmState.Builder carry(Tracked known, Vm vm) {
     VmState.Builder state = known.state().toBuilder();
     boolean corrected =
-        (!wasTried(known.state())
+        (!LeftOut.wasTried(known.state())
                 && !isListedByItsHost(known)
                 && !vm.host().equals(known.listed().host()))
             || isMisplaced(known, vm);
@@ -384,9 +270,15 @@ final class InventoryChange {
           .clearMissing()
           .clearSeen();
     }
+    if (ledger.format().atLeast(Format.V3)
+        && next.findHost(state.getHost()) == null
+        && !known.pending()) {
+      // Without its host, nothing would show that its request was met.
+      state.clearGoalHall();
+    }
     if (opensRecord()) {
       state
-          .setTriedEarlier(wasTried(known.state()))
+          .setTriedEarlier(LeftOut.wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
           .clearCalledOff()
           .clearTurnedUp()

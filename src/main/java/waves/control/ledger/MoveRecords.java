@@ -102,7 +102,7 @@ final class MoveRecords {
     if (named.isEmpty() || !keepsGroupsWhole(named)) {
       return;
     }
-    if (whyNotNow(named.getFirst()) instanceof String reason) {
+    if (whyNotNow(named) instanceof String reason) {
       abort(Abort.newBuilder().addAllAttempts(commit.getAttemptsList()).setReason(reason).build());
       return;
     }
@@ -111,6 +111,9 @@ final class MoveRecords {
       Attempt attempt = named.get(i);
       put(noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
       charge(attempt, commit.getAttempts(i));
+      boolean leaves =
+          fleet.isBeingEmptied(attempt.getSource())
+              && !fleet.isRetreating(fleet.get(attempt.getVm()).group());
       fleet.update(
           attempt.getVm(),
           state -> {
@@ -119,7 +122,7 @@ final class MoveRecords {
             if (ledger.format().atLeast(Format.V2)) {
               state.setLeftHost(attempt.getSource());
             }
-            if (ledger.format().atLeast(Format.V3) && fleet.isBeingEmptied(attempt.getSource())) {
+            if (ledger.format().atLeast(Format.V3) && leaves) {
               state.setHome(attempt.getSource());
             }
             if (commit.hasFinalCopyS()) {
@@ -132,17 +135,20 @@ final class MoveRecords {
     groups.forEach(group -> review(group, named.getFirst()));
   }
 
-  /** Any time may have passed since the guest was told to stop. */
-  private @Nullable String whyNotNow(Attempt attempt) {
-    Tracked vm = ledger.fleet().get(attempt.getVm());
-    if (!Admissions.window(ledger, vm.vm(), attempt.getStaged()).allowsCommit(epochMs)) {
+  /** Why the guests may not switch over now, though they could when they were stopped, or null. */
+  private @Nullable String whyNotNow(List<Attempt> named) {
+    Fleet fleet = ledger.fleet();
+    Attempt first = named.getFirst();
+    if (!Admissions.window(ledger, fleet.get(first.getVm()).vm(), first.getStaged())
+        .allowsCommit(epochMs)) {
       return "its switchover would have fallen outside its window";
     }
-    boolean held =
-        ledger.format().atLeast(Format.V3)
+    return ledger.format().atLeast(Format.V3)
             && ledger.controls().holds(epochMs)
-            && !ledger.fleet().isCrossing(vm.group());
-    return held ? "the evacuation was held back during its switchover" : null;
+            && !named.stream()
+                .allMatch(attempt -> fleet.isCrossing(fleet.get(attempt.getVm()).group()))
+        ? "the evacuation was held back during its switchover"
+        : null;
   }
 
   private boolean keepsGroupsWhole(List<Attempt> named) {
@@ -302,6 +308,9 @@ final class MoveRecords {
   }
 
   void retreat(String group) {
+    if (ledger.format().atLeast(Format.V3) && !ledger.fleet().faceItsGoal(group)) {
+      return;
+    }
     ledger.fleet().setRetreating(group, true);
     ledger.revise();
     abortUnwanted("its group is moving back, having stalled while split");

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Settings;
-import waves.control.proto.VmState;
 
 /**
  * Gives a request to a VM that has turned up, or has joined a declared group. A group moves as one,
@@ -24,12 +23,28 @@ final class Newcomers {
     fleet = ledger.fleet();
   }
 
-  /** A VM that is found has no way back, and begins the evacuation where it is. */
-  static void turnUp(Fleet fleet, VmState.Builder state) {
-    state.setTurnedUp(true).clearLeftHost();
-    if (fleet.isBeingEmptied(state.getHost())) {
-      state.setHome(state.getHost());
-    }
+  /**
+   * A VM that is found on a host, or that files put there, has no way back, and begins the
+   * evacuation where it is. A move back that it had finished before is over.
+   *
+   * @param before as the ledger had it until now, if it did
+   */
+  static void turnUp(Fleet fleet, String vm, @Nullable Tracked before) {
+    String host = fleet.get(vm).host().name();
+    boolean wasBack =
+        before != null
+            && !before.pending()
+            && before.state().getGoalHall().equals(fleet.inventory().getFromHall());
+    fleet.update(
+        vm,
+        state -> {
+          state.setTurnedUp(true).clearLeftHost();
+          if (fleet.isBeingEmptied(host)) {
+            state.setHome(host);
+          } else if (wasBack) {
+            state.clearGoalHall();
+          }
+        });
   }
 
   static void takeIn(Ledger ledger, List<String> vms) {
@@ -47,22 +62,19 @@ final class Newcomers {
     if (all.stream().anyMatch(one -> one.state().getExcluded())) {
       all.forEach(one -> fleet.update(one.name(), state -> state.setExcluded(true)));
     }
+    boolean calledOff = all.stream().anyMatch(one -> one.state().getCalledOff());
     boolean unasked = vm.state().getGoalHall().isEmpty() && !vm.state().getCancelled();
-    if (mates.stream().anyMatch(mate -> mate.present() && mate.state().getCancelled())) {
-      if (unasked || vm.pending()) {
-        fleet.update(vm.name(), Requests::cancel);
-      }
+    if (all.stream().anyMatch(one -> one.state().getCancelled())) {
+      // A request that was met, and is unmet again only since a VM has turned up, gives way.
+      all.stream()
+          .filter(one -> one.pending() || (unasked && one.name().equals(vm.name())))
+          .forEach(one -> fleet.update(one.name(), Requests::cancel));
     } else if (first(all, one -> one.pending() && isMovable(one)) instanceof Tracked asked) {
-      ask(all, asked.state());
+      ask(all, asked.state().getGoalHall(), calledOff);
     } else if (unasked && first(mates, mate -> leads(mate, vm)) instanceof Tracked moved) {
-      ask(List.of(vm), moved.state());
+      ask(List.of(vm), moved.state().getGoalHall(), calledOff);
     } else if (unasked && isOnAHostToEmpty(vm)) {
-      ask(
-          all,
-          VmState.newBuilder()
-              .setGoalHall(fleet.inventory().getToHall())
-              .setCalledOff(vm.state().getCalledOff())
-              .build());
+      ask(all, fleet.inventory().getToHall(), calledOff);
     }
   }
 
@@ -84,16 +96,11 @@ final class Newcomers {
     return fleet.inPlay(vm) || !vm.present();
   }
 
-  private void ask(List<Tracked> vms, VmState like) {
+  /** A cancel that waits for any of them then waits for all. */
+  private void ask(List<Tracked> vms, String hall, boolean calledOff) {
     for (Tracked vm : vms) {
       if (isMovable(vm)) {
-        fleet.update(
-            vm.name(),
-            state ->
-                state
-                    .setGoalHall(like.getGoalHall())
-                    .setCalledOff(like.getCalledOff())
-                    .clearCancelled());
+        fleet.update(vm.name(), state -> state.setGoalHall(hall).setCalledOff(calledOff));
       }
     }
   }

@@ -81,6 +81,15 @@ final class Requests {
   }
 
   private void request(List<Tracked> vms, String hall, int priority) {
+    if (ledger.format().atLeast(Format.V3)) {
+      // A mate in neither hall follows its group if it turns up, and not an earlier command.
+      Fleet fleet = ledger.fleet();
+      for (Tracked vm : withAllMates(vms)) {
+        if (vm.present() && !fleet.inPlay(vm)) {
+          fleet.update(vm.name(), state -> state.clearGoalHall().clearCancelled().clearCalledOff());
+        }
+      }
+    }
     for (Tracked vm : vms) {
       ledger
           .fleet()
@@ -106,7 +115,7 @@ final class Requests {
   Reply.Builder cancel(Cancel request, boolean excludedToo) throws Refusal {
     Fleet fleet = ledger.fleet();
     List<Tracked> named =
-        request.getEverything() ? List.copyOf(fleet.all()) : withMates(lookUp(namedBy(request)));
+        request.getEverything() ? List.copyOf(fleet.all()) : withGroups(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
     List<String> stopping = new ArrayList<>();
     for (Tracked vm : named) {
@@ -136,6 +145,7 @@ final class Requests {
           .filter(vm -> excludedToo || !excluded(vm))
           .filter(vm -> !request.getEverything() || !vm.state().getGoalHall().isEmpty())
           .forEach(vm -> fleet.update(vm.name(), state -> state.setCalledOff(true)));
+      endRetreats(named);
     }
     stopping.forEach(vm -> fleet.update(vm, Requests::cancel));
     if (request.getEverything()) {
@@ -158,8 +168,18 @@ final class Requests {
       return false;
     }
     ready.forEach(vm -> fleet.update(vm.name(), Requests::cancel));
+    endRetreats(ready);
     ledger.revise();
     return true;
+  }
+
+  /** To turn back is a move too, which a group that was found split need not make. */
+  private void endRetreats(List<Tracked> cancelled) {
+    cancelled.stream()
+        .map(Tracked::group)
+        .distinct()
+        .filter(group -> !goesOn(group))
+        .forEach(group -> ledger.fleet().setRetreating(group, false));
   }
 
   private boolean goesOn(String group) {
@@ -228,6 +248,10 @@ final class Requests {
       found.add(vm);
     }
     return found;
+  }
+
+  private List<Tracked> withGroups(List<Tracked> vms) {
+    return ledger.format().atLeast(Format.V3) ? withAllMates(vms) : withMates(vms);
   }
 
   /** Without those that run in neither hall. */

@@ -56,14 +56,9 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
     return !state.getLeftHost().isEmpty() && !state.getLeftHost().equals(host.name());
   }
 
-  /**
-   * Whether it is not where it was asked to be, though it may be gone or excluded. One that has
-   * moved to a host which the files have since dropped counts as arrived.
-   */
+  /** Whether it is not where it was asked to be, though it may be gone or excluded. */
   boolean pending() {
-    return !state.getGoalHall().isEmpty()
-        && !state.getGoalHall().equals(host.hall())
-        && !(host.hall().isEmpty() && state.getSwitchedEpochMs() != 0);
+    return !state.getGoalHall().isEmpty() && !state.getGoalHall().equals(host.hall());
   }
 
   /** Whether a hypervisor has listed it, or taken it in. */

@@ -27,6 +27,11 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    */
   public static WayBack of(
       Inventory out, Collection<Tracked> vms, Settings settings, long epochMs) {
+    return of(out, vms, settings, epochMs, Format.CURRENT);
+  }
+
+  static WayBack of(
+      Inventory out, Collection<Tracked> vms, Settings settings, long epochMs, Format format) {
     Map<String, String> halls = new HashMap<>();
     out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
     Map<String, String> hosts = new LinkedHashMap<>();
@@ -39,7 +44,12 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
           began == null
               ? state.getGoalHall().equals(out.getToHall()) || state.getSwitchedEpochMs() > 0
               : began.equals(out.getFromHall());
-      if (left) {
+      // They may also have put such a host in another hall.
+      boolean movedOut =
+          vm.hasLeftAHost()
+              && state.getLeftHost().equals(state.getHome())
+              && vm.host().hall().equals(out.getToHall());
+      if (left || (movedOut && format.atLeast(Format.V3))) {
         hosts.put(vm.name(), state.getHome());
         groups.add(vm.group());
       }

@@ -16,15 +16,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Command;
+import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reconcile;
 import waves.control.proto.SetBudget;
 import waves.site.CompressionPolicy;
+import waves.site.Host;
+import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /** Later files undo no command, and forget nothing that only files can tell. */
 class LaterFilesTest {
@@ -179,5 +183,61 @@ class LaterFilesTest {
       log.apply(Entry.newBuilder().setReconcile(record));
     }
     assertThat(log.ledger.fleet().all().size()).isEqualTo(10_008);
+  }
+
+  @Test
+  void aGuestThatRunsTakesItsRoomWhateverTheFilesSay() {
+    log.list("b1", vm("tenant", "b1", "", "").withMemory(6 * GIB));
+    log.evacuate(with(SITE, row("spare").withMemory(GIB)));
+    assertThat(log.admit("lone", "b1", false)).isZero();
+  }
+
+  @Test
+  void aVmWithoutARowFollowsTheSitesLimits() {
+    log.evacuate(SITE);
+    log.list("a1", row("lone"), row("db1"), vm("tenant", "a1", "", ""));
+    log.survey(without(SITE, "lone").withLimits(new Limits(0.7, 1e10, 1e9, 0.5, 0, 600, 4, false)));
+    assertThat(log.get("tenant").vm().maxThrottle()).isZero();
+    assertThat(log.get("tenant").vm().maxDowntimeS()).isEqualTo(0.5);
+    assertThat(log.get("lone").vm().maxThrottle()).isZero();
+    assertThat(log.get("lone").vm().maxDowntimeS()).isEqualTo(0.3);
+  }
+
+  @Test
+  void aCordonedHostStaysSoUnderANewName() {
+    log.command(
+        Command.newBuilder().setCordon(Cordon.newBuilder().setHost("b1").setCordoned(true)));
+    log.survey(with(without(SITE, "b1"), host("b1.example", "new")));
+    assertThat(log.ledger.controls().cordoned()).containsExactly("b1", "b1.example");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatGainsAMemberInMidCopyBeginsAgain(boolean byFiles) {
+    log.evacuate(SITE);
+    log.list("a2", row("spare"));
+    long attempt = log.admit("db1", "b1", false);
+    if (byFiles) {
+      log.survey(REGROUPED);
+    } else {
+      log.list("a2", row("spare"), row("db2"));
+    }
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  void aDeadDestinationDoesNotBarItsRackToASpreadGroup() {
+    VmRules byRack = VmRules.NONE.withPlacement(List.of(), true, "");
+    Site site = with(SITE, new Host("b3", "new", "other", 8 * GIB, 8, 3e9));
+    log.evacuate(
+        with(
+            with(site, vm("db1", "a1", "", "apart").withRules(byRack)),
+            vm("db2", "a2", "", "apart").withRules(byRack)));
+    log.restart("b3");
+    long lost = log.admit("db1", "b1", false);
+    log.command(Command.newBuilder().setResolveHostOff("b1"));
+    log.settle(lost, "a1");
+    log.cross("db1", "b3", false);
+    assertThat(log.admit("db2", "b2", false)).isPositive();
   }
 }

@@ -19,6 +19,7 @@ import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
+import waves.control.proto.SetSchedule;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -180,5 +181,30 @@ class StandingRequestsTest {
       big.ledger.apply(cancel.build());
     }
     assertThat(big.ledger.history().action("first")).isNotNull();
+  }
+
+  @Test
+  void aMoveBackThatIsOverDoesNotFetchAGuestThatIsLaterMovedCold() {
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    log.cross("lone", "a1", false);
+    log.list("a1", row("db1"));
+    log.list("b1", row("lone"));
+    assertThat(log.get("lone").due()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingCommitsOnceAPauseOrALaterStartIsLogged(boolean paused) {
+    evacuate();
+    long attempt = log.admit("lone", "b1", false);
+    var later = SetSchedule.newBuilder().setStartEpochMs(log.nowMs() + 60_000);
+    log.command(
+        paused
+            ? Command.newBuilder().setSetPaused(true)
+            : Command.newBuilder().setSetSchedule(later));
+    log.commit(attempt);
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
   }
 }

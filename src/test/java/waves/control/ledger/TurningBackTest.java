@@ -91,4 +91,13 @@ class TurningBackTest {
     assertThat(log.survey(with(SITE, host("a3", "old"))).getMessage()).contains("a3", "cordoned");
     assertThat(log.admit("lone", "a3", false)).isZero();
   }
+
+  @Test
+  void aSplitGroupThatWasAskedBackCanTurnRoundAgain() {
+    split();
+    log.move("db1", true);
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    log.cross("db2", "b2", true);
+    assertThat(log.ledger.fleet().isSplit("db")).isFalse();
+  }
 }

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.host;
 import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.with;
 import static waves.control.ledger.LedgerFixture.without;
@@ -63,5 +64,15 @@ class WayHomeTest {
     log.pass(200_000);
     assertReturnsTo("lone", "a1");
     log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void soDoesOneWhoseHostWasCarriedToTheOtherHall() {
+    log.survey(with(SITE, row("db1").on("a2")));
+    moveOut("lone");
+    assertAccepted(log.survey(with(with(SITE, row("db1").on("a2")), host("a1", "new"))));
+    assertReturnsTo("lone", "a1");
+    log.list("a2");
+    log.cross("lone", "a2", false);
   }
 }

@@ -1,0 +1,225 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Attempt;
+import waves.control.proto.Cancel;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Outcome;
+import waves.control.proto.Reply;
+
+/**
+ * Holds each acknowledged command against what then moves, while files regroup, drop and restore
+ * VMs and hosts in any state. It keeps its own account of what was asked, from the commands alone.
+ */
+class ObedienceTest {
+  private static final int ENTRIES = 400;
+
+  /** {@code -Dreplay.seeds=N} runs more. */
+  @Test
+  void onlyACommandChangesWhatWasAsked() {
+    int commits =
+        LongStream.range(0, Long.getLong("replay.seeds", 1_000))
+            .mapToInt(seed -> new Account(seed).run())
+            .sum();
+    assertThat(commits).isGreaterThan(100);
+  }
+
+  private static final class Account {
+    private final long seed;
+    private final Ledger ledger = new Ledger();
+    private final Set<String> ids = new HashSet<>();
+    private final Set<String> excluded = new HashSet<>();
+    private final Set<String> cancelled = new HashSet<>();
+
+    /** By VM, the hall that it was asked to be in and has not reached. */
+    private final Map<String, String> asked = new HashMap<>();
+
+    private List<Tracked> before = List.of();
+    private boolean paused;
+    private int commits;
+
+    Account(long seed) {
+      this.seed = seed;
+    }
+
+    int run() {
+      var entries = new RandomEntries(seed, ledger, Ledger.FORMAT_VERSION);
+      for (int i = 0; i < ENTRIES; i++) {
+        Entry entry = entries.next();
+        step(entry.toBuilder().setCancelsExcluded(entry.getCommand().hasCancel()).build());
+      }
+      return commits;
+    }
+
+    private void step(Entry entry) {
+      before = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
+      List<Tracked> crossing =
+          before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
+      List<String> halls = halls();
+      Ledger.Applied applied = ledger.apply(entry);
+      if (!halls.equals(halls())) {
+        cancelled.clear();
+        asked.clear();
+      }
+      boolean fresh = entry.hasCommand() && ids.add(entry.getCommand().getId());
+      if (fresh
+          && applied.reply() instanceof Reply reply
+          && reply.getResult() == Reply.Result.ACCEPTED) {
+        note(entry.getCommand());
+      }
+      for (Attempt attempt : applied.attempts()) {
+        if (entry.hasCommit() && attempt.getOutcome() == Outcome.COMMITTED) {
+          commits++;
+          boolean goesOn = crossing.stream().anyMatch(vm -> vm.name().equals(attempt.getVm()));
+          check(
+              !excluded.contains(attempt.getVm()), attempt.getVm(), "moved while excluded", entry);
+          check(
+              goesOn || !cancelled.contains(attempt.getVm()),
+              attempt.getVm(),
+              "moved while cancelled",
+              entry);
+          check(goesOn || !paused, attempt.getVm(), "moved during a pause", entry);
+        }
+      }
+      for (String vm : excluded) {
+        check(
+            ledger.fleet().find(vm) instanceof Tracked now && now.state().getExcluded(),
+            vm,
+            "lost its exclusion",
+            entry);
+      }
+      before.forEach(vm -> checkRequest(vm, entry));
+    }
+
+    /** Files may take back a VM that only earlier files knew of. */
+    private void checkRequest(Tracked was, Entry entry) {
+      String hall = asked.get(was.name());
+      Tracked vm = ledger.fleet().find(was.name());
+      if (vm == null ? !was.seen() : vm.host().hall().equals(hall)) {
+        asked.remove(was.name());
+      } else if (hall != null) {
+        check(
+            vm != null && vm.state().getGoalHall().equals(hall),
+            was.name(),
+            "lost its request",
+            entry);
+      }
+    }
+
+    private void check(boolean holds, String vm, String otherwise, Entry entry) {
+      assertThat(holds)
+          .withFailMessage(() ->
+              "seed %d: %s %s at %s, from %s"
+                  .formatted(
+                      seed,
+                      vm,
+                      otherwise,
+                      TextFormat.printer().emittingSingleLine(true).printToString(entry),
+                      before.stream()
+                          .map(one ->
+                              one.group()
+                                  + " "
+                                  + TextFormat.printer()
+                                      .emittingSingleLine(true)
+                                      .printToString(one.state()))
+                          .toList()))
+          .isTrue();
+    }
+
+    private List<String> halls() {
+      return ledger.hasInventory()
+          ? List.of(
+              ledger.fleet().inventory().getFromHall(), ledger.fleet().inventory().getToHall())
+          : List.of();
+    }
+
+    private void note(Command command) {
+      switch (command.getBodyCase()) {
+        case SET_PAUSED -> paused = command.getSetPaused();
+        case EXCLUDE ->
+            withMates(command.getExclude().getVmsList().stream())
+                .map(Tracked::name)
+                .forEach(command.getExclude().getExcluded() ? excluded::add : excluded::remove);
+        case MOVE ->
+            ask(
+                command.getMove().getVmsList().stream(),
+                halls().get(command.getMove().getBack() ? 0 : 1));
+        case EVACUATE -> evacuate(command.getEvacuate());
+        case CANCEL -> cancel(command.getCancel());
+        default -> {}
+      }
+    }
+
+    private void evacuate(Evacuate request) {
+      // Which moves back it calls off is the ledger's to say.
+      asked
+          .keySet()
+          .removeIf(vm ->
+              ledger.fleet().find(vm) instanceof Tracked now
+                  && !now.state().getGoalHall().equals(halls().getFirst())
+                  && asked.get(vm) instanceof String hall
+                  && hall.equals(halls().getFirst()));
+      boolean wholeHall = request.getHostsCount() + request.getRacksCount() == 0;
+      Stream<Tracked> named =
+          ledger.fleet().all().stream()
+              .filter(vm ->
+                  request.getBack()
+                      ? vm.state().hasOriginalHost()
+                      : vm.host().hall().equals(halls().getFirst())
+                          && (wholeHall
+                              || request.getHostsList().contains(vm.host().name())
+                              || request.getRacksList().contains(vm.host().rack())));
+      ask(named.map(Tracked::name), halls().getLast());
+    }
+
+    private void ask(Stream<String> names, String hall) {
+      withMates(names)
+          .forEach(vm -> {
+            cancelled.remove(vm.name());
+            asked.put(vm.name(), hall);
+            if (vm.host().hall().equals(hall) || !halls().contains(vm.host().hall())) {
+              asked.remove(vm.name());
+            }
+          });
+    }
+
+    private void cancel(Cancel request) {
+      Stream<String> names =
+          request.getEverything()
+              ? before.stream().map(Tracked::name)
+              : Stream.concat(
+                  request.getVmsList().stream(),
+                  request.getGroupsList().stream()
+                      .flatMap(group -> ledger.fleet().members(group).stream()));
+      withMates(names)
+          .forEach(vm -> {
+            asked.remove(vm.name());
+            if (before.stream()
+                .anyMatch(
+                    was -> was.name().equals(vm.name()) && !was.state().getGoalHall().isEmpty())) {
+              cancelled.add(vm.name());
+            }
+          });
+    }
+
+    private Stream<Tracked> withMates(Stream<String> names) {
+      Fleet fleet = ledger.fleet();
+      return names
+          .flatMap(name ->
+              Stream.concat(Stream.of(name), fleet.members(fleet.get(name).group()).stream()))
+          .map(fleet::get);
+    }
+  }
+}
