@@ -16,6 +16,8 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
@@ -238,6 +240,28 @@ class ImmovableGuestsTest {
       assertThat(status(drill).coldMoves()).isEmpty();
     }
     assertThat(drill.finish().moved()).isOne();
+  }
+
+  @Test
+  void aGuestWhoseHypervisorHangsIsBlockedThoughItsAttemptIsNotClearedAway() {
+    var drill = new Drill(Drill.hall(1)).evacuate();
+    SimulatedHost source = requireNonNull(drill.simulation.halls.hosts.get("a0"));
+    drill.at(
+        Fault.Step.STOPPED,
+        attempt -> {
+          source.hypervisor.storageCuts++;
+          source.tell(agent -> agent.failed(attempt.getId(), "no answer", source.node.nowS()));
+        });
+    Guest hung =
+        Guest.newBuilder()
+            .setVm("vm0")
+            .setState(GuestState.UNKNOWN)
+            .setObstacle("it hangs")
+            .build();
+    drill.untilSeen(Event.Stopped.class).pass(2);
+    source.tell(agent -> agent.listed(List.of(hung), source.node.nowS()));
+    assertThat(drill.pass(1).ledger().attempts().ofVm("vm0")).hasSize(1);
+    assertThat(status(drill).coldMoves()).extracting(VmStatus::vm).containsExactly("vm0");
   }
 
   private static World with(World world, Defects.Kind kind, double untilS, String... targets) {

@@ -17,6 +17,7 @@ final class Rounds {
   private double lookedAtS;
   private long looksInRoundOne = 1;
   private long emptyBytes;
+  private long hintedBytes;
   private boolean pastRoundOne;
   private long framingBytes;
   private double readAtS;
@@ -53,9 +54,10 @@ final class Rounds {
     readAtS = nowS;
     // The first pass visits every page once, whatever is dirtied meanwhile.
     long skippedBytes = ram.path("duplicate").asLong() * pageBytes;
-    double passed =
-        Math.min(
-            1, (ram.path("normal-bytes").asDouble() + (double) skippedBytes) / (double) totalBytes);
+    long visitedBytes = ram.path("normal-bytes").asLong() + skippedBytes;
+    // But pages that the guest's balloon says are free leave the list without being counted.
+    hintedBytes = Math.max(hintedBytes, totalBytes - visitedBytes - ram.path("remaining").asLong());
+    double passed = Math.min(1, (double) (visitedBytes + hintedBytes) / (double) totalBytes);
     if (!pastRoundOne) {
       emptyBytes = Math.min(skippedBytes, totalBytes);
       looksInRoundOne = looks;

@@ -26,6 +26,13 @@ class RoundsTest {
   }
 
   @Test
+  void roundOneEndsThoughFreePagesWereNeverVisited() throws IOException {
+    var rounds = new Rounds(100 * MIB, false, 0, 0);
+    assertThat(rounds.read(active(10, 0, 20, 1, 0), written(10, 0), 1).round()).isOne();
+    assertThat(rounds.read(active(31, 0, 1, 2, 1), written(31, 0), 2).round()).isEqualTo(2);
+  }
+
+  @Test
   void whatIsLeftGrowsWhileAParkedCopyIsNotLookedAt() throws IOException {
     var rounds = new Rounds(100 * MIB, false, 0, 10);
     JsonNode parked = active(110, 0, 1, 3, 5);

@@ -6,20 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.qemu.QemuDriver;
 
 /** The ways in which a migration could cost a guest its disk, or its QEMU. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -186,9 +192,80 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
+  /** The watchdog is all that is left once the agent has died, with QEMU frozen in its copy. */
+  @Test
+  void theWatchdogDeletesTheTimerOfACopyThatBrokeAfterALongStall() throws Exception {
+    Files.writeString(root.resolve("a.late"), "-trace savevm_state_setup");
+    Process qemu = boot(PLAIN, 8192 * MIB);
+    Process agent = startAgent();
+    ProcessHandle watchdog = watchdog().orElseThrow();
+    try {
+      run("kill", "-STOP", "" + qemu.pid());
+      agent.destroyForcibly().waitFor();
+      await().atMost(LIMIT).until(() -> hasRunFor(watchdog, Duration.ofSeconds(12)));
+      run("kill", "-CONT", "" + qemu.pid());
+      await().atMost(LIMIT).until(() -> watchdog.info().commandLine().isEmpty());
+      assertThat(Files.readAllLines(root.resolve("a.log")))
+          .filteredOn(line -> line.contains("savevm_state_setup"))
+          .hasSize(2);
+      assertThat(runState("a")).isEqualTo("running");
+    } finally {
+      watchdog.destroyForcibly();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "frozen-agent-and-watchdog-freeze-guest", failsWith = "QEMU answers")
+  void aThrottledGuestRunsOnThoughItsAgentAndItsWatchdogAreBothFrozen() throws Exception {
+    boot(PLAIN, 8192 * MIB);
+    Process agent = startAgent();
+    ProcessHandle watchdog = watchdog().orElseThrow();
+    try {
+      run("kill", "-STOP", "" + agent.pid(), "" + watchdog.pid());
+      Thread.sleep(Duration.ofSeconds(12));
+      var answer = new FutureTask<>(() -> runState("a"));
+      Thread.startVirtualThread(answer);
+      assertThat(answer).as("QEMU answers").succeedsWithin(Duration.ofSeconds(2));
+    } finally {
+      watchdog.destroyForcibly();
+      agent.destroyForcibly();
+    }
+  }
+
+  /** Stands for an agent that reads a throttled copy slowly. */
+  static final class SlowAgent {
+    private SlowAgent() {}
+
+    public static void main(String[] args) throws Exception {
+      Hypervisor host = new QemuDriver().attach(URI.create(args[0]), "a", () -> {});
+      host.expectThrottle(VM);
+      ReadableByteChannel out = host.startSending(VM, 1);
+      for (var buffer = ByteBuffer.allocate(8192); out.read(buffer.clear()) > 0; ) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private Process startAgent() throws IOException {
+    source.close();
+    URI uri = QemuDriver.uri(root.resolve("a"), root.resolve("a.start"), root + "/a");
+    String java = System.getProperty("java.home") + "/bin/java";
+    String classes = System.getProperty("java.class.path");
+    Process agent =
+        new ProcessBuilder(java, "-cp", classes, SlowAgent.class.getName(), "" + uri).start();
+    await()
+        .atMost(LIMIT)
+        .until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2 && watchdog().isPresent());
+    return agent;
+  }
+
+  private static boolean hasRunFor(ProcessHandle process, Duration time) {
+    return process.info().startInstant().orElseThrow().plus(time).isBefore(Instant.now());
+  }
+
   private Optional<ProcessHandle> watchdog() {
     return ProcessHandle.current()
-        .children()
+        .descendants()
         .filter(child -> child.info().commandLine().orElse("").contains(root + "/a/web.stream"))
         .findAny();
   }

@@ -1,0 +1,35 @@
+# The timer that aborts a throttled QEMU
+
+## The problem
+
+With `auto-converge`, `migration/cpu-throttle.c` (v10.0.2) runs a timer every 5 s of the guest's clock. If the count of
+looks for dirty pages has not grown since its last tick, it looks itself, and then arms itself again. That look takes a
+lock that a blocked stream holds, which freezes the guest. Under emulation it also gives up the global lock while it
+waits for the vCPUs. If the migration ends in that moment, its thread deletes a timer that is not pending, the tick arms
+it again, and a later tick asserts on `ram_state`. No later commit to that file changes this, up to 11.1.
+
+So a crash needs 5 s without a look, and then an end of the migration during the tick. A watchdog that cancels after 3.5
+s cannot help if QEMU itself is frozen, or its monitor is reached through a frozen libvirt.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| turn the capability on after the thread has started, so that the timer is never armed | Not possible. QEMU refuses during a migration, and the migration object is not in the QOM tree. |
+| a cgroup's quota | Not built. It needs privileges, slows the migration's thread unless vCPUs have a cgroup of their own, and outlives a dead agent. |
+| `dirty-limit` | Not built. It needs KVM's dirty ring. |
+| a `migrate` to nowhere, which zeroes the count | Not built. The timer stays, and would abort QEMU after the next copy without `auto-converge`. |
+| **drain, cancel, and only then close** | The agent never breaks the stream under an overdue tick. It needs no monitor to unblock the guest. |
+| **a migration with `auto-converge` that fails at once** | Its start arms the same timer and its end deletes it. This mends the ends that the agent cannot prevent, such as its own death. The capability stays on until it is done, so a new agent knows to do it. |
+
+The last two are both in. The case that first showed the crash, which had lost a guest in each of three runs, lost none
+in 19 freezes.
+
+## What is left
+
+With the agent and the watchdog both frozen, nothing reads the stream, and the guest freezes after 5 to 10 s. A waking
+agent drains it. If both are killed instead, and no agent is back within 5 s, QEMU can still abort. Only another way to
+throttle would exclude that. `QemuHazardsIT` has the freeze as a known bug.
+
+A first version let the drain take the lock that a late reader waited for, so that closing did not wake that reader
+while QEMU was frozen. The test of a frozen QEMU hung on it.
