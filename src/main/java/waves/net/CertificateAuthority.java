@@ -15,10 +15,11 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -32,6 +33,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -111,20 +113,25 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Issues to one identity unless it has a file, and says whether it did. The host names are for
-   * clients that verify a server by its address, such as a browser or Prometheus.
+   * Issues to one identity unless it has a file that names these hosts, and says whether it did.
+   * The names are for clients that verify a server by its address, such as a browser or Prometheus.
    */
   public boolean issue(Identity identity, List<String> hostNames) throws IOException {
     Path file = identity.file(folder);
-    if (Files.exists(file)) {
+    boolean exists = Files.exists(file);
+    if (exists && hostNames.isEmpty()) {
       return false;
     }
-    List<GeneralName> names = new ArrayList<>();
+    Set<GeneralName> names = new LinkedHashSet<>(exists ? namesIn(file) : List.of());
+    int named = names.size();
     names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity.uri()));
     for (String host : hostNames) {
       names.add(
           new GeneralName(
               IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
+    }
+    if (names.size() == named) {
+      return false;
     }
     String label = identity.uri();
     X500Name subject =
@@ -153,7 +160,7 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Issues to each scheduler of a cluster, naming its API's host, and returns how many lacked one.
+   * Issues to each scheduler of a cluster, naming its API's host, and returns how many needed one.
    */
   public int issueSchedulers(ClusterFile cluster) throws IOException {
     int issued = 0;
@@ -161,6 +168,18 @@ public final class CertificateAuthority {
       issued += issue(Identity.scheduler(scheduler.id()), List.of(scheduler.api().host())) ? 1 : 0;
     }
     return issued;
+  }
+
+  private static List<GeneralName> namesIn(Path file) throws IOException {
+    try {
+      var certificate =
+          new JcaX509CertificateHolder(Pem.certificate(Files.readString(file, US_ASCII)));
+      return List.of(
+          GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName)
+              .getNames());
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " cannot be used: " + e.getMessage(), e);
+    }
   }
 
   private boolean issueUnchecked(Identity identity) {

@@ -2,11 +2,14 @@ package waves.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
@@ -66,6 +69,14 @@ public final class Credentials {
       keys.init(store, new char[0]);
       return new Credentials(identity, keys.getKeyManagers()[0], authority);
     } catch (GeneralSecurityException e) {
+      if (Throwables.getRootCause(e) instanceof CertificateNotYetValidException early) {
+        // Not bad input, after which a service stays down: the clock may be set in a moment.
+        throw new UncheckedIOException(
+            new IOException(
+                "%s is not valid yet (%s). Is this machine's clock set?"
+                    .formatted(own, early.getMessage()),
+                e));
+      }
       throw new BadInput(own + " cannot be used with " + authorityFile + ": " + e.getMessage(), e);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +70,44 @@ class CredentialsTest {
       revoked.check(Pem.certificate(Files.readString(VIEWER.file(folder))));
       assertThatThrownBy(() -> revoked.check(before)).hasMessageContaining("is revoked");
     }
+  }
+
+  @Test
+  void aSchedulerThatHasMovedGetsItsNewAddressNamedBesideTheOld() throws Exception {
+    var authority = CertificateAuthority.open(folder);
+    authority.issue(SCHEDULER, List.of("10.0.0.1"));
+
+    assertThat(authority.issue(SCHEDULER, List.of("new.example"))).isTrue();
+
+    assertThat(authority.issue(SCHEDULER, List.of("10.0.0.1"))).isFalse();
+    assertThat(
+            Pem.certificate(Files.readString(SCHEDULER.file(folder))).getSubjectAlternativeNames())
+        .extracting(name -> name.get(1).toString())
+        .containsExactly("waves:scheduler:s0", "10.0.0.1", "new.example");
+  }
+
+  @Test
+  void aCertificateFromTheFutureIsTheClocksFaultAndNotBadInput() throws Exception {
+    String pem = Files.readString(VIEWER.file(folder));
+    var now = new JcaX509CertificateHolder(Pem.certificate(pem));
+    var later =
+        new X509v3CertificateBuilder(
+                now.getIssuer(),
+                now.getSerialNumber(),
+                now.getNotAfter(),
+                now.getNotAfter(),
+                now.getSubject(),
+                now.getSubjectPublicKeyInfo())
+            .copyAndAddExtension(Extension.subjectAlternativeName, false, now)
+            .build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(Pem.key(Files.readString(folder.resolve("ca.key")))));
+    Files.writeString(
+        VIEWER.file(folder), Pem.ofCertificate(later.getEncoded()) + Pem.ofKey(Pem.key(pem)));
+
+    assertThatThrownBy(() -> Credentials.load(folder, VIEWER))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("clock");
   }
 
   @Test
