@@ -61,8 +61,8 @@ public final class Agent implements Closeable {
   public void run() throws IOException, InterruptedException {
     Map<String, String> addresses = addresses();
     LOG.info("started host={} addresses={}", config.host(), addresses);
-    Incarnation.End end = Incarnation.End.HYPERVISOR_LOST;
-    while (end == Incarnation.End.HYPERVISOR_LOST) {
+    Incarnation.End end = Incarnation.End.START_OVER;
+    while (end == Incarnation.End.START_OVER) {
       var lost = new CompletableFuture<Boolean>();
       Hypervisor hypervisor = attach(lost);
       boolean awaited = mayHoldStoppedGuest(hypervisor);
@@ -79,8 +79,10 @@ public final class Agent implements Closeable {
               loop,
               schedulers,
               config.onResume())) {
-        lost.thenRun(incarnation::hypervisorLost);
-        schedulers.anotherCluster().thenRun(incarnation::hypervisorLost);
+        lost.thenRun(() -> incarnation.startOver("lost the hypervisor"));
+        schedulers
+            .anotherCluster()
+            .thenRun(() -> incarnation.startOver("the schedulers are a new cluster"));
         feedFlows(loop);
         end = incarnation.run();
       }

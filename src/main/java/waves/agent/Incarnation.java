@@ -40,7 +40,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   /** Why an incarnation ended. */
   enum End {
-    HYPERVISOR_LOST,
+    START_OVER,
     SUPERSEDED
   }
 
@@ -98,7 +98,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       }
       collectIfDue(clock.nowS());
     }
-    return superseded ? End.SUPERSEDED : End.HYPERVISOR_LOST;
+    return superseded ? End.SUPERSEDED : End.START_OVER;
   }
 
   private void collectIfDue(double nowS) {
@@ -116,8 +116,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     return core.holdsStoppedGuest() || transfers.values().stream().anyMatch(Transfer::isHurried);
   }
 
-  void hypervisorLost() {
-    LOG.warn("lost the hypervisor");
+  void startOver(String reason) {
+    LOG.warn("{}", reason);
     loop.post((_, nowS) -> lostAtS = nowS);
   }
 

@@ -152,7 +152,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     if (founders.isEmpty()) {
       founders = heard;
     } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
-      LOG.warn("the schedulers are a new cluster, so this agent starts over");
+
       anotherCluster.complete(true);
     }
   }

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -163,15 +165,35 @@ class ReplicasIT {
   }
 
   @Test
+  void aReplacementWhoseLeaderFallsIsNotSaidToHaveFailed() throws Exception {
+    String leader = client.status().leader();
+    List<String> others = Stream.of("s0", "s1", "s2").filter(id -> !id.equals(leader)).toList();
+    cluster.stop(others.getFirst());
+    var replace =
+        HttpRequest.newBuilder(
+                URI.create(
+                    "https://" + cluster.file.scheduler(leader).api() + "/v1/replica/replace"))
+            .header("Content-Type", "application/json")
+            .POST(
+                BodyPublishers.ofString(
+                    "{\"dead\": \"%s\", \"id\": \"s3\", \"raft\": \"%s\"}"
+                        .formatted(
+                            others.getFirst(), cluster.file.scheduler(others.getFirst()).raft())));
+
+    try (HttpClient http = https(OPERATOR)) {
+      var answer = http.sendAsync(replace.build(), BodyHandlers.ofString());
+      cluster.stop(others.getLast());
+
+      assertThat(answer.get().statusCode()).as(answer.get().body()).isEqualTo(503);
+    }
+  }
+
+  @Test
   void theLeaderJudgesTheCallerForWhomAFollowerReads() throws Exception {
     String follower = client.status().leader().equals("s0") ? "s1" : "s0";
     client.command(Command.newBuilder().setRevoke("viewer:vera"));
 
-    try (HttpClient http =
-        HttpClient.newBuilder()
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(cluster.credentials(Identity.scheduler(follower)).context(_ -> true))
-            .build()) {
+    try (HttpClient http = https(Identity.scheduler(follower))) {
       var read =
           HttpRequest.newBuilder(
               URI.create(
@@ -183,6 +205,13 @@ class ReplicasIT {
       assertThat(http.send(read.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(200);
       assertThat(http.send(forVera, BodyHandlers.discarding()).statusCode()).isEqualTo(401);
     }
+  }
+
+  private HttpClient https(Identity user) throws IOException {
+    return HttpClient.newBuilder()
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .sslContext(cluster.credentials(user).context(_ -> true))
+        .build();
   }
 
   private int agentsAt(String id) throws IOException {

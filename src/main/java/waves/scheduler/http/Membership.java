@@ -2,14 +2,15 @@ package waves.scheduler.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
 import waves.net.Address;
 import waves.scheduler.EventLog;
 import waves.scheduler.api.Replica;
+import waves.scheduler.raft.ReplicatedLog;
 import waves.site.BadInput;
 import waves.site.Json;
 
@@ -53,10 +54,12 @@ final class Membership {
             .log()
             .replace(dead, id, raft)
             .exceptionally(error -> {
-              Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-              throw new Refusal(
-                  HttpStatus.CONFLICT,
-                  "Not replaced: " + (cause == null ? error : cause).getMessage());
+              Throwable cause = Throwables.getRootCause(error);
+              throw cause instanceof ReplicatedLog.NotReplaced
+                  ? new Refusal(HttpStatus.CONFLICT, "Not replaced: " + cause.getMessage())
+                  : new Refusal(
+                      HttpStatus.SERVICE_UNAVAILABLE,
+                      "The replacement may yet take effect, so repeat it: " + cause.getMessage());
             });
     return new Replica.Members(Waits.await(members, REPLACE_WAIT));
   }

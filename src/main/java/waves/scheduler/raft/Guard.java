@@ -46,7 +46,9 @@ final class Guard {
     TermIndex logEnd = raft.logEnd();
     long generation = intact ? identity.generation() : identity.nextGeneration(0);
     identity.open(logEnd.getIndex() < 0, generation);
+    Report own = own();
     synchronized (this) {
+      rule.found(own);
       rule.startOver(generation);
       flushed = logEnd;
       checked = true;
@@ -142,6 +144,10 @@ final class Guard {
 
   void vouch() {
     advance(rule::vouch);
+  }
+
+  synchronized boolean isReplaced() {
+    return rule.isReplaced();
   }
 
   synchronized boolean takesPart() {

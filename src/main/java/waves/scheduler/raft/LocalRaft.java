@@ -134,6 +134,10 @@ final class LocalRaft {
     return members;
   }
 
+  boolean isChangingMembers() {
+    return memberLists().count() > 1;
+  }
+
   /** Whether these peers and this replica are a majority. */
   boolean isMajorityWith(Set<String> peers) {
     return memberLists()

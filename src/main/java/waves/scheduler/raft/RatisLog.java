@@ -21,6 +21,7 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.slf4j.Logger;
@@ -185,7 +186,12 @@ public final class RatisLog implements ReplicatedLog {
           needed);
     }
     if (!guard.caughtUp()) {
-      return health(State.CATCHING_UP, "catching up once a new leader is elected", List.of());
+      return health(
+          State.CATCHING_UP,
+          guard.members().containsKey(id)
+              ? "catching up once a new leader is elected"
+              : "not a member: it takes part once `waves replicas --replace` has made it one",
+          List.of());
     }
     if (raft.leads()) {
       return delivery.leading()
@@ -228,25 +234,30 @@ public final class RatisLog implements ReplicatedLog {
       String deadId, String newId, Address newAddress) {
     Map<String, String> members = raft.members();
     try {
-      if (!raft.leads()) {
-        throw new IOException("this replica does not lead");
+      if (!raft.leads() || !raft.hasCommittedInTerm() || raft.isChangingMembers()) {
+        throw new IOException("the leader or the members are changing");
       }
       if (members.containsKey(deadId) == members.containsKey(newId)) {
-        throw new IOException(
+        throw new NotReplaced(
             "of %s and %s, the first must be a member and the second not; the members are %s"
                 .formatted(deadId, newId, members.keySet()));
       }
       if (seemsRunning(deadId)) {
-        throw new IOException(deadId + " is running; stop it first");
+        throw new NotReplaced(deadId + " is running; stop it first");
       }
       members.remove(deadId);
       members.putIfAbsent(newId, newAddress.toString());
       List<RaftPeer> next = new ArrayList<>();
       members.forEach((id, address) -> next.add(RatisSettings.peer(id, Address.parse(address))));
       return raft.setMembers(next)
-          .thenApply(reply -> {
-            if (!reply.isSuccess()) {
-              throw new CompletionException(reply.getException());
+          .handle((reply, error) -> {
+            Throwable failure = reply == null ? error : reply.getException();
+            if (failure != null) {
+              // Only a change that timed out before the new member had caught up was never logged.
+              throw new CompletionException(
+                  Throwables.getRootCause(failure) instanceof ReconfigurationTimeoutException late
+                      ? new NotReplaced(String.valueOf(late.getMessage()))
+                      : failure);
             }
             return List.copyOf(members.keySet());
           });
@@ -300,6 +311,9 @@ public final class RatisLog implements ReplicatedLog {
     try {
       if (!raft.running()) {
         throw new IOException("Raft has stopped: its disk failed, or it is no longer a member");
+      }
+      if (guard.isReplaced()) {
+        throw new IOException("it has been replaced, and is no longer a member");
       }
       stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());
       peers.follow(guard.members());

@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +46,17 @@ public interface ReplicatedLog extends AutoCloseable {
   /** An operator's word that this replica's disk is intact, so that it stops waiting for others. */
   void vouch();
 
-  /** On the leader: swaps a dead member for a new one that is running on an empty disk. */
+  /** A replacement that has changed nothing, and will not. */
+  final class NotReplaced extends IOException {
+    NotReplaced(String reason) {
+      super(reason);
+    }
+  }
+
+  /**
+   * On the leader: swaps a dead member for a new one that is running on an empty disk. After any
+   * other failure than {@link NotReplaced}, it may yet take effect.
+   */
   CompletableFuture<List<String>> replace(String deadId, String newId, Address newAddress);
 
   @Override

@@ -1,5 +1,7 @@
 package waves.scheduler.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ final class RestartRule {
   private final Map<String, Report> reports = new TreeMap<>();
   private final Set<String> silent = new HashSet<>();
   private @Nullable Floor floor;
+  private @Nullable Report asMember;
   private long generation;
   private boolean vouched;
   private boolean caughtUp;
@@ -51,6 +54,25 @@ final class RestartRule {
     caughtUp = true;
   }
 
+  /** Notes how the disk was found. A new member's is empty, or does not list it yet. */
+  void found(Report own) {
+    asMember = own.getLogEnd().getIndex() >= 0 && own.containsMembers(self) ? own : null;
+  }
+
+  /** Whether it was a member, and a sound majority has gone on without it. */
+  boolean isReplaced() {
+    if (caughtUp || asMember == null) {
+      return false;
+    }
+    Set<String> members = members(asMember).keySet();
+    return !members.contains(self)
+        && members.stream()
+                .filter(id ->
+                    isCaughtUpPeer(id) && !requireNonNull(reports.get(id)).containsMembers(self))
+                .count()
+            > members.size() / 2;
+  }
+
   /** A peer answered a poll that was sent after this replica started. */
   void heard(String peer, Report report) {
     reports.put(peer, report);
@@ -68,7 +90,7 @@ final class RestartRule {
 
   /** Draws what follows from the reports so far. */
   void advance(Report own) {
-    if (caughtUp) {
+    if (caughtUp || isReplaced()) {
       return;
     }
     if (vouched) {

@@ -176,6 +176,8 @@ final class RandomEntries {
   private void command(Entry.Builder entry) {
     int id = oneIn(30) ? random.nextInt(commands + 1) : ++commands;
     Command.Builder command = entry.getCommandBuilder().setId("c" + id).setUser("ops");
+    // Only a certificate of the first epoch is ever revoked, so most commands go on being taken.
+    command.setUserIssuedEpochMs(oneIn(30) ? 0 : Long.MAX_VALUE);
     switch (random.nextInt(22)) {
       case 0, 1, 2 -> command.setSurvey(inventory());
       case 3, 4, 5, 6, 7 -> evacuate(command);
@@ -241,7 +243,7 @@ final class RandomEntries {
       case 6 -> command.getAllowStagingBuilder().setEverything(true).setAllowed(!oneIn(3));
       case 1 -> command.getSetBudgetBuilder().setLink("ab").setBytesPerS(random.nextInt(7) * 1e9);
       case 2 -> command.getSetBudgetBuilder().setLink("ab");
-      case 3 -> command.setRevoke("viewer:" + any(VMS));
+      case 3 -> command.setRevoke(oneIn(4) ? "operator:ops" : "viewer:" + any(VMS));
       case 4 -> command.setResolveGone(any(VMS));
       case 5 -> command.getSetVmLimitsBuilder().setVm(any(VMS)).setMaxThrottle(0.5);
       default ->

@@ -189,6 +189,26 @@ class RecoveryIT {
   }
 
   @Test
+  void aReplacedReplicaWhoseMachineBootsAgainStopsAndCausesNoElection() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(1);
+      cluster.awaitAgreement();
+      cluster.stop("s2");
+      cluster.start(SPARE, List.of("s0", "s1", SPARE));
+      await().ignoreExceptions().until(() -> replace(cluster, "s2").contains(SPARE));
+      cluster.awaitAgreement();
+      long term = cluster.log("s0").health().term();
+
+      cluster.network.reboot("s2");
+      cluster.start("s2");
+
+      await().until(cluster.journal("s2").failure::isDone);
+      assertThat(cluster.journal("s2").failure.join()).hasMessageContaining("no longer a member");
+      assertThat(cluster.log("s0").health().term()).isEqualTo(term);
+    }
+  }
+
+  @Test
   void oneOfFiveIsRepairedWhileAnotherIsDown() throws IOException {
     try (Cluster cluster = Cluster.started(root, 5)) {
       cluster.write(20);
