@@ -183,9 +183,12 @@ class History:
         return self.deaths.get(vm, math.inf) <= at
 
     def lost_between(self, vm, began, ended):
-        """The pauses of this guest in which its destination had lost it, at some moment of this span."""
+        """The pauses of this guest in which its destination had lost it, or was said to be off, within this span."""
+        off = [command for command in self.sent("resolve_host_off") if command["sent"] <= ended]
         return [pause for pause in self.pauses if pause.vm == vm and pause.ended >= began
-                and (self.crash(pause) or math.inf) <= ended]
+                and ((self.crash(pause) or math.inf) <= ended
+                     or any(command["request"]["resolve_host_off"] == pause.receiver and command["done"] >= pause.began
+                            for command in off))]
 
     def surely_listed(self, vm, call):
         """Whether the cluster had an inventory, and every one that was sent until then names this VM."""

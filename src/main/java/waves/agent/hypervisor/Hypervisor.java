@@ -132,9 +132,7 @@ public interface Hypervisor extends Closeable {
    * an earlier agent began that. A guest that has been booted since is not, whatever its name or
    * UUID, and nor is one that anything else has since begun to migrate.
    */
-  default boolean owns(String vm, long attempt) throws IOException {
-    return true;
-  }
+  boolean owns(String vm, long attempt) throws IOException;
 
   /**
    * Undoes the attempt's stop: runs the copy that it stopped here, or fully received. It does
@@ -145,23 +143,15 @@ public interface Hypervisor extends Closeable {
    * @throws ForeignCopyException if there is a copy, and the attempt does not own it
    * @throws IOException if there is none, or the outcome is unknown
    */
-  default void resume(String vm, long attempt) throws IOException {
-    resume(vm);
-  }
-
-  /** Gives way to {@link #resume(String, long)}. */
-  default void resume(String vm) throws IOException {
-    throw new UnsupportedOperationException();
-  }
+  void resume(String vm, long attempt) throws IOException;
 
   /**
-   * Stops the attempt's copy, which runs though the log has the VM elsewhere. It keeps its state.
+   * Stops the attempt's copy, which runs though the log has the VM elsewhere. This counts as the
+   * attempt's stop.
    *
    * @throws ForeignCopyException if there is a copy, and the attempt does not own it
    */
-  default void pause(String vm, long attempt) throws IOException {
-    throw new IOException("this hypervisor cannot pause " + vm);
-  }
+  void pause(String vm, long attempt) throws IOException;
 
   /**
    * Whether it can prove that the copy which it received in that attempt has never run, and that no
@@ -182,14 +172,7 @@ public interface Hypervisor extends Closeable {
    *
    * @throws ForeignCopyException if the copy runs, or the attempt does not own it
    */
-  default void destroy(String vm, long attempt) throws IOException {
-    destroy(vm);
-  }
-
-  /** Gives way to {@link #destroy(String, long)}. */
-  default void destroy(String vm) throws IOException {
-    throw new UnsupportedOperationException();
-  }
+  void destroy(String vm, long attempt) throws IOException;
 
   /**
    * Brings all else that the attempt changed here into line with its outcome, and forgets it. This

@@ -116,6 +116,26 @@ public abstract class HypervisorContract {
   }
 
   @Test
+  final void anAttemptTouchesNoCopyButItsOwn() throws Exception {
+    copyWhole(source, destination);
+    assertThat(source.owns(VM, 1)).isTrue();
+    assertThat(source.owns(VM, 2)).isFalse();
+    for (Call call :
+        List.<Call>of(
+            () -> source.resume(VM, 2), () -> source.destroy(VM, 2), () -> source.pause(VM, 2))) {
+      assertThatIOException().isThrownBy(call::run).isInstanceOf(ForeignCopyException.class);
+    }
+    source.resume(VM, 1);
+    assertThatIOException()
+        .isThrownBy(() -> source.destroy(VM, 1))
+        .isInstanceOf(ForeignCopyException.class);
+    source.pause(VM, 1);
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+    source.resume(VM, 1);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
   final void aCancelledMoveCanBeMadeAgain() throws Exception {
     source.expectThrottle(VM);
     copyAndHold(source, destination);

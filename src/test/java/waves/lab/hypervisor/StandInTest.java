@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.compression.CompressionStage;
-import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.agent.hypervisor.ResumeRefusedException;
@@ -101,24 +100,6 @@ class StandInTest extends HypervisorContract {
         .isThrownBy(() -> destination.resume(VM, 1))
         .isInstanceOf(ResumeRefusedException.class);
     assertThat(states(destination)).containsExactly(Guest.State.RECEIVED);
-  }
-
-  @Test
-  void anAttemptTouchesNoCopyButItsOwn() throws Exception {
-    copyWhole(source, destination);
-    assertThat(source.owns(VM, 1)).isTrue();
-    assertThat(source.owns(VM, 2)).isFalse();
-    for (Call call :
-        List.<Call>of(
-            () -> source.resume(VM, 2), () -> source.destroy(VM, 2), () -> source.pause(VM, 2))) {
-      assertThatIOException().isThrownBy(call::run).isInstanceOf(ForeignCopyException.class);
-    }
-    source.resume(VM, 1);
-    assertThatIOException()
-        .isThrownBy(() -> source.destroy(VM, 1))
-        .isInstanceOf(ForeignCopyException.class);
-    source.pause(VM, 1);
-    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
   }
 
   private void give(Defects.Kind defect, String target) {
