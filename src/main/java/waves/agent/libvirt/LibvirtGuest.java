@@ -286,8 +286,14 @@ final class LibvirtGuest {
       if (state == State.RUNNING) {
         throw new ForeignCopyException(vm + " is running here");
       }
-      if (state.isUnfinished() && notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
-        var _ = new Phases(client()).cancelArrival(vm);
+      if (domain != null
+          && state.isUnfinished()
+          && notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
+        if (arrival != null) {
+          var _ = new Phases(client()).cancelArrival(vm);
+        } else {
+          new Phases(client()).dropOrphan(domain);
+        }
         domain = ownCopy(attempt);
       }
       endArrival(attempt);

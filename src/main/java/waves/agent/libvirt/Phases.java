@@ -15,9 +15,9 @@ import org.w3c.dom.Element;
  */
 record Phases(Libvirt libvirt) {
   private static final int LIVE = 1;
+  private static final int PERSIST_DESTINATION = 1 << 3;
   private static final int PAUSED = 1 << 5;
   private static final int CHANGE_PROTECTION = 1 << 8;
-  private static final int UNSAFE = 1 << 9;
   private static final int OFFLINE = 1 << 10;
   private static final int AUTO_CONVERGE = 1 << 13;
   private static final int JOB = LIVE | CHANGE_PROTECTION;
@@ -88,7 +88,7 @@ record Phases(Libvirt libvirt) {
 
   /** Makes the copy an ordinary paused domain. It takes the disks' locks. */
   void finish(String vm, byte[] cookie) throws IOException {
-    finish(vm, cookie, false);
+    finish(vm, cookie, JOB | PAUSED, false);
   }
 
   /**
@@ -98,20 +98,44 @@ record Phases(Libvirt libvirt) {
    */
   String cancelArrival(String vm) throws IOException {
     try {
-      finish(vm, NO_COOKIE, true);
+      finish(vm, NO_COOKIE, JOB | PAUSED, true);
       return "";
     } catch (Refused always) {
       return String.valueOf(always.getMessage());
     }
   }
 
-  private void finish(String vm, byte[] cookie, boolean cancelled) throws IOException {
+  /**
+   * Kills an unfinished copy that was prepared on another connection. Its job keeps its files'
+   * owners as they are.
+   *
+   * <p>A daemon that dies early in Prepare leaves a domain with no QEMU, whose job keeps every
+   * other call out for good. An ordinary Finish for it would crash the daemon, but an offline one
+   * only ends the job. The domain is then left to {@link #discard}.
+   */
+  void dropOrphan(Domain domain) throws IOException {
+    boolean starting = libvirt.state(domain) == Libvirt.State.STARTING;
+    try {
+      libvirt.destroy(domain);
+    } catch (Refused e) {
+      if (!starting || e.code != Refused.TIMED_OUT) {
+        throw e;
+      }
+      try {
+        finish(domain.name(), NO_COOKIE, JOB | OFFLINE, true);
+      } catch (Refused always) {
+        // So every cancelled Finish is answered.
+      }
+    }
+  }
+
+  private void finish(String vm, byte[] cookie, int flags, boolean cancelled) throws IOException {
     libvirt.call(
         Procedure.FINISH,
         new XdrWriter()
             .parameters(Map.of("destination_name", vm))
             .opaque(cookie)
-            .integer(JOB | PAUSED)
+            .integer(flags)
             .integer(cancelled ? 1 : 0));
   }
 
@@ -123,7 +147,7 @@ record Phases(Libvirt libvirt) {
    */
   void discard(Domain domain) throws IOException {
     if (writesFiles(Xml.parse(libvirt.xml(domain, 0)))) {
-      var _ = begin(domain, JOB | UNSAFE);
+      var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {
       libvirt.destroy(domain);
