@@ -57,6 +57,11 @@ record Note(long attempt, Phase phase, String sent, @Nullable Settings settings)
     return phase != Phase.SETTLED && (attempt == other || attempt == ANY);
   }
 
+  /** Whether it has run here after a move that is not known. */
+  boolean arrivedUnnoted() {
+    return attempt == ANY && phase == Phase.ARRIVED;
+  }
+
   /** A QEMU that no attempt has touched gets a settled one. */
   static Note read(QemuCommands qmp) throws IOException {
     String text;

@@ -8,16 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -27,8 +23,6 @@ import waves.agent.qemu.Note.Phase;
 /** One VM on this host, across the QEMU processes that hold it in turn. */
 final class QemuGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
-  private static final Pattern MAC = Pattern.compile("macaddr=([\\p{XDigit}:]{17})");
-  private static final int MOST_REASONS = 3;
 
   /**
    * A guest in a listing.
@@ -120,8 +114,18 @@ final class QemuGuest {
   /** A QEMU that fails to answer in time is there all the same. */
   CompletableFuture<Optional<Sighting>> sight(Duration limit) {
     return CompletableFuture.supplyAsync(this::sight, Thread::startVirtualThread)
-        .completeOnTimeout(
-            unreachable("its QEMU does not answer"), limit.toMillis(), TimeUnit.MILLISECONDS);
+        .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyAsync(
+            _ -> mayListen() ? unreachable("its QEMU does not answer") : Optional.empty(),
+            Thread::startVirtualThread);
+  }
+
+  private boolean mayListen() {
+    try {
+      return monitor.listens();
+    } catch (IOException busy) {
+      return true;
+    }
   }
 
   private Optional<Sighting> sight() {
@@ -152,40 +156,16 @@ final class QemuGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    State state = state(qmp);
-    JsonNode memory = qmp.call("query-memory-size-summary");
-    return new Guest(
-        vm,
-        state,
-        memoryBytes(memory),
-        memory.path("plugged-memory").asLong(),
-        state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp));
+    return Facts.describe(vm, qmp, custody(qmp).note().phase());
   }
 
-  /** All that QEMU can tell beforehand against a live move, or nothing. */
-  private static String obstacle(Qmp qmp) throws IOException {
-    List<String> reasons = new ArrayList<>();
-    qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
-    String runState = RunState.of(qmp);
-    if (!runState.equals("running")) {
-      reasons.add("it is not running, and QEMU gives its state as " + runState);
-    }
-    for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
-      reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
-    }
-    return reasons.stream().limit(MOST_REASONS).collect(Collectors.joining("; "));
-  }
-
-  /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */
   List<String> addresses() throws IOException {
-    String cards = monitor.require().human("info network");
-    return MAC.matcher(cards).results().map(found -> found.group(1)).distinct().toList();
+    return Facts.addresses(monitor.require());
   }
 
   long sample(double windowS) throws IOException {
     Qmp qmp = requireRunning();
-    return pacing.sample(qmp, memoryBytes(qmp), windowS);
+    return pacing.sample(qmp, Facts.memoryBytes(qmp), windowS);
   }
 
   /** QEMU can only write them to a file, so the folder should be in memory. */
@@ -225,7 +205,7 @@ final class QemuGuest {
             socket,
             Outgoing.launch(qmp, socket),
             pacing,
-            memoryBytes(qmp),
+            Facts.memoryBytes(qmp),
             QemuWatchdog.of(folder, vm));
     if (disksAtRisk) {
       started.alwaysFinish();
@@ -315,12 +295,12 @@ final class QemuGuest {
       custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
-      var begun = new Incoming(monitor, qmp, starter.log(), memoryBytes(qmp));
+      var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());
       return begun;
     } catch (IOException e) {
-      starter.end();
+      starter.end(monitor);
       throw e;
     }
   }
@@ -416,6 +396,8 @@ final class QemuGuest {
           closeOutgoing();
           if (RunState.isLive(RunState.of(qmp))) {
             throw new ForeignCopyException(vm + " runs here");
+          } else if (custody(qmp).note().arrivedUnnoted()) {
+            throw new ForeignCopyException(vm + " has run here since some earlier move");
           }
           return quit(qmp);
         });
@@ -477,34 +459,5 @@ final class QemuGuest {
     Path socket = folder.file(vm, "stream");
     Files.deleteIfExists(socket);
     return socket;
-  }
-
-  private State state(Qmp qmp) throws IOException {
-    return switch (RunState.of(qmp)) {
-      case "running", "suspended" -> State.RUNNING;
-      case "inmigrate" -> State.RECEIVING;
-      case "paused" -> {
-        // Only a source reports on the memory that it sent.
-        JsonNode migration = qmp.call("query-migrate");
-        yield migration.path("status").asText().equals("completed")
-                && !migration.has("ram")
-                && Set.of(Phase.RECEIVING, Phase.RESUMING).contains(custody(qmp).note().phase())
-            ? State.RECEIVED
-            : State.STOPPED;
-      }
-      default -> State.STOPPED;
-    };
-  }
-
-  private static int vcpus(Qmp qmp) throws IOException {
-    return qmp.call("query-cpus-fast").size();
-  }
-
-  private static long memoryBytes(Qmp qmp) throws IOException {
-    return memoryBytes(qmp.call("query-memory-size-summary"));
-  }
-
-  private static long memoryBytes(JsonNode memory) {
-    return memory.path("base-memory").asLong() + memory.path("plugged-memory").asLong();
   }
 }

@@ -85,12 +85,13 @@ final class SourceSocket {
   synchronized int read(ByteBuffer into) throws IOException {
     int from = into.position();
     while (into.hasRemaining() && into.position() == from) {
+      boolean whole = released;
       if (shut) {
         throw new ClosedChannelException();
-      } else if (released && held.position() > 0) {
+      } else if (whole && held.position() > 0) {
         into.put(held.clear().get(0));
       } else {
-        long read = released ? socket.read(into) : readAllButOne(into);
+        long read = whole ? socket.read(into) : readAllButOne(into);
         if (read < 0) {
           return -1;
         } else if (read == 0) {
@@ -106,16 +107,19 @@ final class SourceSocket {
       return socket.read(held);
     }
     int from = into.position();
-    int read = socket.read(into.slice(from + 1, into.remaining() - 1));
+    int read;
     if (into.remaining() == 1) {
       byte earlier = held.get(0);
       read = socket.read(held.duplicate().clear());
       if (read > 0) {
         into.put(earlier);
       }
-    } else if (read > 0) {
-      into.put(from, held.get(0)).position(from + read);
-      held.put(0, into.get(from + read));
+    } else {
+      read = socket.read(into.slice(from + 1, into.remaining() - 1));
+      if (read > 0) {
+        into.put(from, held.get(0)).position(from + read);
+        held.put(0, into.get(from + read));
+      }
     }
     return read;
   }

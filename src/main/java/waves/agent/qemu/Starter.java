@@ -29,7 +29,9 @@ final class Starter {
   private final Duration limit;
   private final QemuLog log;
   private final Process process;
-  private boolean failed;
+
+  /** It has failed, or its QEMU has been seen, so no other is still to come. */
+  private boolean spent;
 
   Starter(Path program, QemuFolder folder, String vm, long attempt, long memoryBytes)
       throws IOException {
@@ -72,7 +74,7 @@ final class Starter {
         "start",
         () -> {
           if (!process.isAlive() && process.exitValue() != 0) {
-            failed = true;
+            spent = true;
             throw new IOException(
                 "starting %s ended with status %d: %s"
                     .formatted(monitor, process.exitValue(), log.lastWords()));
@@ -81,6 +83,7 @@ final class Starter {
           fence.set(folder.connect(vm, QemuFolder.FENCE));
           return fence.get() != null;
         });
+    spent = true;
     try {
       Qmp.over(Objects.requireNonNull(fence.get()), monitor.toString(), limit, _ -> {}).close();
     } catch (IOException e) {
@@ -90,12 +93,12 @@ final class Starter {
   }
 
   /**
-   * Ends the program and its children. Unless it had failed by itself, it may have handed QEMU to a
-   * service, so the start stays pending.
+   * Ends the program and its children. It may have handed QEMU to a service, so the start stays
+   * pending unless that is known to be over too.
    */
-  void end() throws IOException {
+  void end(Monitor monitor) throws IOException {
     PendingStart.end(process.toHandle());
-    if (failed) {
+    if (spent && monitor.isGone()) {
       PendingStart.forget(folder, vm);
     }
   }

@@ -208,6 +208,14 @@ final class QemuOwnershipIT extends OrdinaryQemus {
   }
 
   @Test
+  void aQemuThatEndsAsItStartsIsNotWaitedFor() throws IOException {
+    Files.writeString(root.resolve("b.cfg"), PLAIN);
+    Files.writeString(root.resolve("b.late"), "-device no-such-device");
+    assertThatIOException().isThrownBy(() -> destination.startReceiving(VM, 1, 64 * MIB));
+    assertThat(destination.guest(VM)).isEmpty();
+  }
+
+  @Test
   void aHungQemuHoldsUpNoOther() throws IOException {
     boot(PLAIN, 64 * MIB);
     Process hung = launch("a", "hung", 64 * MIB);

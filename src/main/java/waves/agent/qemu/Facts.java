@@ -1,0 +1,81 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Guest.State;
+import waves.agent.qemu.Note.Phase;
+
+/** What a QEMU says of its guest. */
+final class Facts {
+  private static final Pattern MAC = Pattern.compile("macaddr=([\\p{XDigit}:]{17})");
+  private static final int MOST_REASONS = 3;
+
+  private Facts() {}
+
+  static Guest describe(String vm, Qmp qmp, Phase phase) throws IOException {
+    State state = state(qmp, phase);
+    JsonNode memory = qmp.call("query-memory-size-summary");
+    return new Guest(
+        vm,
+        state,
+        memoryBytes(memory),
+        memory.path("plugged-memory").asLong(),
+        state == State.RUNNING ? vcpus(qmp) : 0,
+        obstacle(qmp));
+  }
+
+  /** All that QEMU can tell beforehand against a live move, or nothing. */
+  private static String obstacle(Qmp qmp) throws IOException {
+    List<String> reasons = new ArrayList<>();
+    qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
+    String runState = RunState.of(qmp);
+    if (!runState.equals("running")) {
+      reasons.add("it is not running, and QEMU gives its state as " + runState);
+    }
+    for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
+      reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
+    }
+    return reasons.stream().limit(MOST_REASONS).collect(Collectors.joining("; "));
+  }
+
+  /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */
+  static List<String> addresses(Qmp qmp) throws IOException {
+    String cards = qmp.human("info network");
+    return MAC.matcher(cards).results().map(found -> found.group(1)).distinct().toList();
+  }
+
+  private static State state(Qmp qmp, Phase phase) throws IOException {
+    return switch (RunState.of(qmp)) {
+      case "running", "suspended" -> State.RUNNING;
+      case "inmigrate" -> State.RECEIVING;
+      case "paused" -> {
+        // Only a source reports on the memory that it sent.
+        JsonNode migration = qmp.call("query-migrate");
+        yield migration.path("status").asText().equals("completed")
+                && !migration.has("ram")
+                && Set.of(Phase.RECEIVING, Phase.RESUMING).contains(phase)
+            ? State.RECEIVED
+            : State.STOPPED;
+      }
+      default -> State.STOPPED;
+    };
+  }
+
+  private static int vcpus(Qmp qmp) throws IOException {
+    return qmp.call("query-cpus-fast").size();
+  }
+
+  static long memoryBytes(Qmp qmp) throws IOException {
+    return memoryBytes(qmp.call("query-memory-size-summary"));
+  }
+
+  private static long memoryBytes(JsonNode memory) {
+    return memory.path("base-memory").asLong() + memory.path("plugged-memory").asLong();
+  }
+}

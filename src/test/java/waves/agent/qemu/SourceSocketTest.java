@@ -1,0 +1,52 @@
+package waves.agent.qemu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SourceSocketTest {
+  @TempDir Path folder;
+
+  @Test
+  void givesEveryByteInOrderAndTheLastOnlyOnceReleased() throws IOException {
+    var random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      byte[] sent = new byte[2 + random.nextInt(2000)];
+      random.nextBytes(sent);
+      Path path = folder.resolve("stream");
+      try (var qemu = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+        SourceSocket socket =
+            SourceSocket.accept(
+                "QEMU", path, _ -> qemu.connect(UnixDomainSocketAddress.of(path)), false);
+        qemu.write(ByteBuffer.wrap(sent));
+        qemu.shutdownOutput();
+        var got = ByteBuffer.allocate(sent.length + 10);
+        int releaseAt = round % 2 == 0 ? sent.length : random.nextInt(sent.length);
+        while (got.position() < releaseAt && readSome(socket, got, random)) {
+          assertThat(got.position()).isLessThan(sent.length);
+        }
+        socket.release();
+        while (readSome(socket, got, random)) {
+          assertThat(got.position()).isLessThanOrEqualTo(sent.length);
+        }
+        assertThat(got.flip()).isEqualTo(ByteBuffer.wrap(sent));
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean readSome(SourceSocket socket, ByteBuffer into, Random random)
+      throws IOException {
+    return socket.read(into.limit(into.position() + 1 + random.nextInt(9))) > 0;
+  }
+}
