@@ -30,6 +30,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Listener listener;
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private volatile int count;
+  private boolean speaking;
   private Revocations revoked = Revocations.NONE;
   private Members news = Members.getDefaultInstance();
 
@@ -38,10 +39,18 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     this.listener = listener;
   }
 
+  /**
+   * On the loop, once a leader has had an entry applied here. Until then the state is only what the
+   * disk held, which may be another cluster's, and no agent hears of it.
+   */
+  void speakUp() {
+    speaking = true;
+  }
+
   /** On the loop. */
   void send(String host, ToAgent message) {
     Connection<ToAgent> connection = byHost.get(host);
-    if (connection != null) {
+    if (connection != null && speaking) {
       connection.send(message);
     }
   }

@@ -75,13 +75,18 @@ final class LogFeed implements LogListener {
 
   @Override
   public void revoked(Revocations committed) {
-    if (!revocations.getAndAccumulate(committed, Revocations::and).equals(revocations())) {
+    if (learn(committed)) {
       loop.post(() -> agents.shutOut(revocations()));
     }
   }
 
+  private boolean learn(Revocations committed) {
+    return !revocations.getAndAccumulate(committed, Revocations::and).equals(revocations());
+  }
+
   private void noteRevocations() {
-    revoked(new Revocations(core.ledger().settings().getRevokedEpochMsMap()));
+    learn(new Revocations(core.ledger().settings().getRevokedEpochMsMap()));
+    agents.shutOut(revocations());
   }
 
   @Override
@@ -89,6 +94,7 @@ final class LogFeed implements LogListener {
     try {
       Intakes.Ready ready = intakes.decode(bytes);
       loop.post(() -> {
+        agents.speakUp();
         if (leading) {
           entries.record(ready.entry(), core.ledger());
         }
@@ -114,6 +120,7 @@ final class LogFeed implements LogListener {
     started.join();
     EventLog.info("leading", "term", term);
     loop.post(() -> {
+      agents.speakUp();
       leading = true;
       leadingTerm = term;
       electedAtS = clock.nowS();

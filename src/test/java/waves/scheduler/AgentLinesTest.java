@@ -1,0 +1,93 @@
+package waves.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.ToAgent;
+import waves.control.proto.ToScheduler;
+import waves.control.proto.Welcome;
+import waves.net.Acceptor;
+import waves.net.Address;
+import waves.net.CertificateAuthority;
+import waves.net.Connection;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.Need;
+import waves.net.Redialer;
+
+@Timeout(60)
+class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent, ToScheduler> {
+  private static final Identity SCHEDULER = Identity.scheduler("s");
+  private static final Identity AGENT = Identity.agent("a");
+
+  private final CompletableFuture<String> connected = new CompletableFuture<>();
+  private final BlockingQueue<ToAgent> heard = new LinkedBlockingQueue<>();
+
+  @Test
+  void noAgentHearsOfAStateThatNoLeaderHasConfirmed(@TempDir Path folder) throws Exception {
+    CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
+    var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
+    var lines = new AgentLines(loop, this);
+    loop.start(_ -> {});
+    try (var port = new Acceptor(new Address("127.0.0.1", 0), 1);
+        var _ =
+            Redialer.start(
+                Credentials.load(folder, AGENT).context(_ -> true),
+                null,
+                new Address("127.0.0.1", port.port()),
+                Connection.handler(ToAgent.parser(), this),
+                Need.IDLE)) {
+      port.start(
+          Credentials.load(folder, SCHEDULER),
+          _ -> true,
+          Connection.handler(ToScheduler.parser(), lines));
+      String host = connected.get();
+
+      loop.post(() -> {
+        lines.send(host, welcome(1));
+        lines.speakUp();
+        lines.send(host, welcome(2));
+      });
+
+      assertThat(heard.take()).isEqualTo(welcome(2));
+    } finally {
+      loop.close();
+    }
+  }
+
+  private static ToAgent welcome(long incarnation) {
+    return ToAgent.newBuilder()
+        .setWelcome(Welcome.newBuilder().setIncarnation(incarnation))
+        .build();
+  }
+
+  @Override
+  public void connected(String host) {
+    connected.complete(host);
+  }
+
+  @Override
+  public void received(String host, ToScheduler message) {}
+
+  @Override
+  public void disconnected(String host) {}
+
+  @Override
+  public void opened(Connection<ToScheduler> connection) {}
+
+  @Override
+  public void received(Connection<ToScheduler> connection, ToAgent message) {
+    heard.add(message);
+  }
+
+  @Override
+  public void closed(Connection<ToScheduler> connection, IOException cause) {}
+}
