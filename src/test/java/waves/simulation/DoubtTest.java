@@ -251,6 +251,38 @@ class DoubtTest {
     assertThat(vm().host()).isEqualTo("a1");
   }
 
+  @Test
+  void aSourceThatFallsSilentOnTheOrderToStopIsNotSaidToRunItsGuest() {
+    drill =
+        new Drill(
+            World.asGuessed(site),
+            Spoilt.agents(_ ->
+                (method, _, passOn) -> {
+                  if (method.equals("stop")) {
+                    Set<Node> source = Set.of(drill.simulation.halls.host("a0").node);
+                    drill.simulation.halls.network.partitions.add(
+                        new Network.Partition(source, drill.schedulers()));
+                  }
+                  return passOn.get();
+                }));
+    drill.evacuate().untilSeen(Event.Stopped.class);
+    for (int spanS : List.of(2, 10, 30)) {
+      drill.pass(spanS);
+      assertThat(hypervisor("a0").running()).isEmpty();
+      assertThat(vm().state()).isEqualTo(VmStatus.State.STOPPED);
+      assertThat(vm().reason()).contains("a0 was told to stop it");
+    }
+  }
+
+  @Test
+  void aGuestOfASilentHostThatRunsElsewhereIsSaidToDoSo() {
+    survey(site);
+    drill.pass(1).simulation.injector.cutPower("a0");
+    boot("a1");
+    drill.pass(21);
+    assertThat(vm().reason()).contains("a1 runs a guest of that name");
+  }
+
   private String destinationFailsInMidCopy() {
     drill.evacuate().untilSeen(Event.Sending.class).pass(0.2);
     String destination = drill.events(Event.Receiving.class).getLast().host();

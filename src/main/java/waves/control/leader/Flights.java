@@ -184,6 +184,8 @@ final class Flights {
     boolean handsOn = part.getRemainderCount() > flight.reports.source().getRemainderCount();
     boolean followUp = part.getStep() != flight.reports.sourceStep();
     flight.hearSource(part, nowS);
+    boolean dated = report.getTerm() == term && report.hasSentAfterS();
+    flight.switchover.heard(part.getStep() == Step.COPYING, dated ? report.getSentAfterS() : nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
     if (part.getUnsure()) {
       flight.sender.metered.add(flight);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.Timing;
 import waves.control.flows.TrafficEstimate;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -41,13 +42,14 @@ public final class LeaderView {
    *
    * @param words names the host, and quotes its hypervisor; empty if nothing is in the way
    * @param sourceCopy what the source last knew of its own copy
+   * @param orderUnanswered the source was told to stop its guest, and has been silent since
    */
-  public record Hindrance(String words, GuestState sourceCopy) {
-    public static final Hindrance NONE = new Hindrance("", GuestState.UNKNOWN);
+  public record Hindrance(String words, GuestState sourceCopy, boolean orderUnanswered) {
+    public static final Hindrance NONE = new Hindrance("", GuestState.UNKNOWN, false);
 
-    /** Whether the source has tried to resume its guest, and failed. */
+    /** Whether the source has failed to resume its guest, or may have stopped it unheard. */
     public boolean keepsStopped() {
-      return !words.isEmpty() && sourceCopy == GuestState.PAUSED;
+      return orderUnanswered || (!words.isEmpty() && sourceCopy == GuestState.PAUSED);
     }
   }
 
@@ -129,10 +131,8 @@ public final class LeaderView {
               (flight.reports.stopped() || hindrance.keepsStopped()) && !attempt.getSourceSettled();
           case LANDED, UNRECOGNIZED -> false;
         };
-    double sinceS =
-        flight.switchover.stoppedAtS() < Flight.NEVER
-            ? flight.switchover.stoppedAtS()
-            : flight.seenAtS;
+    double knownS = Math.min(flight.switchover.stoppedAtS(), flight.switchover.unansweredSinceS());
+    double sinceS = knownS < Flight.NEVER ? knownS : flight.seenAtS;
     return new Unsettled(
         attempt,
         flight.reports.sourceStep(),
@@ -142,18 +142,22 @@ public final class LeaderView {
   }
 
   /** That of the host which should run the guest comes first. */
-  private static Hindrance hindrance(Flight flight) {
+  private Hindrance hindrance(Flight flight) {
     String source = flight.reports.source().getTrouble();
     String destination = flight.reports.destination().getTrouble();
     GuestState copy = flight.reports.source().getCopy();
-    if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
-      return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy);
+    if (flight.switchover.unansweredSinceS() < Flight.NEVER
+        && flight.sender.silentS(nowS) > 2 * Timing.REPORT_S) {
+      return new Hindrance("", GuestState.UNKNOWN, true);
+    } else if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
+      return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy, false);
     } else if (!destination.isEmpty()) {
       return new Hindrance(
           "On %s: %s".formatted(flight.receiver.host, destination),
-          copy == GuestState.PAUSED ? GuestState.UNKNOWN : copy);
+          copy == GuestState.PAUSED ? GuestState.UNKNOWN : copy,
+          false);
     }
-    return new Hindrance("", copy);
+    return new Hindrance("", copy, false);
   }
 
   /** Whether the host's agent has joined, is connected, and has answered this leader. */

@@ -2,6 +2,8 @@ package waves.control.leader;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import waves.control.Timing;
+
 /**
  * One attempt's way from a running guest to an outcome, as far as this leader has taken it. None of
  * it is logged. A guest that an earlier leader stopped is found in {@code RUNNING}.
@@ -39,6 +41,11 @@ final class Switchover {
   private double stoppedAtS = Flight.NEVER;
   private double committingSinceS = Flight.NEVER;
 
+  /** The last order, until the source has reported from a time when it could no longer obey it. */
+  private double unansweredSinceS = Flight.NEVER;
+
+  private double obeyableUntilS;
+
   /** Notes that it is fit to stop, and returns when it first was. */
   double fit(double nowS) {
     fitAtS = Math.min(fitAtS, nowS);
@@ -70,6 +77,8 @@ final class Switchover {
     orderedAtS = nowS;
     finalCopyS = copyS;
     giveUpS = allowedS;
+    unansweredSinceS = nowS;
+    obeyableUntilS = nowS + ORDER_SHARE * allowedS + Timing.JUST_HEARD_S;
   }
 
   private void enter(State next) {
@@ -81,6 +90,20 @@ final class Switchover {
     state = State.RUNNING;
     orderedAtS = Flight.NEVER;
     giveUpS = Flight.NEVER;
+  }
+
+  /** Takes a report that its source sent at this time or later. */
+  void heard(boolean stillCopying, double sentAtS) {
+    if (!stillCopying || sentAtS > obeyableUntilS) {
+      unansweredSinceS = Flight.NEVER;
+    }
+  }
+
+  /**
+   * When it was given an order that it may have obeyed unheard. To call it off does not undo that.
+   */
+  double unansweredSinceS() {
+    return unansweredSinceS;
   }
 
   /** Its source has reported it stopped. The first report stands. */

@@ -8,20 +8,30 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
 
 /** The hosts whose agents the leader does not hear, and the VMs that cannot move until it does. */
 final class SilentHosts {
   private final Set<String> hosts;
   private final Map<String, String> destinations;
   private final Supplier<Map<String, String>> byGroup;
+  private final Supplier<Map<String, String>> sightings;
 
   /**
    * Reads the VMs only when it is first asked about one.
    *
    * @param destinations by VM, the destination that it was found to wait for
    * @param vms all of each group that it will be asked about
+   * @param facts of every host
    */
-  SilentHosts(Set<String> hosts, Map<String, String> destinations, List<Tracked> vms) {
+  SilentHosts(
+      Set<String> hosts,
+      Map<String, String> destinations,
+      List<Tracked> vms,
+      List<HostFacts> facts) {
+    sightings = Suppliers.memoize(() -> runningStrays(facts));
     this.hosts = hosts;
     this.destinations = destinations;
     byGroup = Suppliers.memoize(() -> heldGroups(hosts, vms));
@@ -44,6 +54,26 @@ final class SilentHosts {
   @Nullable String ofDestination(Tracked vm) {
     String host = destinations.get(vm.name());
     return host != null && hosts.contains(host) ? host : null;
+  }
+
+  /** For a VM whose own host is silent, another that runs a guest of its name. */
+  @Nullable String sighting(Tracked vm) {
+    return contains(vm.host().name()) ? sightings.get().get(vm.name()) : null;
+  }
+
+  private static Map<String, String> runningStrays(List<HostFacts> facts) {
+    Map<String, String> found = new HashMap<>();
+    for (HostFacts host : facts) {
+      if (!host.strays().isEmpty() && host.listing() instanceof Listing listing) {
+        for (Guest guest : listing.getGuestsList()) {
+          if (guest.getState() == GuestState.RUNNING
+              && host.strays().stream().anyMatch(stray -> stray.guest().equals(guest.getVm()))) {
+            found.put(guest.getVm(), host.host().name());
+          }
+        }
+      }
+    }
+    return found;
   }
 
   private static Map<String, String> heldGroups(Set<String> hosts, List<Tracked> vms) {

@@ -164,7 +164,7 @@ public final class StatusReader {
         outlook.blocked(),
         splits,
         splitVms,
-        new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms),
+        new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
         view.impediments(),
         leaderFacts.waits());
   }

@@ -93,6 +93,13 @@ record VmRows(
 
     State state = state(vm);
     Reason reason = reason(vm, state);
+    if (vm.present() && silent.sighting(vm) instanceof String other) {
+      reason =
+          new Reason(
+              "%s Its host is in doubt: %s runs a guest of that name."
+                  .formatted(reason.text(), other),
+              reason.fix());
+    }
     boolean inQueue = state == State.WAITING && reason.routine();
     int wave = inQueue ? waits.wave().applyAsInt(vm.name()) : 0;
     VmState logged = vm.state();
@@ -314,7 +321,11 @@ record VmRows(
     String since =
         copy.stoppedForS() > 0 ? "Stopped for " + Times.words(copy.stoppedForS()) : "Stopped";
     String needed = flight.committed() ? copy.destination() : copy.source();
-    if (!silent.contains(needed) && !flight.hindrance().words().isEmpty()) {
+    if (flight.hindrance().orderUnanswered() && !flight.committed()) {
+      return new Reason(
+          "%s, as far as is known: %s was told to stop it, and has not been heard since. Start or reconnect its agent."
+              .formatted(since, needed));
+    } else if (!silent.contains(needed) && !flight.hindrance().words().isEmpty()) {
       String wayOut =
           flight.committed()
               ? "end its copy on %s, and this will say how to go on".formatted(needed)

@@ -43,7 +43,7 @@ class VmRowsTest {
   private final Map<String, Obstacle> blocked = new HashMap<>();
   private final Set<String> silent = new HashSet<>();
   private final VmRows rows =
-      rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of()), Waits.NONE);
+      rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of(), List.of()), Waits.NONE);
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
@@ -64,7 +64,7 @@ class VmRowsTest {
     List<Tracked> vms =
         List.of(
             vm("own", SOURCE, "g"), vm("mate", other, "g"), vm("bound", other), vm("free", other));
-    var silence = new SilentHosts(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), vms);
+    var silence = new SilentHosts(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), vms, List.of());
     var tally = new VmIndex().tally(vms, rows(Controls.NONE, silence, Waits.NONE));
     assertThat(tally.counts().unheard()).isEqualTo(3);
     assertThat(tally.waiting())
@@ -89,7 +89,7 @@ class VmRowsTest {
     assertThat(row.fix()).isEqualTo("waves resume");
 
     Tracked mate = vm("mate", new Host("a-2", "a", "r", 0, 0, 0), "g");
-    var silence = new SilentHosts(Set.of("a-2"), Map.of(), List.of(vm, mate));
+    var silence = new SilentHosts(Set.of("a-2"), Map.of(), List.of(vm, mate), List.of());
     row =
         rows(
                 Controls.NONE,
