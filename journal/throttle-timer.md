@@ -25,11 +25,15 @@ s cannot help if QEMU itself is frozen, or its monitor is reached through a froz
 The last two are both in. The case that first showed the crash, which had lost a guest in each of three runs, lost none
 in 19 freezes.
 
+To try the second by itself, QEMU was frozen just after a tick and its agent was killed. With the watchdog killed too, QEMU
+aborted at the first try. With the watchdog alive, it survived four of four.
+
 ## What is left
 
 With the agent and the watchdog both frozen, nothing reads the stream, and the guest freezes after 5 to 10 s. A waking
-agent drains it. If both are killed instead, and no agent is back within 5 s, QEMU can still abort. Only another way to
-throttle would exclude that. `QemuHazardsIT` has the freeze as a known bug.
+agent drains it. If both are killed instead, or while QEMU is frozen, it can still abort unless an agent is back within
+5 s. Only another way to throttle would exclude that.
+`QemuHazardsIT` has the freeze as a known bug.
 
 A first version let the drain take the lock that a late reader waited for, so that closing did not wake that reader
 while QEMU was frozen. The test of a frozen QEMU hung on it.

@@ -14,10 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,13 @@ import waves.agent.qemu.QemuDriver;
 final class QemuHazardsIT extends OrdinaryQemus {
   private static final String PC = "[machine]\ntype = \"pc\"\n";
   private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  private final List<Process> agents = new ArrayList<>();
+
+  @AfterEach
+  void endAgents() {
+    agents.forEach(Process::destroyForcibly);
+  }
 
   @Test
   void aDestinationThatHasDroppedADiskNeverRunsTheGuest() throws IOException {
@@ -228,7 +238,6 @@ final class QemuHazardsIT extends OrdinaryQemus {
       assertThat(answer).as("QEMU answers").succeedsWithin(Duration.ofSeconds(2));
     } finally {
       watchdog.destroyForcibly();
-      agent.destroyForcibly();
     }
   }
 
@@ -253,6 +262,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     String classes = System.getProperty("java.class.path");
     Process agent =
         new ProcessBuilder(java, "-cp", classes, SlowAgent.class.getName(), "" + uri).start();
+    agents.add(agent);
     await()
         .atMost(LIMIT)
         .until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2 && watchdog().isPresent());

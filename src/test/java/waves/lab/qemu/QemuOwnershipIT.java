@@ -188,7 +188,9 @@ final class QemuOwnershipIT extends OrdinaryQemus {
   void theQemuOfAStartProgramThatOutlivesItsAgentIsWaitedForAndEnded() throws Exception {
     Files.writeString(root.resolve("b.cfg"), PLAIN);
     Path start = root.resolve("b.start");
-    String wait = "cd '%s'; : >begun; until [ -e go ]; do sleep 0.05; done".formatted(root);
+    String wait =
+        "cd '%s'; : >begun; until [ -e go ]; do sleep 0.05; [ -e begun ] || exit; done"
+            .formatted(root);
     String service = Files.readString(start).replace("shift 2", "shift 2; { " + wait) + "} &\n";
     Files.writeString(start, service);
     Hypervisor dying = destination;
