@@ -5,6 +5,8 @@ with the agent's own monitors. libvirt's public migration call is no way in: it 
 go, so there is no moment for a commit. Its Java binding has no other. So the driver (770d2a7) speaks the daemon's RPC protocol, and calls
 the five phases that libvirt's own client does.
 
+The job, the definition and autostart have since been [handled otherwise](libvirt-custody.md).
+
 | our step | libvirt's |
 | --- | --- |
 | admission | Begin as a dry run at the source, then Prepare at the destination |

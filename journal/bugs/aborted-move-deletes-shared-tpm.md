@@ -1,6 +1,7 @@
 # An aborted move deleted the guest's TPM state from shared storage
 
-**Found by** a model-run test of the connectors. After `waves cancel` the guest ran on, and its stored TPM state was gone.
+**Found by** a model-run test of the connectors, as a lead: after `waves cancel` the guest would run on with its stored TPM state gone.
+It was not reproduced.
 
 **Cause.** The arriving domain was transient, and libvirt deletes a transient domain's TPM state when it drops it.
 

@@ -117,6 +117,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     await()
         .atMost(LIMIT)
         .until(() -> of(Event.Throttled.class).stream().anyMatch(e -> e.throttle() == 0.6));
+    source.throttle(VM, 0); // QEMU now refuses the command with which libvirt would tidy up.
     turnBack();
     assertThat(migrationSettings()).isEqualTo(before);
     assertThat(xml(SOURCE, 0) + xml(SOURCE, Libvirt.XML_INACTIVE)).doesNotContain("urn:waves");
@@ -586,6 +587,17 @@ final class LibvirtDriverIT extends HypervisorContract {
     turnBack();
     move(source, destination);
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatIsSuspendedWhileItsStreamStandsStillStaysSo() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      administer(SOURCE, Libvirt::suspend);
+      turnBack();
+    }
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
   }
 
   /** Emulation has no AVX-512. */

@@ -1,0 +1,50 @@
+# One host at a time under libvirt
+
+libvirt starts and resumes guests by itself: at a boot, and when a daemon finds a job that was cut short. The rule is that at most one
+host would do so at any moment, and that no edit or autostart setting is lost. The options below were weighed against libvirt's source,
+in versions older than 11.3, and only the chosen ones were built.
+
+## The source's job
+
+| option | why not |
+| --- | --- |
+| keep the job until Confirm, as before | A closed connection saves it as cancelled, and the next daemon resumes the guest. |
+| watch the source, and pause it again | That only shortens the second run. |
+| stop the guest so that libvirt does not take the pause for its own | Any stop during the job is a migration's. |
+| send by monitor commands, with no job | It loses libvirt's hand-over of locks and labels. |
+| end the job and begin an empty one, to keep others out | That one is saved as cancelled too, if only for a moment. |
+| **end the job with a cancelled, offline Confirm** | |
+
+With no job, calls that waited for it go ahead. So the source checks that the guest is still stopped and unchanged before it sends
+Perform's cookie. Dropping a copy that writes to files still takes a job for a few milliseconds, and then relies on QEMU's file locks.
+
+## Autostart
+
+libvirt changes it only outside a job, so it goes off either before the copy or within the pause.
+
+| off from | a reboot in mid-copy | `autostart --disable` in mid-copy | pause |
+| --- | --- | --- | --- |
+| the copy's start | the guest waits for its agent and a leader | succeeds, changes nothing, and is undone | as before |
+| **the stop** | as with no move | waits for the job, and then travels or fails | two synced writes longer |
+
+The first write records what is owed. The second makes the removal of the link durable, on a journalling file system; no real power cut
+was tried. A guest without autostart needs neither.
+
+`bench/qemu run OUT --only twins --hypervisor libvirt`, whose guests all have autostart, gave a median pause of 57 ms (52 to 84) at 011d61e,
+and 48 ms (37 to 56) at d6cb82d. Each is eight moves of one run that was cut short, on four cores of a machine at a load average of about 30, and the
+first lab was still up during the second. The figure includes every other change between those commits. A slow system disk now lengthens the pause.
+
+## The definition
+
+It was stored after the resume, where a refusal can no longer be answered. Now it is stored before Prepare, and again in the pause only if it
+was edited. A trial under another name was the alternative: it proves less, and leaves the real write after the commit.
+
+## Whose copy it is
+
+A UUID outlives a reboot, and a restarted daemon reuses ids. A process id would need a search of `/proc`, and is unknown until Prepare has
+answered. A mark in the live domain's metadata exists from its first moment, outlives the daemon, and ends with the QEMU.
+
+## Wrong guesses
+
+- A cancelled Finish was expected to clear any unfinished copy. It [ends the daemon](bugs/daemon-death-in-prepare-silences-host.md) for one that has no process.
+- libvirt was thought to put QEMU's migration parameters back after an abort. It [could not](bugs/abort-leaves-settings-that-freeze-guest.md).
