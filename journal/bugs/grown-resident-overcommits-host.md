@@ -9,5 +9,5 @@ the leader's plan subtract it.
 
 **Test.** `LaterFilesTest.aResidentThatIsLargerThanItsRowTakesItsTrueRoom`, `LaterFilesTest.soDoesAStray`.
 
-**Cost.** A field in `Reconcile` and in the snapshot. The check before an evacuation still goes by the files, so the VM
-is shown as blocked only once it is due.
+**Cost.** A field in `Reconcile` and in the snapshot, and `excess` in the API's measurements, by which `survey`
+and the check before an evacuation count it too.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
@@ -88,8 +89,11 @@ class StoredNightIT {
 
       Action evacuate = then.actions().getFirst();
       var repeat = Command.newBuilder().setId(evacuate.id());
-      assertThat(client.command(repeat.setEvacuate(Evacuate.getDefaultInstance())).epochMs())
-          .isEqualTo(evacuate.epochMs());
+      var asked =
+          Evacuate.newBuilder()
+              .setAnyway(true)
+              .setInventory(Inventories.encode(SiteReader.read(Path.of("examples/demo"))));
+      assertThat(client.command(repeat.setEvacuate(asked)).epochMs()).isEqualTo(evacuate.epochMs());
       assertThat(client.command(repeat.setSetPaused(false)).accepted()).isFalse();
     }
   }

@@ -26,6 +26,8 @@ class HeldMovesTest {
         Command.newBuilder().setEvacuate(Evacuate.newBuilder().setStartEpochMs(startMs)));
 
     assertThat(drill.pass(300).ledger().attempts().lastId()).isZero();
+    assertThat(drill.look(StatusReader::snapshot).vms().getFirst().reason())
+        .contains(paused ? "paused" : "start time");
 
     drill.ask(Command.newBuilder().setSetPaused(false));
     assertThat(drill.pass(600).ledger().fleet().vmsLeft()).isZero();
@@ -40,5 +42,15 @@ class HeldMovesTest {
         Command.newBuilder().setSurvey(Inventories.encode(site.withVms(site.vms().subList(0, 1)))));
 
     assertThat(drill.pass(5).look(StatusReader::snapshot).status().coldMoves()).hasSize(2);
+  }
+
+  @Test
+  void aSurveyCountsTheTrueMemoryOfAGuestThatHasOutgrownItsRow() {
+    World hall =
+        Drill.hall(2, vm -> vm.name().equals("vm1") ? vm.on("b0").withMemory(62L << 30) : vm);
+    Site site = hall.site().withHosts(hall.site().hosts().subList(0, 4));
+    Site stale = site.withVms(site.vms().stream().map(vm -> vm.withMemory(4L << 30)).toList());
+
+    assertThat(new Drill(hall.withSite(site)).survey(stale).blocked()).hasSize(1);
   }
 }

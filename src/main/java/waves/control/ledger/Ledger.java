@@ -310,7 +310,7 @@ public final class Ledger {
   }
 
   /** By host, the memory of strays, and of guests as far as they are larger than listed. */
-  Map<String, Long> excessBytes() {
+  public Map<String, Long> excessBytes() {
     return Collections.unmodifiableMap(excessBytes);
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Settings;
+import waves.site.Host;
 
 /**
  * Gives a request to a VM that has turned up, or has joined a declared group. A group moves as one,
@@ -31,6 +32,9 @@ final class Newcomers {
    */
   static void turnUp(Fleet fleet, String vm, @Nullable Tracked before) {
     String host = fleet.get(vm).host().name();
+    boolean hasNotCrossed =
+        fleet.findHost(fleet.get(vm).state().getHome()) instanceof Host home
+            && home.hall().equals(fleet.get(vm).host().hall());
     boolean wasBack =
         before != null
             && !before.pending()
@@ -39,9 +43,10 @@ final class Newcomers {
         vm,
         state -> {
           state.setTurnedUp(true).clearLeftHost();
-          if (fleet.isBeingEmptied(host)) {
+          if (fleet.isBeingEmptied(host) || hasNotCrossed) {
             state.setHome(host);
-          } else if (wasBack) {
+          }
+          if (wasBack && !fleet.isBeingEmptied(host)) {
             state.clearGoalHall();
           }
         });

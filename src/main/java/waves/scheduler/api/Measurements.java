@@ -1,6 +1,7 @@
 package waves.scheduler.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Compression;
 import waves.planner.LinkState;
@@ -26,7 +27,16 @@ public record Measurements(
     double startS,
     double sweepS,
     int uncheckedHosts,
-    List<CountedLink> countedLinks) {
+    List<CountedLink> countedLinks,
+    List<Excess> excess) {
+  /** An earlier scheduler reports no excess. */
+  public Measurements {
+    excess = Objects.requireNonNullElse(excess, List.of());
+  }
+
+  /** The memory of a host's strays, and of its guests as far as they have outgrown their rows. */
+  public record Excess(String host, long bytes) {}
+
   /** A link's state to plan from. */
   public record CountedLink(String link, LinkState state) {}
 

@@ -88,7 +88,36 @@ public final class Preview {
     }
     files.links().forEach(link -> links.put(link.name(), LinkState.uncounted(link)));
     measurements.countedLinks().forEach(counted -> links.put(counted.link(), counted.state()));
-    site = corrected(status.assumesMtu() ? files.withAssumedMtu() : files);
+    site =
+        lessExcess(
+            corrected(status.assumesMtu() ? files.withAssumedMtu() : files), measurements.excess());
+  }
+
+  /**
+   * Takes off each host what its guests hold beyond their rows, unless these files now count it.
+   */
+  private Site lessExcess(Site files, List<Measurements.Excess> excess) {
+    if (excess.isEmpty()) {
+      return files;
+    }
+    Map<String, Long> uncounted = new HashMap<>();
+    excess.forEach(each -> uncounted.put(each.host(), each.bytes()));
+    known.values().stream()
+        .filter(vm -> vm.state() != VmStatus.State.GONE)
+        .forEach(
+            vm -> uncounted.computeIfPresent(vm.host(), (_, bytes) -> bytes + vm.memoryBytes()));
+    files
+        .vms()
+        .forEach(
+            vm -> uncounted.computeIfPresent(vm.host(), (_, bytes) -> bytes - vm.memoryBytes()));
+    return files.withHosts(
+        files.hosts().stream()
+            .map(host ->
+                host.withMemory(
+                    host.memoryBytes()
+                        - Math.clamp(
+                            uncounted.getOrDefault(host.name(), 0L), 0L, host.memoryBytes())))
+            .toList());
   }
 
   /** The plan for emptying the whole hall from here. */

@@ -107,7 +107,7 @@ public final class StatusReader {
     List<CountedLink> counted = countedLinks();
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
-      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, counted);
+      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, counted, List.of());
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -119,6 +119,10 @@ public final class StatusReader {
     List<Status.LinkStatus> links = links();
     int unchecked = view.relisting().getAsInt();
     Impediments impediments = view.impediments();
+    List<Measurements.Excess> excess =
+        ledger.excessBytes().entrySet().stream()
+            .map(each -> new Measurements.Excess(each.getKey(), each.getValue()))
+            .toList();
     return () -> {
       Map<String, Writes> measured = known.get();
       Map<String, Compression> compressions = packed.get();
@@ -140,7 +144,7 @@ public final class StatusReader {
         }
       }
       return new Measurements(
-          wanted, guests, links, emptyShare, startS, sweepS, unchecked, counted);
+          wanted, guests, links, emptyShare, startS, sweepS, unchecked, counted, excess);
     };
   }
 

@@ -39,7 +39,6 @@ class ObedienceTest {
   private static final class Account {
     private final long seed;
     private final Ledger ledger = new Ledger();
-    private final Set<String> ids = new HashSet<>();
     private final Set<String> excluded = new HashSet<>();
     private final Set<String> cancelled = new HashSet<>();
 
@@ -68,12 +67,12 @@ class ObedienceTest {
       List<Tracked> crossing =
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> halls = halls();
+      boolean fresh = ledger.history().action(entry.getCommand().getId()) == null;
       Ledger.Applied applied = ledger.apply(entry);
       if (!halls.equals(halls())) {
         cancelled.clear();
         asked.clear();
       }
-      boolean fresh = entry.hasCommand() && ids.add(entry.getCommand().getId());
       if (fresh
           && applied.reply() instanceof Reply reply
           && reply.getResult() == Reply.Result.ACCEPTED) {

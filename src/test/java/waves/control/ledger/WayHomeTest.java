@@ -5,12 +5,14 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.assertAccepted;
 import static waves.control.ledger.LedgerFixture.host;
 import static waves.control.ledger.LedgerFixture.row;
+import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 import static waves.control.ledger.LedgerFixture.without;
 
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Evacuate;
 import waves.site.Moment;
+import waves.site.Vm;
 import waves.site.VmRules;
 
 /** A return takes each VM to the host that the evacuation took it from. */
@@ -74,5 +76,18 @@ class WayHomeTest {
     assertReturnsTo("lone", "a1");
     log.list("a2");
     log.cross("lone", "a2", false);
+  }
+
+  @Test
+  void aResidentOfTheOtherHallStaysThoughItsFormerHostIsCarriedOver() {
+    Vm resident = vm("resident", "b2", "", "");
+    log.survey(with(SITE, resident));
+    log.list("b2", resident);
+    log.list("b2");
+    log.list("b1", resident);
+    moveOut("lone");
+    assertAccepted(log.survey(with(with(SITE, resident.on("b1")), host("b2", "old"))));
+    assertReturnsTo("lone", "a1");
+    assertThat(log.get("resident").due()).isFalse();
   }
 }
