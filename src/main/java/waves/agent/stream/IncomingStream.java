@@ -47,7 +47,7 @@ public final class IncomingStream implements Closeable {
     this.onFailure = onFailure;
     this.onClose = onClose;
     this.settings = settings;
-    reassembly = new Reassembly(settings.windowBytes(), settings.mostWindowBytes());
+    reassembly = new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
     StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
   }
 

@@ -29,6 +29,7 @@ final class Outbox {
 
   private final int leastWindowBytes;
   private final int mostWindowBytes;
+  private final BufferLimit limit;
   private final Spool spool;
   private final PriorityQueue<Piece> resends =
       new PriorityQueue<>(Comparator.comparingLong(Piece::offset));
@@ -42,11 +43,12 @@ final class Outbox {
   private long taken;
   private long filled;
 
-  Outbox(int leastWindowBytes, int mostWindowBytes) {
+  Outbox(int leastWindowBytes, int mostWindowBytes, BufferLimit limit) {
+    this.limit = limit;
     this.leastWindowBytes = leastWindowBytes;
     this.mostWindowBytes = mostWindowBytes;
     windowBytes = leastWindowBytes;
-    spool = new Spool(mostWindowBytes, leastWindowBytes);
+    spool = new Spool(mostWindowBytes, leastWindowBytes, limit);
   }
 
   /** Makes room for so much more to be on its way. */
@@ -64,17 +66,31 @@ final class Outbox {
 
   /** How much more fits, if at most this much may wait for its first lane. */
   long room(long readAheadBytes) {
+    return Math.min(windowRoom(readAheadBytes), memoryRoom());
+  }
+
+  private long windowRoom(long readAheadBytes) {
     return Math.min(windowBytes - undeliveredBytes(), readAheadBytes - (filled - taken));
   }
 
-  /** Where to put some of that. */
+  /** What the agent's other streams leave. */
+  private long memoryRoom() {
+    return Math.max(limit.freeBytes(), BufferLimit.LEAST_STREAM_BYTES - undeliveredBytes());
+  }
+
+  void close() {
+    spool.close();
+  }
+
+  /** Where to put some of that: a block at most. */
   ByteBuffer space(long readAheadBytes) {
-    return spool.at(filled, room(readAheadBytes));
+    return spool.at(filled, windowRoom(readAheadBytes));
   }
 
   /** Whether the window is open, and batches of so much memory fit even if none compresses. */
   boolean takesBatches(long memoryBytes, double packed) {
     return undeliveredBytes() < windowBytes
+        && memoryRoom() > 0
         && undeliveredBytes() + memoryBytes <= mostWindowBytes
         && undeliveredMemoryBytes() < mostMemoryBytes(packed);
   }

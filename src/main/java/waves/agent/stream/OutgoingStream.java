@@ -72,7 +72,7 @@ public final class OutgoingStream implements Closeable {
     this.id = id;
     this.context = settings.credentials().context(Identity.agent(destinationHost)::equals);
     this.listener = listener;
-    this.outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes());
+    this.outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
     this.intake = new Intake(this);
   }
 
@@ -212,6 +212,7 @@ public final class OutgoingStream implements Closeable {
   public void close() {
     closed = true;
     lease(Map.of());
+    change(outbox::close);
     ReadableByteChannel channel = hypervisor;
     if (channel != null) {
       SecureSocket.closeQuietly(channel);

@@ -29,6 +29,7 @@ final class Reassembly {
   private final int windowBytes;
   private final int mostWindowBytes;
   private final int batchBytes;
+  private final BufferLimit limit;
   private final Spool spool;
 
   /** The ends of the spans that came early, by their starts. */
@@ -50,11 +51,12 @@ final class Reassembly {
   /**
    * Takes frames up to {@code mostWindowBytes} ahead, and sizes its batches for the usual window.
    */
-  Reassembly(int windowBytes, int mostWindowBytes) {
+  Reassembly(int windowBytes, int mostWindowBytes, BufferLimit limit) {
+    this.limit = limit;
     this.windowBytes = windowBytes;
     this.mostWindowBytes = mostWindowBytes;
     batchBytes = windowBytes / BATCHES_A_WINDOW;
-    spool = new Spool(mostWindowBytes + 2 * batchBytes, windowBytes);
+    spool = new Spool(mostWindowBytes + 2 * batchBytes, windowBytes, limit);
   }
 
   /** Takes all that remains in the buffer. Connections copy side by side, outside the lock. */
@@ -96,6 +98,10 @@ final class Reassembly {
     long at = Math.max(offset, whole);
     if (at >= end) {
       return null;
+    }
+    if (limit.freeBytes() == 0 && end > Math.max(taken(), needed) + BufferLimit.LEAST_STREAM_BYTES) {
+      // Its connection is reset, and the source sends it again, the earliest bytes first.
+      throw new ProtocolException("this host's buffers are full");
     }
     filling.add(at);
     return new Gap(at, spool.at(at, end - at));
@@ -199,6 +205,7 @@ final class Reassembly {
 
   synchronized void close() {
     closed = true;
+    spool.close();
     notifyAll();
   }
 

@@ -5,20 +5,27 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A moving span of a stream, in blocks. It has only as many as it has needed at once, and uses the
- * one freed last, which is still in the processor's cache.
+ * A moving span of a stream, in blocks. It uses the one freed last, which is still in the
+ * processor's cache. Blocks never pass to another stream, since a late view may still show them.
  */
 final class Spool {
   private static final int MOST_BLOCK_BYTES = 256 << 10;
   private static final int LEAST_BLOCKS = 16;
+  private static final int LEAST_SPARES = 2;
 
+  private final BufferLimit limit;
   private final int blockBytes;
   private final byte[] @Nullable [] blocks;
   private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
   private long firstBlock;
+  private int usedBlocks;
+  private int countedUsedBlocks;
+  private int countedSpares;
+  private boolean closed;
 
   /** It never spans more than the first figure, and seldom more than the second. */
-  Spool(int spanBytes, int usualSpanBytes) {
+  Spool(int spanBytes, int usualSpanBytes, BufferLimit limit) {
+    this.limit = limit;
     blockBytes = Math.clamp(usualSpanBytes / LEAST_BLOCKS, 1, MOST_BLOCK_BYTES);
     blocks = new byte[Math.ceilDiv(spanBytes, blockBytes) + 1][];
   }
@@ -30,6 +37,8 @@ final class Spool {
     if (block == null) {
       block = spare.isEmpty() ? new byte[blockBytes] : spare.pop();
       blocks[slot] = block;
+      usedBlocks++;
+      count();
     }
     int from = (int) (offset % blockBytes);
     return ByteBuffer.wrap(block, from, Math.clamp(mostBytes, 0, blockBytes - from));
@@ -41,11 +50,34 @@ final class Spool {
       int slot = (int) (firstBlock % blocks.length);
       spare.push(blocks[slot]);
       blocks[slot] = null;
+      usedBlocks--;
+      count();
+    }
+    while (spare.size() > LEAST_SPARES && limit.hasTooManySpares()) {
+      spare.removeLast();
+      count();
     }
   }
 
   /** Uses none of the released blocks again. */
   void dropSpares() {
     spare.clear();
+    count();
+  }
+
+  /** Its stream has ended, and leaves the limit to others. */
+  void close() {
+    closed = true;
+    dropSpares();
+  }
+
+  private void count() {
+    int used = closed ? 0 : usedBlocks;
+    int spares = closed ? 0 : spare.size();
+    limit.add(
+        (long) (used - countedUsedBlocks) * blockBytes,
+        (long) (spares - countedSpares) * blockBytes);
+    countedUsedBlocks = used;
+    countedSpares = spares;
   }
 }

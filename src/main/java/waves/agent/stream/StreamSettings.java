@@ -9,6 +9,7 @@ import waves.net.Credentials;
 /** What all of an agent's streams share. */
 public final class StreamSettings {
   final Pumps pumps;
+  final BufferLimit buffers = new BufferLimit(BufferLimit.AGENT_BYTES);
 
   private final CompressionStage compression;
   private final Credentials credentials;

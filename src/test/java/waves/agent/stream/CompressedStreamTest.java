@@ -168,7 +168,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   @CsvSource({"0, 9", "1048576, 9", "2147483647, 9", "9, 0", "9, 1048576", "9, 2147483647"})
   void aBatchOfAnImpossibleSizeIsRefusedBeforeItArrives(int length, int memoryBytes)
       throws IOException {
-    var reassembly = new Reassembly(1 << 20, 8 << 20);
+    var reassembly = new Reassembly(1 << 20, 8 << 20, new BufferLimit(BufferLimit.AGENT_BYTES));
     reassembly.markCompressed(0, Frames.BATCH_HEADER_BYTES);
     long header = new Frames.BatchHeader(length, memoryBytes, false).toLong();
     reassembly.accept(0, ByteBuffer.allocate(Frames.BATCH_HEADER_BYTES).putLong(0, header));

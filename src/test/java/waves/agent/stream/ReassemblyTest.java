@@ -17,7 +17,7 @@ class ReassemblyTest {
   private record InFlight(Piece piece, byte[] bytes) {}
 
   private final MemoryChannel sink = new MemoryChannel(new byte[0]);
-  private final Reassembly reassembly = new Reassembly(WINDOW, WINDOW);
+  private final Reassembly reassembly = new Reassembly(WINDOW, WINDOW, new BufferLimit(BufferLimit.AGENT_BYTES));
 
   @Test
   void anOutboxArrivesIntactThroughLossRepeatsAndReordering() throws Exception {
@@ -25,7 +25,7 @@ class ReassemblyTest {
     byte[] stream = new byte[100_000];
     random.nextBytes(stream);
     MemoryChannel source = new MemoryChannel(stream);
-    Outbox outbox = new Outbox(WINDOW, WINDOW);
+    Outbox outbox = new Outbox(WINDOW, WINDOW, new BufferLimit(BufferLimit.AGENT_BYTES));
     List<InFlight> network = new ArrayList<>();
     for (int step = 0; step < 1_000_000 && sink.keptBytes() < stream.length; step++) {
       ByteBuffer space = outbox.space(random.nextInt(60));
