@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.LinkReading;
 
 /**
- * One link's recent samples, and the rates between them. Many switches refresh their counters only
+ * One port's recent samples, and the rates between them. Many switches refresh their counters only
  * every few seconds, and do not say so. Their rates are taken between changes, not between polls.
  */
 public final class CounterHistory {
@@ -19,6 +19,11 @@ public final class CounterHistory {
 
   /** The share of a span by which its length may be in doubt. */
   private static final double TOLERANCE = 0.05;
+
+  /** Past this length a span may be in more doubt, for which its reading leaves a margin. */
+  private static final double LONG_SPAN_S = 2;
+
+  private static final double LONG_SPAN_TOLERANCE = 0.15;
 
   /** A counter that has never been seen to change is taken for an idle link's after this long. */
   private static final double FIRST_CHANGE_S = 15;
@@ -79,6 +84,19 @@ public final class CounterHistory {
     }
   }
 
+  /** Whether it has lately counted more than so much between two samples. */
+  boolean hasRisenBy(double octets) {
+    return changes.stream().anyMatch(change -> change.after.octets - change.before.octets > octets);
+  }
+
+  /** Whether it has been watched for long enough to say that it never has. */
+  boolean isOnStandby(double octets) {
+    boolean watched =
+        !changes.isEmpty()
+            || (!samples.isEmpty() && samples.getFirst().atS - changedAtS > FIRST_CHANGE_S);
+    return watched && !hasRisenBy(octets);
+  }
+
   /** The latest rates that are known well enough. */
   public Optional<LinkReading> reading(String link, double bitsPerS, double nowS) {
     if (samples.size() < 2) {
@@ -117,7 +135,9 @@ public final class CounterHistory {
   private Optional<LinkReading> betweenPolls(Port port, Sample last) {
     for (Sample first : samples) {
       double spanS = last.atS - first.atS;
-      if (spanS >= LEAST_SPAN_S && doubtS(first, last) <= TOLERANCE * spanS) {
+      boolean lenient = spanS >= LONG_SPAN_S && first.gapsS == last.gapsS;
+      double mostDoubtS = (lenient ? LONG_SPAN_TOLERANCE : TOLERANCE) * spanS;
+      if (spanS >= LEAST_SPAN_S && doubtS(first, last) <= mostDoubtS) {
         return Optional.of(port.reading(first, last, spanS, last.atS, doubtS(first, last) / spanS));
       }
     }

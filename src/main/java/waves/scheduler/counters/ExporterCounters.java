@@ -1,7 +1,8 @@
 package waves.scheduler.counters;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,11 +28,18 @@ public final class ExporterCounters implements CounterSource {
   /** A read that is later than this may follow a leap of the clock, which would thin the rates. */
   private static final double LATEST_TRUSTED_S = 0.15;
 
+  private static final int USUAL_FETCHES = 5;
+  private static final double LEAST_DOUBT_S = 0.01;
+
+  /** A page may repeat a set of labels, so a port is also known by how many came before it. */
+  private record Port(Map<String, String> labels, long repeat) {}
+
   private final Endpoint exporter;
   private final DoubleSupplier clockS;
-  private final Map<String, CounterHistory> histories = new HashMap<>();
+  private final Map<String, LinkPorts> links = new HashMap<>();
+  private final List<Double> fetchesS = new ArrayList<>();
+  private Map<Port, CounterHistory> histories = Map.of();
   private double lastAnsweredS = Double.NaN;
-  private double lastFetchS;
   private double gapsS;
 
   public ExporterCounters(Endpoint exporter, DoubleSupplier clockS) {
@@ -48,28 +56,56 @@ public final class ExporterCounters implements CounterSource {
 
   List<LinkReading> readings(String page, double waitedS, double askedS, double answeredS)
       throws IOException {
-    Map<String, Map<String, Double>> byLink = parse(page);
+    Map<String, ListMultimap<String, Series<Double>>> byLink = parse(page);
     if (byLink.isEmpty()) {
       throw new IOException(
           "the page has no %s and %s with a label '%s'".formatted(OCTETS, SPEED, LINK_LABEL));
     }
-    histories.keySet().retainAll(byLink.keySet());
+    double fetchS = answeredS - askedS;
+    double lastFetchS = fetchesS.isEmpty() ? 0 : fetchesS.getLast();
     double lateS = answeredS - lastAnsweredS - waitedS - 2 * lastFetchS;
     gapsS += lateS > LATEST_TRUSTED_S ? lateS : 0;
     lastAnsweredS = answeredS;
-    lastFetchS = answeredS - askedS;
-    double doubtS = (answeredS - askedS) / 2;
+    double doubtS = doubtS(fetchS);
+    Map<Port, CounterHistory> before = histories;
+    histories = new HashMap<>();
     List<LinkReading> readings = new ArrayList<>();
-    for (var entry : byLink.entrySet()) {
-      String link = entry.getKey();
-      double speed = requireNonNull(entry.getValue().get(SPEED));
-      double octets = requireNonNull(entry.getValue().get(OCTETS));
-      Double migration = entry.getValue().get(MIGRATION_OCTETS);
-      CounterHistory history = histories.computeIfAbsent(link, _ -> new CounterHistory());
-      history.add(new CounterHistory.Sample(askedS + doubtS, doubtS, gapsS, octets, migration));
-      history.reading(link, speed, answeredS).ifPresent(readings::add);
-    }
+    byLink.forEach((link, metrics) -> {
+      List<Series<Double>> octets = metrics.get(OCTETS);
+      List<Series<CounterHistory>> counted = new ArrayList<>();
+      for (Series<Double> series : octets) {
+        long alike = counted.stream().filter(each -> each.labels().equals(series.labels())).count();
+        var port = new Port(series.labels(), alike);
+        CounterHistory history = before.getOrDefault(port, new CounterHistory());
+        histories.put(port, history);
+        Double ours =
+            LinkPorts.partsOf(series, octets.size(), metrics.get(MIGRATION_OCTETS)).stream()
+                .reduce(Double::sum)
+                .orElse(null);
+        history.add(
+            new CounterHistory.Sample(askedS + fetchS / 2, doubtS, gapsS, series.value(), ours));
+        counted.add(new Series<>(series.labels(), history));
+      }
+      links
+          .computeIfAbsent(link, LinkPorts::new)
+          .reading(metrics.get(SPEED), counted, answeredS)
+          .ifPresent(readings::add);
+    });
     return readings;
+  }
+
+  /**
+   * An exporter reads its counters at the same point of each request. So a delay that is always
+   * the same puts no span in doubt, and only its changes do.
+   */
+  private double doubtS(double fetchS) {
+    double unusualS =
+        fetchesS.isEmpty() ? fetchS : Math.abs(fetchS - Quantiles.median().compute(fetchesS));
+    fetchesS.add(fetchS);
+    if (fetchesS.size() > USUAL_FETCHES) {
+      fetchesS.removeFirst();
+    }
+    return Math.min(fetchS / 2, LEAST_DOUBT_S + unusualS / 2);
   }
 
   @Override
@@ -82,24 +118,24 @@ public final class ExporterCounters implements CounterSource {
     return exporter.toString();
   }
 
-  /**
-   * Each metric's value, for the links that have both a speed and octets. The ports of a trunk
-   * share a link's name, and add up.
-   */
-  private static Map<String, Map<String, Double>> parse(String page) {
-    Map<String, Map<String, Double>> byLink = new TreeMap<>();
+  /** The series that have a value, by metric, of the links that have both a speed and octets. */
+  private static Map<String, ListMultimap<String, Series<Double>>> parse(String page) {
+    Map<String, ListMultimap<String, Series<Double>>> byLink = new TreeMap<>();
     for (String line : page.lines().toList()) {
       Matcher series = SERIES.matcher(line);
       Double value = series.matches() ? Doubles.tryParse(series.group(3)) : null;
       if (value == null || !Double.isFinite(value)) {
         continue;
       }
+      Map<String, String> labels = new HashMap<>();
       for (Matcher label = LABEL.matcher(series.group(2)); label.find(); ) {
-        if (label.group(1).equals(LINK_LABEL)) {
-          byLink
-              .computeIfAbsent(unescape(label.group(2)), _ -> new HashMap<>())
-              .merge(series.group(1), value, Double::sum);
-        }
+        labels.put(label.group(1), unescape(label.group(2)));
+      }
+      String link = labels.get(LINK_LABEL);
+      if (link != null) {
+        byLink
+            .computeIfAbsent(link, _ -> ArrayListMultimap.create())
+            .put(series.group(1), new Series<>(labels, value));
       }
     }
     byLink.values().removeIf(link -> !link.containsKey(SPEED) || !link.containsKey(OCTETS));

@@ -1,6 +1,7 @@
 package waves.scheduler.counters;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
@@ -9,8 +10,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import waves.planner.LinkReading;
@@ -24,6 +27,7 @@ import waves.site.Json;
 public final class PrometheusCounters implements CounterSource {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final String RANGE = "[5m]";
+  private static final double MISSED_SCRAPES = 1.5;
 
   /**
    * What to ask for. The series of one link add up, and one that names no link is skipped.
@@ -38,6 +42,7 @@ public final class PrometheusCounters implements CounterSource {
   private final Endpoint server;
   private final Queries queries;
   private final DoubleSupplier clockS;
+  private final Map<String, LinkPorts> links = new HashMap<>();
 
   public PrometheusCounters(Endpoint server, Queries queries, DoubleSupplier clockS) {
     this.server = server;
@@ -60,17 +65,15 @@ public final class PrometheusCounters implements CounterSource {
     double serverNowS = serverS + clockS.getAsDouble() - askedS;
     List<LinkReading> readings = new ArrayList<>();
     for (String link : octets.keySet()) {
-      double bitsPerS =
-          speeds.get(link).stream().mapToDouble(port -> number(port.path("value").path(1))).sum();
-      // A port that has left the switch's table keeps its old samples for a while.
-      if (speeds.containsKey(link) && !Double.isNaN(bitsPerS)) {
-        Map<Double, Double> ours = sums(migration.get(link));
-        var history = new CounterHistory();
-        sums(octets.get(link))
-            .forEach((atS, all) ->
-                history.add(new CounterHistory.Sample(atS, 0, 0, all, ours.get(atS))));
-        history.reading(link, bitsPerS, serverNowS).ifPresent(readings::add);
-      }
+      List<Series<Double>> known =
+          speeds.get(link).stream()
+              .map(port -> new Series<>(labels(port), number(port.path("value").path(1))))
+              .filter(speed -> !speed.value().isNaN())
+              .toList();
+      links
+          .computeIfAbsent(link, LinkPorts::new)
+          .reading(known, histories(live(octets.get(link)), live(migration.get(link))), serverNowS)
+          .ifPresent(readings::add);
     }
     return readings;
   }
@@ -85,24 +88,58 @@ public final class PrometheusCounters implements CounterSource {
     return server.toString();
   }
 
-  /** The sum of these series, at each time at which all of them have a sample. */
-  private static Map<Double, Double> sums(List<JsonNode> ports) {
-    ListMultimap<Double, Double> byTime = ArrayListMultimap.create();
-    for (JsonNode port : ports) {
-      for (JsonNode sample : port.path("values")) {
-        byTime.put(sample.path(0).asDouble(), number(sample.path(1)));
+  /** Each port's samples, with migration's part where that was sampled at the same time. */
+  private static List<Series<CounterHistory>> histories(
+      List<Series<NavigableMap<Double, Double>>> ports,
+      List<Series<NavigableMap<Double, Double>>> migration) {
+    List<Series<CounterHistory>> histories = new ArrayList<>();
+    for (var port : ports) {
+      var parts = LinkPorts.partsOf(port, ports.size(), migration);
+      var history = new CounterHistory();
+      port.value()
+          .forEach((atS, all) -> {
+            double sum = parts.stream().mapToDouble(at -> at.getOrDefault(atS, Double.NaN)).sum();
+            Double ours = parts.isEmpty() || Double.isNaN(sum) ? null : sum;
+            history.add(new CounterHistory.Sample(atS, 0, 0, all, ours));
+          });
+      histories.add(new Series<>(port.labels(), history));
+    }
+    return histories;
+  }
+
+  /**
+   * The samples of each series, by their times. One that has ended, as when a port's labels change,
+   * stays in the answer for minutes. It is left out once the others have gone on without it.
+   */
+  private static List<Series<NavigableMap<Double, Double>>> live(List<JsonNode> answer) {
+    List<Series<NavigableMap<Double, Double>>> all = new ArrayList<>();
+    for (JsonNode series : answer) {
+      NavigableMap<Double, Double> samples = new TreeMap<>();
+      for (JsonNode sample : series.path("values")) {
+        samples.put(sample.path(0).asDouble(), number(sample.path(1)));
+      }
+      samples.values().removeIf(value -> value.isNaN());
+      if (!samples.isEmpty()) {
+        all.add(new Series<>(labels(series), samples));
       }
     }
-    Map<Double, Double> sums = new TreeMap<>();
-    byTime
-        .asMap()
-        .forEach((atS, values) -> {
-          double sum = values.stream().mapToDouble(Double::doubleValue).sum();
-          if (values.size() == ports.size() && !Double.isNaN(sum)) {
-            sums.put(atS, sum);
-          }
-        });
-    return sums;
+    double newestS = all.stream().mapToDouble(series -> series.value().lastKey()).max().orElse(0);
+    all.removeIf(series -> {
+      double lastS = series.value().lastKey();
+      double gapS = lastS - requireNonNullElse(series.value().lowerKey(lastS), lastS);
+      return newestS - lastS > MISSED_SCRAPES * gapS;
+    });
+    return all;
+  }
+
+  private static Map<String, String> labels(JsonNode series) {
+    Map<String, String> labels = new HashMap<>();
+    series
+        .path("metric")
+        .properties()
+        .forEach(label -> labels.put(label.getKey(), label.getValue().asText()));
+    labels.remove("__name__");
+    return labels;
   }
 
   /** NaN for what cannot be a time, a count or a speed. */

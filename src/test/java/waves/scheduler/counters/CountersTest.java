@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,12 +62,73 @@ class CountersTest {
   }
 
   @Test
-  void anExporterThatIsAlwaysSlowIsReadOverALongSpan() throws IOException {
-    List<LinkReading> readings = List.of();
+  void anExporterThatIsAlwaysAsSlowShowsASurgeAtItsNextAnswer() throws IOException {
     for (int poll = 0; poll < 25; poll++) {
-      readings = exporter.readings(page(100L * poll), 0.25, poll, poll + 0.75);
+      exporter.readings(page(100L * poll), 0.25, poll, poll + 0.75);
     }
-    assertThat(readings).containsExactly(new LinkReading("a", 1000, 100, null, 15, 0.375, 0.05));
+    assertThat(exporter.readings(page(2400 + 800), 0.25, 25, 25.75))
+        .containsExactly(new LinkReading("a", 1000, 800, null, 1, 0.375, 0.02));
+  }
+
+  @Test
+  void anExporterWhoseDelayVariesIsReadWithinItsStatedError() throws IOException {
+    var random = new Random(1);
+    double atS = 0;
+    for (int poll = 0; poll < 60; poll++) {
+      double answeredS = atS + 1 + 0.5 * random.nextDouble();
+      var readings = exporter.readings(page((long) (1e6 * answeredS)), 0.2, atS, answeredS);
+      atS = answeredS + 0.2;
+      if (poll > 5) {
+        LinkReading reading = readings.getFirst();
+        assertThat(reading.totalBytesPerS() * (1 + reading.errorShare())).isBetween(0.99e6, 1.3e6);
+        assertThat(reading.spanS()).isLessThan(5);
+      }
+    }
+  }
+
+  @Test
+  void portsThatAreRefreshedAtDifferentTimesAreEachReadOverTheirOwnPeriod() throws IOException {
+    for (int poll = 0; poll < 150; poll++) {
+      String page = port(1, "" + 600 * (poll / 15)) + port(2, "" + 600 * ((poll + 3) / 15));
+      List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 50) {
+        assertThat(readings.getFirst().totalBytesPerS()).isBetween(380.0, 420.0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "", "1000"})
+  void aBusyPortWithNoCountOrAStuckOneLeavesItsLinkUnknown(String octets) throws IOException {
+    for (int poll = 0; poll < 40; poll++) {
+      String sound = "" + 100 * poll;
+      boolean broken = poll > 10 && poll < 30;
+      String page = port(1, sound) + port(2, broken ? octets : sound);
+      List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
+      if (broken && poll > 15) {
+        assertThat(readings).isEmpty();
+      } else if (poll == 10 || poll == 39) {
+        assertThat(readings.getFirst().totalBytesPerS()).isBetween(999.0, 1001.0);
+      }
+    }
+  }
+
+  @Test
+  void aPortOnStandbyDoesNotHoldUpItsLink() throws IOException {
+    for (int poll = 0; poll < 400; poll++) {
+      String page =
+          port(1, "" + 100_000_000L * poll) + port(2, "" + 120 * (1 + (poll + 100) / 150));
+      List<LinkReading> readings =
+          exporter.readings(page.replace(" 4000", " 5e9"), 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 50) {
+        assertThat(readings.getFirst().spanS()).isBetween(0.1, 0.3);
+      }
+    }
+  }
+
+  private static String port(int number, String octets) {
+    String labels = "{link=\"a\",port=\"%d\"} ".formatted(number);
+    return CounterSource.SPEED + labels + "4000\n" + CounterSource.OCTETS + labels + octets + "\n";
   }
 
   @Test

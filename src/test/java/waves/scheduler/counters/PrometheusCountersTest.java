@@ -69,6 +69,26 @@ class PrometheusCountersTest {
   }
 
   @Test
+  void aSeriesThatHasEndedDoesNotHideTheOthers() throws Exception {
+    String ended = "{%s, \"values\": [[940, \"7\"], [955, \"900\"]]}".formatted(port(2));
+    series.put("speed", NORTH_SPEED.replace(labels("north"), port(1)));
+    series.put("out[5m]", NORTH_OCTETS.replace(labels("north"), port(1)) + "," + ended);
+    assertThat(read(counters(null))).containsExactly(NORTH);
+  }
+
+  @Test
+  void aPortWithASpeedAndNoCountLeavesItsLinkUnknown() throws Exception {
+    String speed = NORTH_SPEED.replace(labels("north"), "%s");
+    series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
+    series.put("out[5m]", NORTH_OCTETS.replace(labels("north"), port(1)));
+    assertThat(read(counters(null))).isEmpty();
+  }
+
+  private static String port(int index) {
+    return "\"metric\": {\"ifAlias\": \"north\", \"ifIndex\": \"%d\"}".formatted(index);
+  }
+
+  @Test
   void aLabelThatNoSeriesHasIsAnError() {
     series.put("out[5m]", octets(""));
     assertThatThrownBy(() -> read(counters(null))).hasMessageContaining("label 'ifAlias'");

@@ -1,0 +1,120 @@
+package waves.scheduler.counters;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import waves.planner.LinkReading;
+import waves.planner.LinkState;
+
+/**
+ * Makes one link's reading of its ports'. Each port has its own history, since each switch refreshes
+ * at its own times. While the load of any is unknown, so is the link's.
+ */
+final class LinkPorts {
+  /** A port that never counts more at once than this much of the link's second is on standby. */
+  private static final double STANDBY_SHARE = 1e-4;
+
+  private final String link;
+  private double knownBitsPerS;
+  private List<Object> knownPorts = List.of();
+
+  /** The most ports that have been busy at once, since the link last changed. */
+  private int mostBusy;
+
+  LinkPorts(String link) {
+    this.link = link;
+  }
+
+  /**
+   * Of the migration's series, those that count a part of this port's octets.
+   *
+   * @param ports how many the link has
+   */
+  static <T> List<T> partsOf(Series<?> port, int ports, List<Series<T>> migration) {
+    return migration.stream()
+        .filter(part -> ports == 1 || part.isPartOf(port))
+        .map(Series::value)
+        .toList();
+  }
+
+  /** Takes the link's speeds, and the ports whose octets are being counted. */
+  Optional<LinkReading> reading(
+      List<Series<Double>> speeds, List<Series<CounterHistory>> counted, double nowS) {
+    double bitsPerS = speeds.stream().mapToDouble(Series::value).sum();
+    if (speeds.isEmpty() || counted.isEmpty() || lacksAPort(speeds, counted)) {
+      return Optional.empty();
+    }
+    List<Series<CounterHistory>> up =
+        counted.stream().filter(port -> bitsPerS == 0 || !isDown(port, speeds)).toList();
+    double standbyOctets = STANDBY_SHARE * bitsPerS / 8;
+    boolean someBusy = up.stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
+    List<LinkReading> readings = new ArrayList<>();
+    for (Series<CounterHistory> port : up) {
+      if (!someBusy || !port.value().isOnStandby(standbyOctets)) {
+        Optional<LinkReading> reading = port.value().reading(link, bitsPerS, nowS);
+        if (reading.isEmpty() || reading.get().isPending()) {
+          return reading;
+        }
+        readings.add(reading.get());
+      }
+    }
+    return readings.isEmpty() || hasLostAPort(bitsPerS, counted, readings)
+        ? Optional.empty()
+        : Optional.of(sum(readings));
+  }
+
+  /** Whether a port that is up has no count. Labels that have nothing in common say nothing. */
+  private static boolean lacksAPort(
+      List<Series<Double>> speeds, List<Series<CounterHistory>> counted) {
+    List<Series<Double>> uncounted =
+        speeds.stream().filter(speed -> counted.stream().noneMatch(speed::overlaps)).toList();
+    return uncounted.size() < speeds.size()
+        && uncounted.stream().anyMatch(speed -> speed.value() > 0);
+  }
+
+  private static boolean isDown(Series<?> port, List<Series<Double>> speeds) {
+    return speeds.stream().filter(port::overlaps).mapToDouble(Series::value).max().orElse(1) == 0;
+  }
+
+  /** Whether a busy port has vanished or got stuck, and the link is as fast as before. */
+  private boolean hasLostAPort(
+      double bitsPerS, List<Series<CounterHistory>> counted, List<LinkReading> readings) {
+    List<Object> ports = counted.stream().<Object>map(Series::labels).toList();
+    if (bitsPerS != knownBitsPerS || !knownPorts.containsAll(ports)) {
+      knownBitsPerS = bitsPerS;
+      knownPorts = ports;
+      mostBusy = 0;
+    }
+    int busy = (int) readings.stream().filter(port -> port.totalBytesPerS() > 0).count();
+    mostBusy = Math.max(mostBusy, busy);
+    return busy > 0 && busy < mostBusy;
+  }
+
+  /** The ports' spans may end at different times. The sum's ends at their mean. */
+  private LinkReading sum(List<LinkReading> ports) {
+    double total = 0;
+    double migration = 0;
+    double spanS = 0;
+    double ageS = 0;
+    double errorShare = 0;
+    for (LinkReading port : ports) {
+      total += port.totalBytesPerS();
+      migration += Objects.requireNonNullElse(port.migrationBytesPerS(), Double.NaN);
+      spanS = Math.max(spanS, port.spanS());
+      ageS += port.ageS() / ports.size();
+      errorShare = Math.max(errorShare, port.errorShare());
+    }
+    for (LinkReading port : ports) {
+      ageS = LinkState.isStale(spanS, port.ageS()) ? Math.max(ageS, port.ageS()) : ageS;
+    }
+    return new LinkReading(
+        link,
+        ports.getFirst().capacityBytesPerS(),
+        total,
+        Double.isNaN(migration) ? null : migration,
+        spanS,
+        ageS,
+        errorShare);
+  }
+}
