@@ -219,7 +219,7 @@ final class SurveyCommand extends SteeringCommand {
             .toList());
     add(
         problems,
-        "The agent has no address for a link (see --advertise)",
+        "The agent has no address for a link (see --advertise, whose names must be the files')",
         hosts.stream()
             .filter(host -> !host.unreachableLinks().isEmpty())
             .map(host -> host.host() + " " + host.unreachableLinks())

@@ -11,6 +11,13 @@ public final class RoundTrip {
   /** Anything longer is a stall, and no guest could switch over across it. */
   private static final double LONGEST_S = 0.25;
 
+  /** What has settled is forgotten once nothing has been measured for so long, at first. */
+  private static final double FIRST_MEMORY_S = 30;
+
+  private static final double LONGEST_MEMORY_S = 300;
+
+  private double memoryS = FIRST_MEMORY_S;
+  private int spans;
   private double leastS = Double.POSITIVE_INFINITY;
   private double earlierLeastS = Double.POSITIVE_INFINITY;
   private double leastEverS = Double.POSITIVE_INFINITY;
@@ -22,6 +29,7 @@ public final class RoundTrip {
         earlierLeastS = leastS;
         leastS = Double.POSITIVE_INFINITY;
         spanBeganS = nowS;
+        spans++;
       }
       leastS = Math.min(leastS, tookS);
       leastEverS = Math.min(leastEverS, tookS);
@@ -38,7 +46,20 @@ public final class RoundTrip {
    * span, since the first figures may be a cold process's.
    */
   public double settledS() {
-    return Double.isFinite(earlierLeastS) ? leastEverS : 0;
+    return spans > 1 ? leastEverS : 0;
+  }
+
+  /**
+   * Lets an old figure lapse. It may be what keeps every stream off the path, and only streams can
+   * measure it again. Each later figure lasts twice as long, so a path that stays long is seldom
+   * tried.
+   */
+  public void age(double nowS) {
+    if (spans > 0 && nowS - spanBeganS > memoryS) {
+      spans = 0;
+      leastEverS = Double.POSITIVE_INFINITY;
+      memoryS = Math.min(2 * memoryS, LONGEST_MEMORY_S);
+    }
   }
 
   /** Whether it has been measured lately. */

@@ -78,8 +78,13 @@ public interface ClusterView {
     return null;
   }
 
-  /** The wire bytes that agents have reported on a link since this leader took over. */
+  /** All that agents have reported sending over a link, out of the hall being emptied. */
   double carriedBytes(String link);
+
+  /** The silent sources for whose last bytes much of a link's room is kept free. */
+  default List<String> hostsThatClog(String link) {
+    return List.of();
+  }
 
   /** The chatter that a leader last logged while VMs were left to move, or 0. */
   double loggedChatterBytesPerS();

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.LinkAddresses;
+import waves.control.proto.AgentState;
 import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 import waves.control.proto.ToAgent;
@@ -68,11 +70,11 @@ final class PathCheck {
             : Math.max(sources.size(), destinations.size());
     for (int i = 0; i < pairs; i++) {
       String destination = destinations.get(i % destinations.size());
-      Map<String, String> addresses = view.ledger().agent(destination).getAddressesMap();
+      AgentState agent = view.ledger().agent(destination);
       List<Path> paths =
           bySource.computeIfAbsent(sources.get(i % sources.size()), _ -> new ArrayList<>());
       for (Link link : site.crossings()) {
-        String address = addresses.getOrDefault(link.name(), addresses.get("*"));
+        String address = LinkAddresses.of(agent, link.name(), site.crossings());
         if (address != null && paths.size() < MOST_FROM_A_HOST) {
           paths.add(new Path(link.name(), destination, address));
         }

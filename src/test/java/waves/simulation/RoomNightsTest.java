@@ -21,6 +21,7 @@ import waves.audit.Verdict;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
 import waves.control.proto.SetBudget;
 import waves.planner.Assessment;
 import waves.planner.LinkReading;
@@ -37,6 +38,18 @@ import waves.world.World;
 class RoomNightsTest {
   private static final int APPS = 12;
   private static final int APP_VMS = 8;
+
+  @Test
+  void movesBackAreNotTakenOffTheTotalOfTheWayOut() {
+    Drill drill = new Drill(world(12, steady(32), 1)).evacuate();
+    drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);
+    var back = MoveVms.newBuilder().setBack(true);
+    drill.simulation.scene.world.site().vms().forEach(vm -> back.addVms(vm.name()));
+    drill.ask(Command.newBuilder().setMove(back));
+    double before = drill.pass(8).simulation.halls.links.carriedBytes();
+    double bytes = drill.pass(4).simulation.halls.links.carriedBytes() - before;
+    assertThat(bytes / 4 / GBPS).isBetween(5.0, 8.0);
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 24, 1.2", "3, 24, 1.2", "5, 36, 1.6", "10, 24, 1.3"})

@@ -47,7 +47,8 @@ public final class IncomingStream implements Closeable {
     this.onFailure = onFailure;
     this.onClose = onClose;
     this.settings = settings;
-    reassembly = new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
+    reassembly =
+        new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
     StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
   }
 

@@ -99,7 +99,8 @@ final class Reassembly {
     if (at >= end) {
       return null;
     }
-    if (limit.freeBytes() == 0 && end > Math.max(taken(), needed) + BufferLimit.LEAST_STREAM_BYTES) {
+    if (limit.freeBytes() == 0
+        && end > Math.max(taken(), needed) + BufferLimit.LEAST_STREAM_BYTES) {
       // Its connection is reset, and the source sends it again, the earliest bytes first.
       throw new ProtocolException("this host's buffers are full");
     }

@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.ledger.Fleet;
@@ -32,8 +34,8 @@ final class Flight implements Move {
   final double seenAtS;
   Attempt attempt;
   Vm vm;
-  private final Host source;
-  private final Host destination;
+  private Host source;
+  private Host destination;
 
   final Reports reports;
   final MoveLease lease = new MoveLease();
@@ -83,9 +85,11 @@ final class Flight implements Move {
     reports = new Reports(nowS);
   }
 
-  /** Takes the VM's limits and its hosts' cores as they now stand. */
+  /** Takes the VM's limits and its hosts' racks and cores as they now stand. */
   void follow(Fleet fleet) {
     vm = fleet.get(vm.name()).vm();
+    source = requireNonNullElse(fleet.findHost(source.name()), source);
+    destination = requireNonNullElse(fleet.findHost(destination.name()), destination);
     cores =
         fleet.site().mayCompress(vm) && fleet.migrationCores(destination.name()) > 0
             ? fleet.migrationCores(source.name())

@@ -7,6 +7,11 @@ class Gauge {
   /** The most that agents may be sending, by every grant not yet released or expired. */
   long heldBytesPerS;
 
+  final Gauge limitTo(double bytesPerS) {
+    limitBytesPerS = (long) bytesPerS;
+    return this;
+  }
+
   final long spareBytesPerS() {
     return limitBytesPerS - heldBytesPerS;
   }

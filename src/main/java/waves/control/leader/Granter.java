@@ -1,21 +1,24 @@
 package waves.control.leader;
 
-import java.util.Map;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LinkAddresses;
+import waves.control.proto.AgentState;
 import waves.control.proto.Clocks;
 import waves.control.proto.Grant;
 import waves.control.proto.Lane;
 import waves.control.proto.Order;
 import waves.control.proto.ToAgent;
+import waves.site.Link;
 
 /** Writes a host's leases into a grant, and notes in the book what that grant may cause. */
 final class Granter {
   /** A new leader waits this long to learn a destination's clock. */
   private static final double PEER_AWAITED_S = 1;
-
-  private static final String ANY_LINK = "*";
 
   private final long term;
   private final Ledger ledger;
@@ -138,7 +141,8 @@ final class Granter {
       }
       count++;
       Lane last = lane.stated;
-      double bytesPerS = flight.lease.isYielding() ? 0 : (double) lane.grantedBytesPerS;
+      double bytesPerS =
+          flight.lease.isYielding() ? 0 : lane.grantedBytesPerS / flight.sender.clock.pace();
       if (last == null
           || last.getBytesPerS() != bytesPerS
           || last.getAllowanceBytes() != lane.grantedAllowanceBytes
@@ -161,7 +165,8 @@ final class Granter {
 
   /** It cannot change during an attempt, which names one incarnation of the destination. */
   private String address(Flight flight, LaneLease lane) {
-    Map<String, String> addresses = ledger.agent(flight.receiver.host).getAddressesMap();
-    return addresses.getOrDefault(lane.account.name, addresses.getOrDefault(ANY_LINK, ""));
+    AgentState agent = ledger.agent(flight.receiver.host);
+    List<Link> links = ledger.fleet().site().crossings();
+    return requireNonNullElse(LinkAddresses.of(agent, lane.account.name, links), "");
   }
 }

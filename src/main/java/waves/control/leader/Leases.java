@@ -83,13 +83,28 @@ final class Leases {
     return tuning;
   }
 
-  /** Between the halls, over the longest link that has been measured for a while. */
+  /** Between the halls, over the longest link with a budget that has been measured for a while. */
   double roundTripS() {
     double longestS = 0;
     for (LinkAccount link : crossings) {
-      longestS = Math.max(longestS, link.roundTrip.settledS());
+      longestS = Math.max(longestS, link.budgetBytesPerS > 0 ? link.roundTrip.settledS() : 0);
     }
     return longestS;
+  }
+
+  /** The silent sources whose allowances take much of a link's room, if they do. */
+  List<String> hostsThatClog(String link) {
+    List<String> clogging = new ArrayList<>();
+    for (Flight flight : flights) {
+      LaneLease lane = flight.lease.lane(link);
+      if (lane != null
+          && lane.account.isClogged()
+          && lane.heldAllowanceBytes > lane.wantedAllowanceBytes
+          && flight.sender.silentS(seenAtS) > Timing.LEASE_WAIT_S) {
+        clogging.add(flight.sender.host);
+      }
+    }
+    return clogging.stream().distinct().sorted().toList();
   }
 
   Receipts receipts() {
@@ -153,11 +168,6 @@ final class Leases {
 
   /** Enters a move, with the allowances that the log holds for it. */
   void open(Flight flight, Fleet fleet, Map<String, Long> allowances) {
-    flight.lease.gauges.add(new Gauge());
-    for (Host host : List.of(flight.source(), flight.destination())) {
-      flight.lease.gauges.add(hosts.computeIfAbsent(host.name(), _ -> new Gauge()));
-      flight.lease.gauges.add(racks.computeIfAbsent(host.rackKey(), _ -> new Gauge()));
-    }
     setLimits(flight, fleet);
     allowances.forEach((link, bytes) -> {
       LaneLease lane =
@@ -173,15 +183,20 @@ final class Leases {
     reroute = true;
   }
 
-  private static void setLimits(Flight flight, Fleet fleet) {
-    List<Gauge> gauges = flight.lease.gauges;
-    gauges.get(0).limitBytesPerS = (long) fleet.site().limits().streamBytesPerS();
-    int next = 1;
+  /** Holds a move to its stream, its hosts and their racks, as the inventory has them now. */
+  private void setLimits(Flight flight, Fleet fleet) {
+    Site site = fleet.site();
+    List<Gauge> gauges = new ArrayList<>();
+    gauges.add(new Gauge().limitTo(site.limits().streamBytesPerS()));
     for (Host known : List.of(flight.source(), flight.destination())) {
       Host host = fleet.findHost(known.name());
-      gauges.get(next++).limitBytesPerS = host == null ? 0 : (long) host.migrationBytesPerS();
-      gauges.get(next++).limitBytesPerS = (long) fleet.site().limits().rackBudgetBytesPerS();
+      Gauge port = hosts.computeIfAbsent(known.name(), _ -> new Gauge());
+      Gauge rack = racks.computeIfAbsent((host == null ? known : host).rackKey(), _ -> new Gauge());
+      gauges.add(port.limitTo(host == null ? 0 : host.migrationBytesPerS()));
+      gauges.add(rack.limitTo(site.limits().rackBudgetBytesPerS()));
     }
+    flight.lease.countAgainst(gauges);
+    flight.lease.outbound = flight.source().hall().equals(site.evacuation().from());
   }
 
   /** Sets each link's limit, and returns the rate that all moves may add up to. */

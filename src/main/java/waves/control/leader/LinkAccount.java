@@ -23,6 +23,7 @@ final class LinkAccount extends Gauge {
   /** What a burst has beyond the usual must fit in the room within this time, beside the rates. */
   private static final double BURST_SPAN_S = 0.25;
 
+  private static final double MOST_STRANDED_SHARE = 0.5;
   private static final double RESERVE_STEP = 0.0001;
   private static final double MOST_DIALLING_SHARE = 0.002;
   static final int DIALLING_LANES = 4;
@@ -58,6 +59,11 @@ final class LinkAccount extends Gauge {
 
   double carriedBytes;
 
+  /** The part of that which left the hall being emptied. */
+  double outboundBytes;
+
+  private boolean clogged;
+
   /** The budget less the spare share, as of the last review. */
   private long ceilingBytesPerS;
 
@@ -77,6 +83,7 @@ final class LinkAccount extends Gauge {
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
   boolean review(double roomBytesPerS, double marginS, Tuning tuning, double nowS) {
     count(nowS);
+    roundTrip.age(nowS);
     double passedS = Math.min(nowS - reviewedAtS, Leases.LONGEST_TRUSTED_GAP_S);
     reviewedAtS = nowS;
     heldPeak.pass(passedS);
@@ -88,10 +95,9 @@ final class LinkAccount extends Gauge {
     long step = Math.max(1, (long) (RESERVE_STEP * link.bytesPerS()));
     long reserve = Math.ceilDiv(peakBytes, step) * step;
     ceilingBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
-    double strandedS = strandedBytes / Math.max(1.0, (double) budgetBytesPerS);
-    long room =
-        (long)
-            (roomBytesPerS * (1 - burstShare(marginS)) - budgetBytesPerS * burstShare(strandedS));
+    double madeWayBytesPerS = wayForStrandedBytesPerS(roomBytesPerS);
+    clogged = roomBytesPerS > 0 && madeWayBytesPerS >= MOST_STRANDED_SHARE * roomBytesPerS;
+    long room = (long) (roomBytesPerS * (1 - burstShare(marginS)) - madeWayBytesPerS);
     long limit = Math.max(0, Math.min(room, ceilingBytesPerS - reserve));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
@@ -102,6 +108,22 @@ final class LinkAccount extends Gauge {
                 DIALLING_LANES * tuning.leastAllowanceBytes() / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
     return changed;
+  }
+
+  /**
+   * Stranded bytes may never land, so their burst shuts a link only where they would not fit in a
+   * whole second of its room.
+   */
+  private double wayForStrandedBytesPerS(double roomBytesPerS) {
+    double strandedS = strandedBytes / Math.max(1.0, (double) budgetBytesPerS);
+    double forBurst = budgetBytesPerS * burstShare(strandedS);
+    return Math.min(
+        forBurst, Math.max(MOST_STRANDED_SHARE * roomBytesPerS, (double) strandedBytes));
+  }
+
+  /** Whether stranded bytes take half of its room or more. */
+  boolean isClogged() {
+    return clogged;
   }
 
   /** The share of a rate that must make way for a burst of so many seconds of it. */

@@ -189,10 +189,15 @@ final class LiveClusterView implements ClusterView {
   public double carriedBytes(String link) {
     for (LinkAccount account : leases.crossings()) {
       if (account.name.equals(link)) {
-        return account.carriedBytes;
+        return account.outboundBytes;
       }
     }
     return 0;
+  }
+
+  @Override
+  public List<String> hostsThatClog(String link) {
+    return leases.hostsThatClog(link);
   }
 
   @Override

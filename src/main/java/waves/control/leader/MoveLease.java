@@ -17,6 +17,14 @@ final class MoveLease {
 
   long wantedBytesPerS;
 
+  /** It leaves the hall being emptied, which is the direction that the links' counters count. */
+  boolean outbound;
+
+  /**
+   * Its final copy has lost rate to a link's limit, and may take it back wherever there is some.
+   */
+  boolean cutShort;
+
   /** Some rate or allowance of its lanes has yet to reach its target. */
   boolean unfinished;
 
@@ -71,12 +79,24 @@ final class MoveLease {
   /** Notes whether any lane has yet to reach its targets, or to be closed. */
   void checkLanes() {
     unfinished = false;
+    for (Gauge gauge : gauges) {
+      unfinished |= gauge.spareBytesPerS() < 0;
+    }
     for (LaneLease lane : lanes) {
       unfinished |=
           !lane.wanted
               || lane.grantedBytesPerS != lane.targetBytesPerS + lane.trickleBytesPerS
               || lane.grantedAllowanceBytes != lane.wantedAllowanceBytes;
     }
+  }
+
+  /** Counts what it holds against these limits from now on, in place of the last. */
+  void countAgainst(List<Gauge> next) {
+    long heldBytesPerS = lanes.stream().mapToLong(lane -> lane.heldBytesPerS).sum();
+    gauges.forEach(gauge -> gauge.heldBytesPerS -= heldBytesPerS);
+    gauges.clear();
+    gauges.addAll(next);
+    gauges.forEach(gauge -> gauge.heldBytesPerS += heldBytesPerS);
   }
 
   void holdRate(LaneLease lane, long bytesPerS) {

@@ -98,7 +98,7 @@ final class Receipts {
       }
     }
     if (!flowing) {
-      flight.throughput.interrupt();
+      flight.throughput.interrupt(flight.measuredAtS());
     } else if (flight.throughput.hear(
                 progress, flight.measuredAtS(), flight.leasedBytesPerS(), marginBytes)
             instanceof Throughput.Span span
@@ -133,8 +133,9 @@ final class Receipts {
       }
       lane.carriedAtS = flight.measuredAtS();
       // A lane's first figure may hold what an earlier leader or an earlier lane has counted.
-      lane.account.carriedBytes +=
-          lane.carriedBytes > 0 ? use.getCarriedBytes() - lane.carriedBytes : 0;
+      double moreBytes = lane.carriedBytes > 0 ? use.getCarriedBytes() - lane.carriedBytes : 0;
+      lane.account.carriedBytes += moreBytes;
+      lane.account.outboundBytes += flight.lease.outbound ? moreBytes : 0;
       lane.carriedBytes = use.getCarriedBytes();
     }
     if (!lane.dialled && use.getCarriedBytes() > 0 && use.getStalledS() == 0) {

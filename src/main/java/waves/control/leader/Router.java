@@ -24,6 +24,9 @@ final class Router {
   /** An idle lane gets no less than this share: it would never open, and hold up the stop. */
   private static final double CRUMB_SHARE = 0.001;
 
+  /** A final copy keeps its rate for this long, which is enough for most, whatever a link has. */
+  private static final double SPARED_S = 0.5;
+
   private final List<LinkAccount> links;
   private final long leastAllowanceBytes;
 
@@ -41,7 +44,7 @@ final class Router {
     }
     for (LinkAccount link : links) {
       if (link.unroutedBytesPerS() < 0) {
-        shed(link, flights);
+        shed(link, flights, nowS);
       }
     }
     for (Flight flight : flights) {
@@ -63,7 +66,11 @@ final class Router {
     for (LaneLease lane : flight.lease.lanes) {
       shortfall -= lane.targetBytesPerS;
     }
-    return isFixed(flight) ? 0 : shortfall;
+    if (!isFixed(flight)) {
+      return shortfall;
+    }
+    boolean sentAll = flight.reports.source().getRemainderCount() > 0;
+    return flight.lease.cutShort && !sentAll ? Math.max(0, shortfall) : 0;
   }
 
   private static void add(LaneLease lane, long bytesPerS) {
@@ -73,6 +80,7 @@ final class Router {
 
   /** Takes back what a move no longer wants, from its slowest lanes first. */
   private static void trim(Flight flight, double nowS) {
+    flight.lease.cutShort &= isFixed(flight);
     for (LaneLease lane : flight.lease.lanes) {
       if (!flight.streaming() || (!isFixed(flight) && nowS < lane.avoidUntilS)) {
         lane.targetBytesPerS = 0;
@@ -93,14 +101,30 @@ final class Router {
     }
   }
 
-  /** Brings a link back inside its limit, at the cost of the newest moves. */
-  private static void shed(LinkAccount link, List<Flight> flights) {
-    for (int i = flights.size() - 1; i >= 0 && link.unroutedBytesPerS() < 0; i--) {
-      LaneLease lane = flights.get(i).lease.lane(link.name);
-      if (lane != null && !isFixed(flights.get(i))) {
-        add(lane, -Math.min(lane.targetBytesPerS, -link.unroutedBytesPerS()));
+  /**
+   * Brings a link back inside its limit, at the cost of the newest moves, and last of final copies.
+   */
+  private static void shed(LinkAccount link, List<Flight> flights, double nowS) {
+    for (Flight flight : flights.reversed()) {
+      if (!isFixed(flight)) {
+        cut(flight, link);
       }
     }
+    for (Flight flight : flights.reversed()) {
+      if (isFixed(flight) && nowS - flight.switchover.sinceS() > SPARED_S) {
+        flight.lease.cutShort |= cut(flight, link);
+      }
+    }
+  }
+
+  /** Takes from a move what a link has too much of, and returns whether that is anything. */
+  private static boolean cut(Flight flight, LinkAccount link) {
+    LaneLease lane = flight.lease.lane(link.name);
+    if (lane == null || lane.targetBytesPerS == 0 || link.unroutedBytesPerS() >= 0) {
+      return false;
+    }
+    add(lane, -Math.min(lane.targetBytesPerS, -link.unroutedBytesPerS()));
+    return true;
   }
 
   private static void fillOpenLanes(Flight flight, double nowS) {

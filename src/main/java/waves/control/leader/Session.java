@@ -34,6 +34,7 @@ final class Session {
   /** Between this leader and the host. */
   final RoundTrip roundTrip = new RoundTrip();
 
+  AgentClock clock = new AgentClock();
   boolean connected;
   boolean joining;
 
@@ -75,6 +76,7 @@ final class Session {
     latest = Ask.NONE;
     proved = Ask.NONE;
     timed = Ask.NONE;
+    clock = new AgentClock();
     reportSeq = 0;
     metered.clear();
   }
@@ -116,6 +118,7 @@ final class Session {
     epochMs =
         report.hasSentEpochMs() ? OptionalLong.of(report.getSentEpochMs()) : OptionalLong.empty();
     latest = new Ask(report.getSentAtS(), nowS);
+    clock.hear(latest);
     return true;
   }
 

@@ -101,7 +101,8 @@ final class SlowHosts {
         changed |= limited;
       } else if (host.getValue().review(!excused.contains(host.getKey()), standsOut, nowS)) {
         // What follows is judged on the new leases alone.
-        flightsOf(host.getKey()).forEach(flight -> flight.throughput.interrupt());
+        flightsOf(host.getKey())
+            .forEach(flight -> flight.throughput.interrupt(flight.measuredAtS()));
         changed = true;
       }
     }

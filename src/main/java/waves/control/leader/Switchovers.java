@@ -141,7 +141,10 @@ final class Switchovers {
           List.of(flight), failure.isEmpty() ? flight.reports.destination().getFailure() : failure);
     } else if (!PauseBudget.canKeep(flight.vm.maxDowntimeS(), roundTripS)
         && PauseBudget.canKeep(flight.vm.maxDowntimeS())) {
-      abort(List.of(flight), "the round trip between the halls is too long for its pause limit");
+      abort(
+          List.of(flight),
+          "a round trip of %.0f ms between the halls is too long for its pause limit"
+              .formatted(1000 * roundTripS));
     } else if (nowS - flight.seenAtS > SILENT_S) {
       Session silent = flight.sender.silentS(nowS) > SILENT_S ? flight.sender : flight.receiver;
       if (silent.silentS(nowS) > SILENT_S) {

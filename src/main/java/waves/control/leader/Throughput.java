@@ -10,11 +10,15 @@ final class Throughput {
   /** Tokens wait for a whole frame, so a span must hold many frames. */
   private static final int LEAST_MARGINS_A_SPAN = 10;
 
+  /** A stream that has caught up is not measured again, so a shortfall is believed only so long. */
+  private static final double BELIEVED_S = 2;
+
   /** What its leases gave in one span, and what it forwent of that while it waited for each end. */
   record Span(double leasedBytes, double forSourceBytes, double forDestinationBytes) {}
 
   private @Nullable Progress from;
   private double fromS;
+  private double measuredAtS = Session.LONG_AGO;
   private double shortBytesPerS = Double.POSITIVE_INFINITY;
   private boolean starved;
 
@@ -34,6 +38,7 @@ final class Throughput {
               ? forgoneBytes
               : Math.min(forgoneBytes, progress.getStalledBytes() - from.getStalledBytes());
       span = new Span(leasedBytes, forgoneBytes - forDestinationBytes, forDestinationBytes);
+      measuredAtS = atS;
       double share = carriedBytes / leasedBytes;
       shortBytesPerS =
           share < HostRate.SHORT_SHARE
@@ -47,8 +52,12 @@ final class Throughput {
   }
 
   /** The stream is opening, cut off, or running out of things to send. */
-  void interrupt() {
+  void interrupt(double atS) {
     from = null;
+    if (atS - measuredAtS > BELIEVED_S) {
+      shortBytesPerS = Double.POSITIVE_INFINITY;
+      starved = false;
+    }
   }
 
   /** What it can be expected to carry on this lease. */

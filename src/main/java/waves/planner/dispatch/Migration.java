@@ -41,7 +41,7 @@ final class Migration {
 
   private final CommitGroup group;
   private final DirtyRateEstimator estimator;
-  private final Host from;
+  private Host from;
   private final Bandwidth bandwidth;
   private final MemberSchedule schedule = new MemberSchedule(this);
 
@@ -139,6 +139,7 @@ final class Migration {
   /** Sets its destination, and takes in any change to the VM's limits. */
   void route(Vm now, @Nullable Host destination) {
     vm = now;
+    from = move() instanceof Move move ? move.source() : from;
     to = destination;
     compression = known();
     ports = destination == null ? UNPLACED : bandwidth.ports(from, destination, compression);

@@ -115,9 +115,13 @@ final class LinkRoom {
     if (isAwaited(nowS)) {
       return null;
     } else if (isStale(nowS)) {
-      return ("%s has no fresh counters, so it gets half its %s: check the schedulers' --counters"
-              + " or --prometheus")
-          .formatted(name, load() != null || inherited != null ? "last known room" : "budget");
+      return "%s has %s, so it gets half its %s: check the schedulers' --counters or --prometheus"
+          .formatted(
+              name,
+              others.missesMigration()
+                  ? "counters that miss migration's own bytes"
+                  : "no fresh counters",
+              load() != null || inherited != null ? "last known room" : "budget");
     } else if (capacityBytesPerS <= 0) {
       return name + " is down; it is used again as soon as it is up";
     } else if (budgetBytesPerS <= 0) {

@@ -34,6 +34,16 @@ final class OtherTraffic {
   /** Counters that miss this share of a link in migration's own bytes are not that link's. */
   private static final double MOST_MISSED_SHARE = 0.2;
 
+  /** Counters are stuck if they stand still while migration sends this much of a link's second. */
+  private static final double STUCK_SHARE = 0.005;
+
+  /** What is reported this soon after counters stood still may have been sent before. */
+  private static final double LATE_REPORT_S = 0.5;
+
+  /** Since when the counters have counted nothing, and what was known before. */
+  private record Standstill(
+      double sinceS, double capacityBytesPerS, @Nullable Load load, double peak, double reserved) {}
+
   /** The mean of tenants and chatter over a span. */
   record Load(double fromS, double toS, double bytesPerS) {}
 
@@ -47,7 +57,9 @@ final class OtherTraffic {
   private final RecentPeak granted = new RecentPeak();
   private double roomBytesPerS;
   private double takenUpToS = Double.NEGATIVE_INFINITY;
-  private boolean countedApart;
+  private @Nullable Standstill standstill;
+  private boolean stuck;
+  private boolean missing;
   private boolean wasFull;
   private @Nullable Load load;
   private double earlierBytesPerS;
@@ -55,6 +67,11 @@ final class OtherTraffic {
   /** Null until a reading has been taken. */
   @Nullable Load load() {
     return load;
+  }
+
+  /** Whether the counters lack what the agents know that they sent, and so are not believed. */
+  boolean missesMigration() {
+    return stuck || missing;
   }
 
   double peakBytesPerS() {
@@ -72,13 +89,48 @@ final class OtherTraffic {
       return;
     }
     takenUpToS = endS;
+    watchForStandstill(reading, endS);
+    if (stuck) {
+      return;
+    }
+    unreported.add(new Count(reading, endS));
     Double migration = reading.migrationBytesPerS();
-    countedApart = migration != null;
-    if (migration == null) {
-      unreported.add(new Count(reading, endS));
-    } else {
+    if (migration != null) {
       double other = Math.max(0, reading.totalBytesPerS() - migration);
-      take(new Load(endS - reading.spanS(), endS, other), other * (1 + reading.errorShare()));
+      if (!missing || other > reservation.value()) {
+        take(new Load(endS - reading.spanS(), endS, other), other * (1 + reading.errorShare()));
+      }
+    }
+  }
+
+  private void watchForStandstill(LinkReading reading, double endS) {
+    if (reading.totalBytesPerS() > 0 || reading.capacityBytesPerS() <= 0) {
+      standstill = null;
+      stuck = false;
+    } else if (standstill == null) {
+      standstill =
+          new Standstill(
+              endS - reading.spanS(),
+              reading.capacityBytesPerS(),
+              load,
+              peak.value(),
+              reservation.value());
+    }
+  }
+
+  /** Counters that count nothing are an idle link's, until they fail to count migration. */
+  private void checkStandstill() {
+    if (stuck || standstill == null) {
+      return;
+    }
+    double unseenBytes = own.reportedBetween(standstill.sinceS + LATE_REPORT_S, takenUpToS);
+    if (unseenBytes > STUCK_SHARE * standstill.capacityBytesPerS) {
+      stuck = true;
+      unreported.clear();
+      recent.clear();
+      load = standstill.load;
+      peak.add(takenUpToS, standstill.peak, PEAK_HOLD_S);
+      reservation.add(takenUpToS, standstill.reserved, PEAK_HOLD_S);
     }
   }
 
@@ -89,12 +141,10 @@ final class OtherTraffic {
    * @param roomBytesPerS the most that it is given now
    */
   void follow(double carriedBytes, double roomBytesPerS, double nowS) {
-    if (countedApart) {
-      return;
-    }
     this.roomBytesPerS = roomBytesPerS;
     own.reported(carriedBytes, nowS);
     granted.add(nowS, roomBytesPerS, LEAST_SPAN_S);
+    checkStandstill();
     while (!unreported.isEmpty()
         && (load == null || unreported.getFirst().endS <= nowS - OwnTraffic.REPORTED_S)) {
       subtract(unreported.removeFirst());
@@ -110,7 +160,8 @@ final class OtherTraffic {
     recent.removeIf(old -> old.toS <= count.endS - LEAST_SPAN_S);
     double mean = recent.stream().mapToDouble(Load::bytesPerS).average().orElseThrow();
     double reserved = Math.max(0, mean);
-    if (capacity > 0 && -mean - reading.errorShare() * total > MOST_MISSED_SHARE * capacity) {
+    missing = capacity > 0 && -mean - reading.errorShare() * total > MOST_MISSED_SHARE * capacity;
+    if (missing || reading.migrationBytesPerS() != null) {
       return;
     }
     if (reading.spanS() < LEAST_SPAN_S) {

@@ -28,6 +28,11 @@ final class OwnTraffic {
     return (sentBytes(toS) - sentBytes(fromS)) / (toS - fromS);
   }
 
+  /** Not above 0 for a span that ends before it begins. */
+  double reportedBetween(double fromS, double toS) {
+    return reportedBytes(toS) - reportedBytes(fromS);
+  }
+
   /** Reports come in steps. Their mean over one gap between them is what was sent by its start. */
   private double sentBytes(double atS) {
     double sum = 0;

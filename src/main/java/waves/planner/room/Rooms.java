@@ -9,6 +9,7 @@ import waves.planner.LinkReading;
 import waves.planner.LinkState;
 import waves.planner.Outlook.LinkOutlook;
 import waves.site.Link;
+import waves.site.Shell;
 import waves.site.Site;
 
 /** The room on each link between the halls. Only the leader knows it, and failover forgets it. */
@@ -100,6 +101,14 @@ public final class Rooms {
       String trouble = link.trouble(chatterOn(link, chatterBytesPerS), nowS);
       if (trouble != null) {
         warnings.add(trouble);
+      }
+    }
+    for (String link : links().keySet()) {
+      for (String host : cluster.hostsThatClog(link)) {
+        warnings.add(
+            ("%s keeps much of its room free for what the silent host %s may still have on its way:"
+                    + " start its agent again, or if the host is off, run %s")
+                .formatted(link, host, Shell.command("waves resolve --host-off", host)));
       }
     }
     return warnings;

@@ -95,8 +95,8 @@ public final class ExporterCounters implements CounterSource {
   }
 
   /**
-   * An exporter reads its counters at the same point of each request. So a delay that is always
-   * the same puts no span in doubt, and only its changes do.
+   * An exporter reads its counters at the same point of each request. So a delay that is always the
+   * same puts no span in doubt, and only its changes do.
    */
   private double doubtS(double fetchS) {
     double unusualS =

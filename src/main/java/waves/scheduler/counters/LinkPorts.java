@@ -8,8 +8,8 @@ import waves.planner.LinkReading;
 import waves.planner.LinkState;
 
 /**
- * Makes one link's reading of its ports'. Each port has its own history, since each switch refreshes
- * at its own times. While the load of any is unknown, so is the link's.
+ * Makes one link's reading of its ports'. Each port has its own history, since each switch
+ * refreshes at its own times. While the load of any is unknown, so is the link's.
  */
 final class LinkPorts {
   /** A port that never counts more at once than this much of the link's second is on standby. */

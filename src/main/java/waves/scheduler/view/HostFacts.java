@@ -2,6 +2,7 @@ package waves.scheduler.view;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.LinkAddresses;
 import waves.control.ledger.PowerOff;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
@@ -40,9 +41,12 @@ record HostFacts(
 
   /** The links for which its agent gave no address. */
   List<String> unreachable(List<Link> links) {
-    if (!connected || agent.containsAddresses("*")) {
+    if (!connected) {
       return List.of();
     }
-    return links.stream().map(Link::name).filter(link -> !agent.containsAddresses(link)).toList();
+    return links.stream()
+        .map(Link::name)
+        .filter(link -> LinkAddresses.of(agent, link, links) == null)
+        .toList();
   }
 }

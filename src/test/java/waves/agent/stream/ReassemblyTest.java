@@ -17,7 +17,8 @@ class ReassemblyTest {
   private record InFlight(Piece piece, byte[] bytes) {}
 
   private final MemoryChannel sink = new MemoryChannel(new byte[0]);
-  private final Reassembly reassembly = new Reassembly(WINDOW, WINDOW, new BufferLimit(BufferLimit.AGENT_BYTES));
+  private final Reassembly reassembly =
+      new Reassembly(WINDOW, WINDOW, new BufferLimit(BufferLimit.AGENT_BYTES));
 
   @Test
   void anOutboxArrivesIntactThroughLossRepeatsAndReordering() throws Exception {

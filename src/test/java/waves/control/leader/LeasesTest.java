@@ -35,15 +35,20 @@ class LeasesTest {
   private final Leases leases = new Leases(Tuning.forScale(1), new HashSet<>(), faults::add, -10);
 
   LeasesTest() {
+    survey(FROM);
+  }
+
+  private void survey(Host from) {
     var site =
         new Site(
             List.of(new Link("link", "a", "b", 2e9, 0)),
             new Limits(0.7, 1e11, 1e9, 0.3, 0.99, 600, 4, false),
             new Evacuation("a", "b", 3600.0, null),
-            List.of(FROM, TO),
+            List.of(from, TO),
             List.of(VM),
             List.of());
-    Command.Builder survey = Command.newBuilder().setId("1").setSurvey(Inventories.encode(site));
+    Command.Builder survey =
+        Command.newBuilder().setId(from.rack()).setSurvey(Inventories.encode(site));
     ledger.apply(Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(survey).build());
     leases.configure(ledger.fleet(), ledger.controls());
   }
@@ -71,6 +76,50 @@ class LeasesTest {
     leases.grant(0);
     assertThat(first.grantedBytesPerS + second.grantedBytesPerS).isEqualTo(BUDGET - 10_000_000);
     assertThat(faults).isEmpty();
+  }
+
+  @Test
+  void aMoveCountsAgainstItsHostsRackAsTheFilesNowHaveIt() {
+    LaneLease first = ask(1_000_000_000);
+    leases.grant(0);
+    Gauge oldRack = leases.flights().getFirst().lease.gauges.get(2);
+    var mended = new Host("a0", "a", "mended", 1L << 40, 8, 1e10);
+    survey(mended);
+    var flight =
+        new Flight(
+            Attempt.getDefaultInstance(),
+            VM,
+            mended,
+            TO,
+            new Session("a0", 1),
+            new Session("b0", 1),
+            0);
+    leases.open(flight, ledger.fleet(), Map.of());
+    assertThat(flight.lease.gauges.get(2).heldBytesPerS)
+        .isEqualTo(first.heldBytesPerS)
+        .isPositive();
+    assertThat(oldRack.heldBytesPerS).isZero();
+  }
+
+  @Test
+  void aLongRoundTripLapsesOnceNoStreamMeasuresIt() {
+    LinkAccount link = leases.crossings().iterator().next();
+    for (int atS = 0; atS < 4; atS++) {
+      link.roundTrip.measured(0.12, atS);
+    }
+    leases.review(_ -> 2e9, 20);
+    assertThat(leases.roundTripS()).isEqualTo(0.12);
+    leases.review(_ -> 2e9, 40);
+    assertThat(leases.roundTripS()).isZero();
+  }
+
+  @Test
+  void aFarLinkWithNoBudgetDoesNotCount() {
+    LinkAccount link = leases.crossings().iterator().next();
+    link.roundTrip.measured(0.12, 0);
+    link.roundTrip.measured(0.12, 3);
+    link.budgetBytesPerS = 0;
+    assertThat(leases.roundTripS()).isZero();
   }
 
   @ParameterizedTest

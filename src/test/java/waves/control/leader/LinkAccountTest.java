@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.Tuning;
@@ -28,5 +29,14 @@ class LinkAccountTest {
     account.strandedBytes = strandedBytes;
     account.review(5000, marginS, Tuning.forScale(1), 0);
     assertThat(account.limitBytesPerS).isBetween(limitBytesPerS - 1, limitBytesPerS);
+  }
+
+  @Test
+  void strandedBytesThatFitInASecondOfTheRoomLeaveSomeOfIt() {
+    var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+    account.budgetBytesPerS = 700;
+    account.strandedBytes = 240;
+    account.review(700, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
+    assertThat(account.limitBytesPerS).isBetween(300L, 700L - 240);
   }
 }

@@ -81,6 +81,27 @@ class RoomsTest {
     assertThat(rooms.warnings(0, 10)).singleElement().asString().contains("--counters");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 20", "false, 20"})
+  void countersThatGetStuckGiveHalfTheRoomThatTheyLastShowed(boolean apart, double idleUntilS) {
+    double rate = 0;
+    for (int tick = 0; tick < 250; tick++) {
+      double atS = tick / 5.0;
+      boolean stuck = atS > 10 && atS < 40;
+      cluster.carriedBytes += rate / 5;
+      double total = stuck ? 0 : 4500 * MB + rate;
+      Double migration = apart ? Double.valueOf(stuck ? 0 : rate) : null;
+      rooms.counted(new LinkReading(LINK, CAPACITY, total, migration, 0.2, 0), atS);
+      double room = rooms.roomBytesPerS(LINK, atS);
+      rate = atS < idleUntilS ? 0 : room;
+      if (stuck && atS > Math.max(13, idleUntilS + 1)) {
+        assertThat(room).as("at %.1f s", atS).isBetween(150 * MB, 250 * MB);
+        assertThat(rooms.warnings(0, atS)).singleElement().asString().contains("--counters");
+      }
+    }
+    assertThat(rate).as("they count again").isGreaterThan(300 * MB);
+  }
+
   @Test
   void itKeepsUnderQuickPeaksWhereMigrationIsNotCountedApart() {
     double rate = 0;

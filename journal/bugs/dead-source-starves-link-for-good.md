@@ -1,0 +1,16 @@
+# A dead source's allowance shut a free link
+
+**Found by** a model-run test of the links. On a budget of 0.7 Gbps nothing was sent for 400 s, and status blamed the
+files.
+
+**Cause.** The link made way for the stranded bytes to land within a quarter of a second, which took four times their
+size from each second's room. Nothing told the operator.
+
+**Fix.** That takes at most half the room, unless the bytes need more to fit in a whole second. Status names the silent
+host and `resolve --host-off`. The allowance itself still never expires, since the budget depends on it.
+
+**Test.** `LinkAccountTest.strandedBytesThatFitInASecondOfTheRoomLeaveSomeOfIt` and
+`LinkLimitsTest.aDeadSourceLeavesRoomForOthersAndIsNamed`.
+
+**Cost.** If those bytes do land in a small room, they can pass it for part of a second. Stranded bytes of a whole
+second's room still shut the link, with the warning.

@@ -1,0 +1,13 @@
+# A source's fast clock took a link past its budget
+
+**Found by** a model-run test of the links. With a clock that gained 5%, the fullest second held 103% of the budget.
+
+**Cause.** An agent paces its streams by its own clock, and the leader did not allow for that.
+
+**Fix.** `AgentClock` compares each report with the least delayed one of the last 2.5 s. Delays only make a report look
+older, so a gain shows a fast clock, and the rates in that host's grants are divided by its pace.
+
+**Test.** `LinkLimitsTest.aSourceWhoseClockGainsIsGivenThatMuchLess`.
+
+**Cost.** A host whose reports were all held up for seconds is leased less for a second after that ends. A drift is seen
+only at the next report, and not at all under 1%.

@@ -1,0 +1,58 @@
+package waves.control.leader;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import waves.control.leader.Session.Ask;
+
+/**
+ * How fast one agent's clock runs beside this leader's. The agent paces its streams by it, so its
+ * rates are stated that much lower. Delays only ever make a report look older, so one that looks
+ * younger than all recent ones shows a clock that gains.
+ */
+final class AgentClock {
+  private static final double LEAST_SPAN_S = 0.2;
+  private static final double KEPT_S = 2.5;
+
+  /** Less than this cannot be told from the noise of a quick network. */
+  private static final double LEAST_GAIN_S = 0.002;
+
+  /** A gain is believed for this long, through reports that are held up. */
+  private static final double HELD_S = 1;
+
+  private final Deque<Ask> recent = new ArrayDeque<>();
+  private double pace = 1;
+  private double pacedAtS = Session.LONG_AGO;
+
+  void hear(Ask report) {
+    double nowS = report.arrivedAtS();
+    recent.removeIf(old -> nowS - old.arrivedAtS() > KEPT_S);
+    double seen =
+        recent.stream()
+            .filter(old -> nowS - old.arrivedAtS() >= LEAST_SPAN_S)
+            .max(Comparator.comparingDouble(AgentClock::aheadS))
+            .map(quickest -> paceBetween(quickest, report))
+            .orElse(Double.POSITIVE_INFINITY);
+    if (seen <= ClockCheck.MOST_PACE && (seen >= pace || nowS - pacedAtS > HELD_S)) {
+      pace = seen;
+      pacedAtS = nowS;
+    }
+    if (recent.isEmpty() || nowS - recent.getLast().arrivedAtS() >= LEAST_SPAN_S / 4) {
+      recent.add(report);
+    }
+  }
+
+  private static double aheadS(Ask report) {
+    return report.sentAtS() - report.arrivedAtS();
+  }
+
+  private static double paceBetween(Ask first, Ask last) {
+    double gainS = aheadS(last) - aheadS(first);
+    return gainS < LEAST_GAIN_S ? 1 : 1 + gainS / (last.arrivedAtS() - first.arrivedAtS());
+  }
+
+  /** Seconds of its clock to one of ours, or 1 unless it is plainly fast. */
+  double pace() {
+    return pace;
+  }
+}

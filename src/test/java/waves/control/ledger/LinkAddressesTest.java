@@ -1,0 +1,25 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.control.proto.AgentState;
+import waves.site.Link;
+
+class LinkAddressesTest {
+  @ParameterizedTest
+  @CsvSource({"one two, own other", "renamed two, null null", "two, other"})
+  void theAddressForOtherLinksNeverStandsForOneThatMayHaveBeenRenamed(
+      String names, String addresses) {
+    AgentState agent =
+        AgentState.newBuilder().putAddresses("one", "own").putAddresses("*", "other").build();
+    List<Link> links =
+        Stream.of(names.split(" ", -1)).map(name -> new Link(name, "a", "b", 1, 0)).toList();
+    assertThat(links)
+        .map(link -> String.valueOf(LinkAddresses.of(agent, link.name(), links)))
+        .containsExactly(addresses.split(" ", -1));
+  }
+}
