@@ -135,7 +135,7 @@ final class Advice {
               .orElse("bring a link up, or move tenants' traffic off the links"));
     } else if (forecast.chokedS() > 0) {
       remedies.add(
-          "chatter would fill the links and stop the evacuation: add %.0f Gbps of links, or quieten the VMs that talk most"
+          "chatter would fill the links and stop the evacuation: add %.0f Gbps of links, or quieten the VMs that talk most, or give them one affinity_group"
               .formatted(Math.ceil(forecast.peakChatterBytesPerS() / Units.GBPS)));
     } else if (forecast.timeS() > deadlineS && !forecast.bounds().isEmpty()) {
       time(remedies);

@@ -1,5 +1,6 @@
 package waves.planner;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
@@ -50,6 +51,31 @@ public final class Cut {
     return change;
   }
 
+  /** The most that chatter can rise while a whole declared group crosses VM by VM, in any order. */
+  public double riseWhileSplit(List<Vm> members) {
+    return traffic.mostWithin(members.getFirst().affinityGroup(), members.size())
+        + riseWithOthers(members);
+  }
+
+  /** The part of that which is with VMs outside the group. Some member has yet to cross. */
+  double riseWithOthers(List<Vm> members) {
+    var rises = new DoubleSummaryStatistics();
+    for (Vm vm : members) {
+      int node = traffic.node(vm.name());
+      double[] change = {0};
+      forEachPeer(
+          vm.name(),
+          (name, bytesPerS) -> {
+            int peer = traffic.node(name);
+            if (!traffic.vms().get(peer).affinityGroup().equals(vm.affinityGroup())) {
+              change[0] += behind[peer] == behind[node] ? bytesPerS : -bytesPerS;
+            }
+          });
+      rises.accept(Math.max(0, change[0]));
+    }
+    return rises.getSum() - rises.getMin();
+  }
+
   /** The VM is now outside the hall that is being emptied. Saying so twice changes nothing. */
   public void cross(String vm) {
     put(vm, false);
@@ -79,6 +105,10 @@ public final class Cut {
         action.accept(traffic.vms().get(graph.peer(edge)).name(), graph.weight(edge));
       }
     }
+  }
+
+  void flip(Job.PlannedMove move) {
+    flip(move.node);
   }
 
   void flip(Job job) {

@@ -1,7 +1,5 @@
 package waves.planner;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +12,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.site.Constraint.Placed;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -41,9 +38,9 @@ public final class Destinations {
   Destinations(Backlog backlog, Map<String, String> planned) {
     this.backlog = backlog;
     Site site = backlog.site();
-    Map<String, ListMultimap<String, Placed>> racks = new HashMap<>();
+    Map<String, HostCapacity.Rack> racks = new HashMap<>();
     for (Host host : site.hosts()) {
-      var rack = racks.computeIfAbsent(host.rackKey(), _ -> ArrayListMultimap.create());
+      var rack = racks.computeIfAbsent(host.rackKey(), _ -> new HostCapacity.Rack());
       boolean open = backlog.takesVms(host.name());
       HostCapacity capacity = new HostCapacity(host, site.limits().vcpusPerCore(), open, rack);
       capacities.put(host.name(), capacity);
@@ -180,6 +177,11 @@ public final class Destinations {
 
   @Nullable HostCapacity capacity(String host) {
     return capacities.get(host);
+  }
+
+  /** Where the VM is booked, if it may still be sent elsewhere. */
+  @Nullable HostCapacity plannedOn(Vm vm) {
+    return isPinned(vm) ? null : capacityOf.get(vm.name());
   }
 
   boolean isPinned(Vm vm) {

@@ -2,6 +2,7 @@ package waves.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.JointConvergence.Member;
 import waves.planner.JointConvergence.Shortfall;
@@ -26,6 +27,7 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
    * Judges a declared group or a lone VM.
    *
    * @param split part of the group has crossed already, so the rest goes VM by VM
+   * @param squeeze how much of the room the group's own chatter would take while it was split
    */
   public static Feasibility of(
       List<Member> members,
@@ -33,7 +35,8 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
       Site site,
       Controls controls,
       CostModel costs,
-      WireRate room) {
+      WireRate room,
+      DoubleSupplier squeeze) {
     Limits limits = site.limits();
     for (Member member : members) {
       if (!PauseBudget.canKeep(member.vm().maxDowntimeS())) {
@@ -60,11 +63,18 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
       return new Feasibility(true, throttled, null);
     }
     String group = members.getFirst().vm().affinityGroup();
-    var crossing = new CrossingTime(costs, room);
+    double takenBytesPerS = Math.min(squeeze.getAsDouble(), room.bytesPerS());
+    var apart = new WireRate(Math.max(1, room.bytesPerS() - takenBytesPerS));
+    var crossing = new CrossingTime(costs, apart);
     members.forEach(member -> crossing.add(member, (double) member.vm().memoryBytes()));
     double splitS = crossing.timeS();
     String why = "group %s cannot commit at once: %s; ".formatted(group, words(shortfall));
-    if (splitS > limits.maxSplitS() / 2) {
+    if (takenBytesPerS > 0 && (Double.isInfinite(splitS) || takenBytesPerS == room.bytesPerS())) {
+      why +=
+          "if it were staged, its own chatter would leave %.0f MB/s, too little to finish; "
+              .formatted(apart.bytesPerS() / Units.MB);
+      return new Feasibility(false, false, loosened(why, members, costs, room));
+    } else if (splitS > limits.maxSplitS() / 2) {
       why += "staging it would need a max_split_s of %.0f; ".formatted(Math.ceil(2 * splitS));
       return new Feasibility(false, false, loosened(why, members, costs, room));
     } else if (!controls.allowsStaging(site, group)) {

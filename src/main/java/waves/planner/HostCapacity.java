@@ -1,6 +1,9 @@
 package waves.planner;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +27,25 @@ final class HostCapacity {
 
   private final double vcpus;
 
-  /** By hard or soft spread group, the VMs of the whole rack. Its hosts share it. */
-  private final ListMultimap<String, Placed> rack;
+  /**
+   * What the hosts of one rack share.
+   *
+   * @param spread its VMs, by spread group
+   * @param soft how many it has of each soft spread group, which may hold thousands
+   */
+  record Rack(ListMultimap<String, Placed> spread, Multiset<String> soft) {
+    Rack() {
+      this(ArrayListMultimap.create(), HashMultiset.create());
+    }
+  }
+
+  private final Rack rack;
+  private final Multiset<String> soft = HashMultiset.create();
 
   private long freeBytes;
   private double freeVcpus;
 
-  HostCapacity(Host host, double vcpusPerCore, boolean open, ListMultimap<String, Placed> rack) {
+  HostCapacity(Host host, double vcpusPerCore, boolean open, Rack rack) {
     this.rack = rack;
     this.host = host;
     this.open = open;
@@ -87,19 +102,21 @@ final class HostCapacity {
         .toList();
   }
 
-  /** The soft constraints that the VM would break here, where a breach of the least counts 1. */
+  /**
+   * How crowded one more of the VM's soft spread group makes it. One in the rack counts 1, and one
+   * on the host far more.
+   */
   double crowding(Vm vm) {
-    List<Placed> mates = mates(vm.rules().softSpreadGroup());
-    double sum = 0;
-    for (Constraint rule : Constraint.SOFT) {
-      int count = rule.breaches(vm, host, mates);
-      sum = SOFT_STEP * (sum + count / (count + SOFT_STEP - 1));
-    }
-    return sum;
+    String group = vm.rules().softSpreadGroup();
+    return SOFT_STEP * weight(soft.count(group)) + weight(rack.soft.count(group));
+  }
+
+  private static double weight(int mates) {
+    return SOFT_STEP * mates / (mates + SOFT_STEP - 1);
   }
 
   private List<Placed> mates(String group) {
-    return group.isEmpty() ? List.of() : rack.get(group);
+    return group.isEmpty() ? List.of() : rack.spread.get(group);
   }
 
   /** The share in use of whichever is fuller, memory or vCPUs, if the VM came. */
@@ -145,16 +162,18 @@ final class HostCapacity {
     freeBytes -= sign * vm.memoryBytes();
     freeVcpus -= sign * vm.vcpus();
     list(vm.spreadGroup(), vm, sign);
-    if (!vm.rules().softSpreadGroup().equals(vm.spreadGroup())) {
-      list(vm.rules().softSpreadGroup(), vm, sign);
+    String group = vm.rules().softSpreadGroup();
+    if (!group.isEmpty()) {
+      soft.setCount(group, soft.count(group) + sign);
+      rack.soft.setCount(group, rack.soft.count(group) + sign);
     }
   }
 
   private void list(String group, Vm vm, int sign) {
     if (!group.isEmpty() && sign > 0) {
-      rack.put(group, new Placed(vm, host));
+      rack.spread.put(group, new Placed(vm, host));
     } else if (!group.isEmpty()) {
-      rack.remove(group, new Placed(vm, host));
+      rack.spread.remove(group, new Placed(vm, host));
     }
   }
 }

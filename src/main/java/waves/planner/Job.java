@@ -35,6 +35,9 @@ final class Job {
     /** The least rate at which it converges unthrottled, as far as its writes are known. */
     double leastBytesPerS;
 
+    /** The same under the deepest throttle that it allows. */
+    double neededBytesPerS;
+
     /** What it is expected to write, unthrottled. */
     double writesBytesPerS;
 
@@ -94,12 +97,22 @@ final class Job {
 
   // Group and order.
   int cluster;
+
+  /** It could not cross under its neighbours' chatter, so it goes before them. */
+  boolean leads;
+
+  /** The neighbours that lead, and that it waits for. */
+  final List<Job> follows = new ArrayList<>(0);
+
   double startS;
   double endS;
 
   // Rehearse.
   int copying;
   double chatterBytesPerS;
+
+  /** The chatter that it must converge under, besides that within its group. */
+  double underBytesPerS;
 
   private Job(String name, boolean declared) {
     this.name = name;
@@ -197,7 +210,7 @@ final class Job {
 
   /** Whether it goes ahead of the order that traffic would give it. */
   boolean urgent() {
-    return split || inFlight || priority > 0;
+    return split || inFlight || priority > 0 || leads;
   }
 
   /**

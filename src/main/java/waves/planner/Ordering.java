@@ -31,7 +31,8 @@ final class Ordering {
   private static final Comparator<Job> MOST_URGENT_FIRST =
       Comparator.<Job, Boolean>comparing(job -> !job.split)
           .thenComparing(job -> !job.inFlight)
-          .thenComparingInt(job -> -job.priority);
+          .thenComparingInt(job -> -job.priority)
+          .thenComparing(job -> !job.leads);
 
   private final Traffic traffic;
   private final boolean[] behind;

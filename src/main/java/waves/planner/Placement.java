@@ -44,11 +44,16 @@ final class Placement {
   private static final long LEAST_TRIALS = 20_000_000;
   private static final long TRIALS_PER_VM = 4_000;
 
-  private record Item(Job job, PlannedMove move, long options, boolean choosy, double size) {}
+  private record Item(
+      Job job, PlannedMove move, long options, boolean bound, boolean choosy, double size) {}
 
   private final Destinations book;
   private final List<HostCapacity> hall;
   private final Map<String, Double> wantedBytesPerS = new HashMap<>();
+
+  /** By VM, the rate without which it cannot cross, where only some hosts have it. */
+  private final Map<String, Double> neededBytesPerS = new HashMap<>();
+
   private final Set<Shape> misfits = new HashSet<>();
   private final ArrivalLoad arrivals;
   private final Repacker repacker;
@@ -166,7 +171,8 @@ final class Placement {
         homeless.put(job, job.moves.getFirst().vm);
       }
     }
-    taken.forEach(job -> waiting(job).forEach(move -> bookOn(move, move.goal.home())));
+    noteNeeds(taken);
+    taken.forEach(job -> waiting(job).forEach(this::bookAtHome));
     List<List<PlannedMove>> byEnd =
         jobs.stream()
             .filter(job -> byRacks && !homeless.containsKey(job))
@@ -209,6 +215,23 @@ final class Placement {
     return true;
   }
 
+  private void noteNeeds(List<Job> jobs) {
+    var rates = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).summaryStatistics();
+    for (Job job : jobs) {
+      for (PlannedMove move : waiting(job)) {
+        double needed = Math.max(move.neededBytesPerS, inTimeBytesPerS(job, move));
+        if (needed > rates.getMin() && needed <= rates.getMax()) {
+          neededBytesPerS.put(move.vm.name(), needed);
+        }
+      }
+    }
+  }
+
+  /** The rate at which the move just ends before its window does. */
+  private static double inTimeBytesPerS(Job job, PlannedMove move) {
+    return job.closesS > 0 ? move.bytes / job.closesS : 0;
+  }
+
   private List<Item> hardestFirst(List<Job> jobs) {
     var rates = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).summaryStatistics();
     double bytes = 1 + hall.stream().mapToDouble(b -> Math.max(0, b.freeBytes())).sum();
@@ -226,7 +249,8 @@ final class Placement {
             suitable.computeIfAbsent(
                 move.vm.rules().needs(),
                 _ -> hall.stream().filter(capacity -> capacity.suits(move.vm)).count());
-        double wanted = Math.min(RATE_MARGIN * move.leastBytesPerS, move.topBytesPerS);
+        double least = Math.max(move.leastBytesPerS, inTimeBytesPerS(job, move));
+        double wanted = Math.min(RATE_MARGIN * least, move.topBytesPerS);
         boolean needsSpeed = wanted > rates.getMin();
         if (needsSpeed) {
           wantedBytesPerS.put(move.vm.name(), Math.min(wanted, rates.getMax()));
@@ -237,11 +261,13 @@ final class Placement {
                 || 2L * spread.getOrDefault(move.vm.spreadGroup(), 0)
                     > (move.vm.rules().spreadByRack() ? racks : options);
         double size = Math.max(move.vm.memoryBytes() / bytes, move.vm.vcpus() / vcpus);
-        items.add(new Item(job, move, options, choosy, size));
+        boolean bound = neededBytesPerS.containsKey(move.vm.name());
+        items.add(new Item(job, move, options, bound, choosy, size));
       }
     }
     items.sort(
         Comparator.comparingLong(Item::options)
+            .thenComparing(item -> !item.bound)
             .thenComparing(item -> !item.choosy)
             .thenComparingDouble(item -> -item.size));
     return items;
@@ -251,7 +277,7 @@ final class Placement {
     if (misfits.contains(Shape.of(move.vm))) {
       return false;
     }
-    if (bookOn(move, move.goal.home())) {
+    if (bookAtHome(move)) {
       return true;
     }
     HostCapacity capacity = choose(move, racks.hostsFor(move), racks.nightS);
@@ -261,7 +287,10 @@ final class Placement {
     if (capacity == null && mayRepack) {
       capacity = repacker.makeRoom(move.vm);
     }
-    if (capacity == null && wantedBytesPerS.remove(move.vm.name()) != null) {
+    // It gives up the speed that it would like, and then the speed that it needs.
+    if (capacity == null
+        && (wantedBytesPerS.remove(move.vm.name()) != null
+            || neededBytesPerS.remove(move.vm.name()) != null)) {
       return put(move, racks, mayRepack);
     }
     if (capacity == null) {
@@ -271,6 +300,12 @@ final class Placement {
     book.plan(move.vm, capacity);
     arrivals.add(capacity, move);
     return true;
+  }
+
+  private boolean bookAtHome(PlannedMove move) {
+    return book.capacity(move.goal.home()) instanceof HostCapacity home
+        && home.host.migrationBytesPerS() >= neededBytesPerS.getOrDefault(move.vm.name(), 0.0)
+        && bookOn(move, move.goal.home());
   }
 
   private boolean bookOn(PlannedMove move, String host) {
@@ -286,7 +321,7 @@ final class Placement {
   }
 
   private @Nullable HostCapacity choose(PlannedMove move, List<HostCapacity> hosts, double nightS) {
-    double wanted = wantedBytesPerS.getOrDefault(move.vm.name(), 0.0);
+    double wanted = leastBytesPerS(move.vm);
     HostCapacity best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     int found = 0;
@@ -313,7 +348,12 @@ final class Placement {
   }
 
   private boolean suits(Vm vm, Host host) {
-    return host.migrationBytesPerS() >= wantedBytesPerS.getOrDefault(vm.name(), 0.0);
+    return host.migrationBytesPerS() >= leastBytesPerS(vm);
+  }
+
+  private double leastBytesPerS(Vm vm) {
+    return Math.max(
+        wantedBytesPerS.getOrDefault(vm.name(), 0.0), neededBytesPerS.getOrDefault(vm.name(), 0.0));
   }
 
   private List<PlannedMove> waiting(Job job) {

@@ -75,24 +75,30 @@ public final class Planner {
       }
     }
     route(jobs);
+    Stranding.find(jobs, traffic, trunk, predictor(1, backlog.site()));
     List<Job> byEnd = Ordering.byEnd(jobs, traffic, trunk.workingBytesPerS());
-    book = place(byEnd, earlier);
-    List<Job> placed = byEnd.stream().filter(job -> !homeless.containsKey(job)).toList();
-
-    byStart = start(placed);
+    Destinations hosts = place(byEnd, earlier);
+    List<Job> order = start(byEnd);
+    if (homeless.keySet().stream().anyMatch(job -> job.obstacle == null)
+        && order.stream().anyMatch(job -> job.late)) {
+      // Those that miss their windows give up their room.
+      hosts = place(byEnd, earlier);
+      order = start(byEnd);
+    }
+    book = hosts;
+    byStart = order;
+    if (byStart.stream().anyMatch(job -> job.leads)) {
+      rehearse(byStart);
+      Stranding.block(byStart, predictor(1, backlog.site()));
+    }
   }
 
   /**
    * Sorts the jobs by their starts. Where the order misses a window, the earliest to close go first
    * instead, and those that miss theirs even so are blocked.
    */
-  private List<Job> start(List<Job> byEnd) {
-    for (Job job : byEnd) {
-      block(
-          job,
-          WindowMisses.hopeless(
-              job.usableWindow(backlog), backlog.beginsEpochMs(), job.inFlight ? 0 : job.timeS));
-    }
+  private List<Job> start(List<Job> all) {
+    List<Job> byEnd = all.stream().filter(not(homeless::containsKey)).toList();
     Rehearsal.playBackwards(byEnd, traffic, trunk, resources);
     List<Job> order = Ordering.sortedByStart(byEnd);
     if (late(order).isEmpty()) {
@@ -205,7 +211,9 @@ public final class Planner {
    */
   private Destinations placeAfresh(List<Job> byEnd) {
     Set<Job> last = new LinkedHashSet<>();
-    byEnd.stream().filter(job -> job.obstacle != null && !job.urgent()).forEach(last::add);
+    byEnd.stream()
+        .filter(job -> job.late || (job.obstacle != null && !job.urgent()))
+        .forEach(last::add);
     for (int round = 1; ; round++) {
       var fresh = new Destinations(backlog, Map.of());
       homeless.clear();
@@ -242,16 +250,20 @@ public final class Planner {
   /** Routes the jobs by the hosts that they have now, and predicts them there. */
   private void route(List<Job> some) {
     some.forEach(job -> job.route(resources, backlog));
-    predict(some, 1, backlog.site());
-    some.forEach(job -> job.fitWindow(backlog));
+    some.forEach(predictor(1, backlog.site())::predict);
+    for (Job job : some) {
+      job.fitWindow(backlog);
+      double neededS = job.inFlight ? 0 : job.timeS;
+      block(
+          job, WindowMisses.hopeless(job.usableWindow(backlog), backlog.beginsEpochMs(), neededS));
+    }
   }
 
-  private void predict(List<Job> some, double doubt, Site site) {
+  private Predictor predictor(double doubt, Site site) {
     var costs =
         new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS(), backlog.roundTripS());
     var rates = new Rates(measured, doubt, pastMoves);
-    var predictor = new Predictor(backlog, rates, costs, new WireRate(trunk.workingBytesPerS()));
-    some.forEach(predictor::predict);
+    return new Predictor(backlog, rates, costs, trunk, traffic);
   }
 
   /**
@@ -262,7 +274,7 @@ public final class Planner {
     List<Job> movable =
         byStart.stream().filter(job -> job.obstacle == null).map(Job::unpredictedCopy).toList();
     return () -> {
-      predict(movable, doubt, site);
+      movable.forEach(predictor(doubt, site)::predict);
       movable.forEach(job -> job.obstacle = null);
       return rehearse(movable).timeS();
     };
@@ -316,7 +328,8 @@ public final class Planner {
         job.endS,
         job.window,
         job.releaseS(),
-        job.timeS);
+        job.timeS,
+        job.follows.stream().map(leader -> leader.vms().getFirst().name()).toList());
   }
 
   /** Cuts the night into equal stretches, none shorter than a typical move. */
@@ -375,7 +388,7 @@ public final class Planner {
     List<Blocked> blocked = new ArrayList<>(immovable);
     NoRoom noRoom = new NoRoom(backlog, book);
     for (Job job : jobs) {
-      Vm misfit = homeless.get(job);
+      Vm misfit = job.late ? null : homeless.get(job);
       Obstacle reason = misfit != null ? noRoom.obstacle(job, misfit) : job.obstacle;
       Blocked.Cause cause = misfit != null ? Blocked.Cause.NO_ROOM : job.cause();
       if (reason != null) {

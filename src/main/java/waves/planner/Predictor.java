@@ -21,14 +21,18 @@ final class Predictor {
   private final Backlog backlog;
   private final Rates rates;
   private final CostModel costs;
+  private final Trunk trunk;
+  private final Traffic traffic;
   private final WireRate room;
   private final double hallBytes;
 
-  Predictor(Backlog backlog, Rates rates, CostModel costs, WireRate room) {
+  Predictor(Backlog backlog, Rates rates, CostModel costs, Trunk trunk, Traffic traffic) {
     this.backlog = backlog;
     this.rates = rates;
     this.costs = costs;
-    this.room = room;
+    this.trunk = trunk;
+    this.traffic = traffic;
+    room = new WireRate(trunk.workingBytesPerS());
     hallBytes =
         backlog.site().vms().stream()
             .filter(vm -> backlog.goals().containsKey(vm.name()))
@@ -38,18 +42,18 @@ final class Predictor {
 
   /** The job must have been routed. */
   void predict(Job job) {
-    List<Member> known = new ArrayList<>(job.moves.size());
+
     List<Member> expected = new ArrayList<>(job.moves.size());
     List<Copy> copies = new ArrayList<>(job.moves.size());
     for (PlannedMove move : job.moves) {
       Writes writes = rates.expected(move.vm, move.ports.raw().top(room).bytesPerS());
       Compression compression = backlog.compression(move.vm);
-      known.add(new Member(move.vm, rates.known(move.vm), compression, move.from, move.to));
+
       expected.add(new Member(move.vm, writes, compression, move.from, move.to));
       var filled = new MemoryBytes(rates.filledBytes(move.vm));
       copies.add(Copy.of(move.vm, writes).inFirstRound(filled, MemoryBytes.NONE));
     }
-    judge(job, known);
+    judge(job);
     if (job.staged || job.moves.size() == 1 || job.obstacle != null) {
       for (int i = 0; i < copies.size(); i++) {
         priceAlone(job.moves.get(i), expected.get(i), copies.get(i));
@@ -60,17 +64,52 @@ final class Predictor {
     job.memoryBytes = 0;
     job.bytes = 0;
     job.timeS = 0;
+    var load = new Load();
     for (PlannedMove move : job.moves) {
+      load.add(move.ports, move.bytes);
       job.bytes += move.bytes;
       job.memoryBytes += move.memoryBytes;
-      job.timeS = Math.max(job.timeS, move.timeS());
+      job.timeS = Math.max(job.timeS, Math.max(move.timeS(), load.longestS(move.ports)));
     }
     job.timeS = Math.max(job.timeS, job.bytes / room.bytesPerS());
   }
 
-  private void judge(Job job, List<Member> known) {
-    Feasibility feasibility =
-        Feasibility.of(known, job.split, backlog.site(), backlog.controls(), costs, room);
+  /** How the job could cross by what is known of its writes, while there is this much chatter. */
+  Feasibility under(Job job, double chatterBytesPerS) {
+    List<Member> known = known(job);
+    double taken = trunk.takenBy(chatterBytesPerS);
+    return Feasibility.of(
+        known,
+        job.split,
+        backlog.site(),
+        backlog.controls(),
+        costs,
+        roomUnder(chatterBytesPerS),
+        () -> trunk.takenBy(chatterBytesPerS + traffic.mostWithin(job.name, known.size())) - taken);
+  }
+
+  /** How long its moves would take then. */
+  double timeUnderS(Job job, double chatterBytesPerS) {
+    var crossing = new CrossingTime(costs, roomUnder(chatterBytesPerS));
+    known(job).forEach(member -> crossing.add(member, rates.filledBytes(member.vm())));
+    return crossing.timeS();
+  }
+
+  private WireRate roomUnder(double chatterBytesPerS) {
+    return new WireRate(Math.max(1, room.bytesPerS() - trunk.takenBy(chatterBytesPerS)));
+  }
+
+  private List<Member> known(Job job) {
+    return job.moves.stream()
+        .map(move ->
+            new Member(
+                move.vm, rates.known(move.vm), backlog.compression(move.vm), move.from, move.to))
+        .toList();
+  }
+
+  private void judge(Job job) {
+    Feasibility feasibility = under(job, 0);
+    job.late = false;
     job.staged = feasibility.staged();
     job.throttled = feasibility.throttled();
     job.obstacle = feasibility.obstacle();
@@ -89,6 +128,8 @@ final class Predictor {
     move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
     double windowS = PauseBudget.copyS(move.vm.maxDowntimeS());
     move.leastBytesPerS = costs.on(later).leastRate(rates.known(move.vm), windowS).bytesPerS();
+    Writes slowest = rates.known(move.vm).throttled(move.vm.maxThrottle());
+    move.neededBytesPerS = costs.on(later).leastRate(slowest, windowS).bytesPerS();
   }
 
   /** Sets a move's bytes, from what it resends on the wire. */

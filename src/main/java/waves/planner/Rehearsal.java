@@ -85,6 +85,10 @@ final class Rehearsal {
           Comparator.<Transfer>comparingDouble(stream -> stream.job.closesS)
               .thenComparingInt(stream -> stream.turn));
 
+  /** Those that wait for another job to end: a neighbour that leads, or the group being staged. */
+  private final List<Transfer> held = new ArrayList<>();
+
+  private @Nullable Job staging;
   private boolean forwards;
 
   private final List<Transfer> hungry = new ArrayList<>();
@@ -278,10 +282,30 @@ final class Rehearsal {
     left.add(stream.needs, -stream.move.bytes);
     hungry.remove(stream);
     Job job = stream.job;
-    if (--job.copying == 0) {
-      job.endS = nowS;
-      job.chatterBytesPerS = cut.bytesPerS();
+    double before = cut.bytesPerS();
+    if (job.staged) {
+      cut.flip(stream.move);
+    }
+    if (--job.copying > 0) {
+      return;
+    }
+    job.endS = nowS;
+    job.chatterBytesPerS = before;
+    if (!job.staged) {
+      job.underBytesPerS = before;
       cut.flip(job);
+    }
+    if (cut.bytesPerS() > before
+        && trunk.roomBytesPerS(0) > 0
+        && trunk.roomBytesPerS(cut.bytesPerS() + Trunk.CHATTER_RESERVE * before) <= 0) {
+      // The night would not begin this move, however soon the next one relieved the links.
+      chokedS += job.timeS;
+      peakChatterBytesPerS = Math.max(peakChatterBytesPerS, cut.bytesPerS());
+    }
+    if (job.leads || job.equals(staging)) {
+      staging = job.equals(staging) ? null : staging;
+      released.addAll(held);
+      held.clear();
     }
   }
 
@@ -339,8 +363,27 @@ final class Rehearsal {
     }
   }
 
-  /** The next move whose window lets it begin. */
+  /** The next move that waits for no other. As in the night, one group is staged at a time. */
   private @Nullable Transfer next() {
+    while (nextDue() instanceof Transfer stream) {
+      Job job = stream.job;
+      boolean splits = job.staged && !job.split;
+      if ((splits && staging != null && !job.equals(staging))
+          || (forwards && job.follows.stream().anyMatch(leader -> leader.copying > 0))) {
+        held.add(stream);
+        continue;
+      }
+      if (job.staged && staging == null) {
+        staging = job;
+        job.underBytesPerS = cut.bytesPerS() + (splits ? cut.riseWithOthers(job.vms()) : 0);
+      }
+      return stream;
+    }
+    return null;
+  }
+
+  /** The next move whose window lets it begin. */
+  private @Nullable Transfer nextDue() {
     if (!released.isEmpty()) {
       return released.remove();
     }

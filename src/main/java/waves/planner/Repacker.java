@@ -55,13 +55,50 @@ final class Repacker {
       if (closer) {
         return target;
       }
-      while (!shifts.isEmpty()) {
-        Shift shift = shifts.pop();
-        book.drop(shift.vm());
-        book.plan(shift.vm(), shift.from());
+      undo();
+    }
+    for (HostCapacity target : vm.spreadGroup().isEmpty() ? List.<HostCapacity>of() : hall) {
+      if (trialsLeft > 0
+          && target.hasRoom(vm)
+          && target.suits(vm)
+          && suits.test(vm, target.host)
+          && clearRivals(vm, target, hall)) {
+        return target;
       }
     }
     return null;
+  }
+
+  /** Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere. */
+  private boolean clearRivals(Vm vm, HostCapacity target, List<HostCapacity> hall) {
+    shifts.clear();
+    List<Vm> rivals = target.rivals(vm);
+    book.plan(vm, target); // So that no rival is sent next to it.
+    for (Vm rival : rivals) {
+      trialsLeft -= hall.size();
+      HostCapacity from = book.plannedOn(rival);
+      if (from != null) {
+        hall.stream()
+            .filter(
+                other -> !other.equals(from) && other.fits(rival) && suits.test(rival, other.host))
+            .findFirst()
+            .ifPresent(other -> shift(rival, from, other));
+      }
+    }
+    book.drop(vm);
+    if (target.fits(vm)) {
+      return true;
+    }
+    undo();
+    return false;
+  }
+
+  private void undo() {
+    while (!shifts.isEmpty()) {
+      Shift shift = shifts.pop();
+      book.drop(shift.vm());
+      book.plan(shift.vm(), shift.from());
+    }
   }
 
   private boolean comeCloser(Vm vm, HostCapacity target, List<HostCapacity> hall) {

@@ -1,6 +1,8 @@
 package waves.planner;
 
 import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,9 @@ public final class Traffic {
   private final boolean[] behind;
   private final Graph graph;
 
+  /** By declared group, what each pair of its members sends each way. */
+  private final Map<String, Map<List<Integer>, Double>> inner = new HashMap<>();
+
   Traffic(Site site) {
     vms = site.vms();
     nodes = Maps.newHashMapWithExpectedSize(vms.size());
@@ -40,9 +45,31 @@ public final class Traffic {
       int to = node(flow.to());
       if (from >= 0 && to >= 0) {
         edges.addEdge(from, to, flow.bytesPerS() / 2);
+        String group = vms.get(from).affinityGroup();
+        if (!group.isEmpty() && group.equals(vms.get(to).affinityGroup())) {
+          inner
+              .computeIfAbsent(group, _ -> new HashMap<>())
+              .merge(List.of(from, to), flow.bytesPerS(), Double::sum);
+        }
       }
     }
     graph = edges.build();
+  }
+
+  /**
+   * The most that a declared group's members can send each other over the links, in one direction.
+   * They may cross in any order, so it is the heaviest pairs, as many as can be apart at once.
+   */
+  double mostWithin(String group, int members) {
+    Map<Set<Integer>, Double> pairs = new HashMap<>();
+    inner
+        .getOrDefault(group, Map.of())
+        .forEach((ends, bytesPerS) -> pairs.merge(Set.copyOf(ends), bytesPerS, Math::max));
+    return pairs.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .limit((long) members * members / 4)
+        .mapToDouble(Double::doubleValue)
+        .sum();
   }
 
   /** By node. */

@@ -10,7 +10,10 @@ import waves.site.Vm;
 /**
  * The links between the halls, taken together. One that was not measured is up and has no tenants.
  */
-final class Trunk {
+public final class Trunk {
+  /** Kept free for each byte of predicted chatter, so that moves go on. */
+  public static final double CHATTER_RESERVE = 1.0 / 32;
+
   /** What is left of the room after streams' allowances and hand-overs. */
   private static final double USABLE_SHARE = 0.9945;
 
@@ -82,6 +85,11 @@ final class Trunk {
           Math.min(roomBytesPerS(member, chatterBytesPerS), member.budget() / (1 + roundTripS));
     }
     return usableShare * usable;
+  }
+
+  /** How much of that this much chatter takes. */
+  double takenBy(double chatterBytesPerS) {
+    return chatterBytesPerS == 0 ? 0 : usableBytesPerS(0) - usableBytesPerS(chatterBytesPerS);
   }
 
   /** The rate to plan for. An outage leaves no room, but the order must be ready for its end. */

@@ -17,6 +17,7 @@ import waves.site.Vm;
  * @param startS forecast, from the moment of the backlog
  * @param releaseS on the same clock, when its window lets it begin
  * @param timeS how long it takes with the links to itself
+ * @param follows VMs that it waits for, since they could not cross under its chatter
  */
 public record Unit(
     String name,
@@ -31,4 +32,5 @@ public record Unit(
     double endS,
     SwitchWindow window,
     double releaseS,
-    double timeS) {}
+    double timeS,
+    List<String> follows) {}

@@ -11,9 +11,6 @@ public interface Constraint {
   /** Never broken by a move. */
   List<Constraint> HARD = List.of(new Labels(), new Spread());
 
-  /** Kept as far as there is room. Those that matter most come first. */
-  List<Constraint> SOFT = List.of(new SoftSpread(false), new SoftSpread(true));
-
   /** A VM, and a host that holds it or keeps room for it. */
   record Placed(Vm vm, Host host) {}
 
@@ -82,22 +79,6 @@ public interface Constraint {
     @Override
     public String words(Vm vm) {
       return "spread group " + vm.spreadGroup() + (vm.rules().spreadByRack() ? ", by rack" : "");
-    }
-  }
-
-  /** The VMs of a {@code soft_spread_group} would rather not share a host, or a rack. */
-  record SoftSpread(boolean byRack) implements Constraint {
-    @Override
-    public boolean parts(Vm vm, Host host, Placed other) {
-      String group = vm.rules().softSpreadGroup();
-      return !group.isEmpty()
-          && group.equals(other.vm.rules().softSpreadGroup())
-          && areNear(host, other.host, byRack);
-    }
-
-    @Override
-    public String words(Vm vm) {
-      return "soft spread group " + vm.rules().softSpreadGroup();
     }
   }
 }

@@ -46,7 +46,8 @@ final class OrderBench {
                 backlog,
                 new Rates(Map.of(), 1, PastMoves.NONE),
                 CostModel.of(site),
-                new WireRate(budgetBytesPerS))
+                new Trunk(backlog, Map.of()),
+                new Traffic(site))
             ::predict);
   }
 

@@ -62,6 +62,13 @@ final class AdmissionCheck {
     if (windows.holds(entry, false, nowS)) {
       return null;
     }
+    for (String leader : entry.unit.follows()) {
+      if (isOnItsWay(leader)) {
+        String reason = "it waits for %s, which could not cross under their chatter";
+        queue.setAside(entry, reason.formatted(leader), nowS + LOOK_AGAIN_S);
+        return null;
+      }
+    }
     boolean split = splits.isSplit(entry.unit);
     List<Member> members = new ArrayList<>();
     String obstacle = null;
@@ -90,6 +97,18 @@ final class AdmissionCheck {
     }
     entry.homelessSinceS = obstacle == null ? Double.NaN : entry.homelessSinceS;
     return judge(entry, members, split || splits.isStaging(entry.unit.name()), book, nowS);
+  }
+
+  /** Whether the VM has yet to cross, and nothing is known to keep it from that. */
+  private boolean isOnItsWay(String name) {
+    return cluster.goal(name) != null
+        && cluster.vm(name) instanceof Vm vm
+        && cluster.reachable(vm.host())
+        && queue.of(name) instanceof QueueEntry entry
+        && entry.blocked == null
+        && entry.unheard == null
+        && !(groups.of(name) instanceof Migration moving
+            && moving.group().convergence().blocked() != null);
   }
 
   private @Nullable Start judge(
@@ -140,8 +159,7 @@ final class AdmissionCheck {
   }
 
   private Feasibility feasibility(List<Member> members, boolean split, WireRate room) {
-    return Feasibility.of(
-        members, split, cluster.inventory(), cluster.controls(), bandwidth.costs(), room);
+    return bandwidth.feasibility(members, split, room, cluster);
   }
 
   /** 2 for a unit that is blocked, and 1 for a whole group that would have to be split. */
@@ -157,12 +175,21 @@ final class AdmissionCheck {
     if (host == null && Double.isNaN(entry.homelessSinceS)) {
       entry.homelessSinceS = nowS;
     }
-    if (host == null && nowS - entry.homelessSinceS < HOMELESS_S) {
+    if (host == null && nowS - entry.homelessSinceS < patienceS(entry, vm, book)) {
       return null;
     }
     Host other =
         DestinationPicker.other(vm.name(), h -> !h.name().equals(entry.failedOn), book, cluster);
     return other != null ? other : host;
+  }
+
+  /** A VM that has time waits longer for the host that it left, or that was published for it. */
+  private double patienceS(QueueEntry entry, Vm vm, Destinations book) {
+    boolean hurried =
+        entry.pressed || splits.isSplit(entry.unit) || splits.isStaging(entry.unit.name());
+    return !hurried && DestinationPicker.awaitsOwnHost(vm.name(), book, cluster)
+        ? Convergence.SILENT_S
+        : HOMELESS_S;
   }
 
   private String obstacle(QueueEntry entry, Vm vm, Destinations book, double nowS) {
@@ -172,9 +199,10 @@ final class AdmissionCheck {
     } else if (!cluster.mayStart(vm.name()) || groups.of(vm.name()) != null) {
       return "the last attempt of %s has yet to be cleared away".formatted(vm.name());
     } else if (to != null && !cluster.reachable(to.name())) {
-      entry.unheard = nowS - entry.homelessSinceS >= HOMELESS_S ? to.name() : null;
-      return "the agent of %s, the destination of %s, is not connected, and no other host has room"
-          .formatted(to.name(), vm.name());
+      boolean looked = nowS - entry.homelessSinceS >= patienceS(entry, vm, book);
+      entry.unheard = looked ? to.name() : null;
+      return "the agent of %s, the destination of %s, is not connected%s"
+          .formatted(to.name(), vm.name(), looked ? ", and no other host has room" : "");
     }
     return "no destination can take %s just now".formatted(vm.name());
   }

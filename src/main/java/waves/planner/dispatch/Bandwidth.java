@@ -2,10 +2,17 @@ package waves.planner.dispatch;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Allocator;
+import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.CostModel;
+import waves.planner.Cut;
+import waves.planner.Feasibility;
+import waves.planner.JointConvergence.Member;
 import waves.planner.Needs;
 import waves.planner.Resource;
 import waves.planner.Resources;
@@ -35,6 +42,8 @@ final class Bandwidth {
   private Resources resources = new Resources();
   private Map<String, Double> slowHosts = Map.of();
   private CostModel costs;
+  private @Nullable Cut cut;
+  private DoubleSupplier slackBytesPerS = () -> 0;
   private double budgetBytesPerS = Double.POSITIVE_INFINITY;
   private boolean linksWereIdle;
   private double shutSinceS = Double.POSITIVE_INFINITY;
@@ -50,6 +59,29 @@ final class Bandwidth {
     backlogs.use(planned);
     allocator.clear();
     limitPorts();
+  }
+
+  /** Takes the chatter as it stands, and how much more the links can take at no cost in room. */
+  void follow(Cut present, DoubleSupplier slack) {
+    cut = present;
+    slackBytesPerS = slack;
+  }
+
+  /** How a declared group or a lone VM could cross on that room, under its own chatter. */
+  Feasibility feasibility(List<Member> members, boolean split, WireRate room, ClusterView cluster) {
+    return Feasibility.of(
+        members,
+        split,
+        cluster.inventory(),
+        cluster.controls(),
+        costs,
+        room,
+        () -> squeeze(members));
+  }
+
+  private double squeeze(List<Member> members) {
+    double rise = cut == null ? 0 : cut.riseWhileSplit(members.stream().map(Member::vm).toList());
+    return Math.max(0, rise - slackBytesPerS.getAsDouble());
   }
 
   /** Takes the slow hosts' rates. If it returns true, every migration must be routed again. */

@@ -35,7 +35,7 @@ final class Convergence {
   private static final double PARKED_FRESH_S = 12;
 
   /** How long a group waits for a member whose hosts do not answer. */
-  private static final double SILENT_S = 45;
+  static final double SILENT_S = 45;
 
   /** And how much longer for a destination that answers, and may be allocating its memory. */
   private static final double PREPARING_S_PER_GIB = 4;
@@ -393,8 +393,7 @@ final class Convergence {
   }
 
   private Feasibility feasibility(List<Member> members, WireRate room) {
-    return Feasibility.of(
-        members, false, cluster.inventory(), cluster.controls(), bandwidth.costs(), room);
+    return bandwidth.feasibility(members, false, room, cluster);
   }
 
   /**

@@ -31,6 +31,13 @@ final class DestinationPicker {
     return host != null && cluster.fits(vm, host.name()) ? host : null;
   }
 
+  /** Whether the VM is booked on the host that it prefers, and that host's agent is not heard. */
+  static boolean awaitsOwnHost(String vm, Destinations book, ClusterView cluster) {
+    return book.isAsPreferred(vm)
+        && book.hostOf(vm) instanceof Host own
+        && !cluster.reachable(own.name());
+  }
+
   /** Another host that can take the VM now, or null. */
   static @Nullable Host other(
       String vm, Predicate<Host> suits, Destinations book, ClusterView cluster) {
@@ -146,6 +153,9 @@ final class DestinationPicker {
     Host planned = planned(migration.vm().name(), book, cluster);
     if (planned != null && migration.failures() <= 1) {
       return planned;
+    } else if (!migration.group().isUrgent()
+        && awaitsOwnHost(migration.vm().name(), book, cluster)) {
+      return null; // Its group gives up on a member that stays unable.
     }
     Host other = other(migration.vm().name(), host -> !host.equals(migration.to()), book, cluster);
     return other != null ? other : planned;

@@ -16,6 +16,11 @@ final class Headway {
 
   private static final double LEAST_STALL_S = 2;
 
+  /** So many dips with no headway, over so long, show what it gets, however much it has left. */
+  private static final int TELLING_DIPS = 4;
+
+  private static final double TELLING_S = 45;
+
   /** What a group has left and has sent, at one moment. */
   record Mark(double leftBytes, double sentBytes, double atS) {
     boolean isAheadOf(Mark earlier) {
@@ -27,6 +32,7 @@ final class Headway {
   private @Nullable Mark resumption;
   private @Nullable MemoryRate meanRate;
   private double cycleS;
+  private int dips;
 
   /** It is not catching up, so it has no lowest mark to beat. */
   void forgetLow() {
@@ -58,8 +64,14 @@ final class Headway {
     Mark last = resumption;
     if (last == null || now.sentBytes <= last.sentBytes || now.isAheadOf(last)) {
       resumption = now;
-    } else if (2 * (now.sentBytes - last.sentBytes) > Math.max(now.leftBytes, last.leftBytes)) {
+      dips = 0;
+      return;
+    }
+    dips++;
+    if (2 * (now.sentBytes - last.sentBytes) > Math.max(now.leftBytes, last.leftBytes)
+        || (dips >= TELLING_DIPS && now.atS - last.atS >= TELLING_S)) {
       resumption = now;
+      dips = 0;
       cycleS = now.atS - last.atS;
       meanRate = new MemoryRate((now.sentBytes - last.sentBytes) / cycleS);
     }

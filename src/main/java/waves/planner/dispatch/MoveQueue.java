@@ -60,6 +60,7 @@ final class MoveQueue {
   private static void inherit(QueueEntry entry, QueueEntry old, boolean changed) {
     entry.retries = changed ? old.retries.reprieved() : old.retries;
     entry.failedOn = old.failedOn;
+    entry.homelessSinceS = changed ? Double.NaN : old.homelessSinceS;
     entry.meanRoom = old.meanRoom;
     entry.noisySinceS = old.noisySinceS;
     entry.waitingFor = old.waitingFor;

@@ -65,8 +65,7 @@ final class PlannedQueue {
       }
     }
     for (Blocked blocked : plan.blocked()) {
-      if (blocked.cause() != Blocked.Cause.WRITES_TOO_FAST
-          && blocked.cause() != Blocked.Cause.WINDOW) {
+      if (!byVm.containsKey(blocked.vm())) {
         homeless.put(blocked.vm(), blocked.obstacle());
       }
     }

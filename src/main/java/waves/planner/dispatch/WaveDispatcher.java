@@ -3,6 +3,7 @@ package waves.planner.dispatch;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import waves.planner.Blocked;
@@ -159,6 +160,7 @@ public final class WaveDispatcher implements Dispatcher {
     changed = true;
     launcher.adopt();
     bandwidth.use(fresh.draft().resources);
+    bandwidth.follow(fresh.cut(), rooms::slackBytesPerS);
     queue.adopt(fresh.draft(), fresh.revised());
     queue.ready().forEach(entry -> sampler.expect(entry.unit));
 
@@ -170,9 +172,8 @@ public final class WaveDispatcher implements Dispatcher {
     }
     groups.adopt(fresh.book());
     for (CommitGroup group : groups.all()) {
-      QueueEntry entry = queue.of(group.first().vm().name());
-      if (entry != null && !group.isStaged() && group.abandoned() == null) {
-        queue.remove(entry);
+      if (!group.isStaged() && group.abandoned() == null) {
+        entries(group).forEach(queue::remove);
       }
     }
     windows.adopt(fresh.plan(), nowS);
@@ -205,6 +206,8 @@ public final class WaveDispatcher implements Dispatcher {
         abandon(group, failure.reason(), failure.futile(), nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.hasClosed(group)) {
         abandon(group, "its window closed", false, nowS);
+      } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
+        putBack(group, "its window is still far off", nowS);
       }
       abortIfAbandoned(group, directives);
     }
@@ -245,6 +248,26 @@ public final class WaveDispatcher implements Dispatcher {
         directives.aborts.put(move.attempt(), reason);
       }
     }
+  }
+
+  /**
+   * The units of its members in the present plan. There is one, unless they have been regrouped.
+   */
+  private List<QueueEntry> entries(CommitGroup group) {
+    return group.members().stream()
+        .map(member -> queue.of(member.vm().name()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  /** Ends a group's attempts through no fault of theirs. It is judged afresh, with no back-off. */
+  private void putBack(CommitGroup group, String reason, double nowS) {
+    group.abandon(reason);
+    entries(group).forEach(entry -> queue.setAside(entry, reason, nowS));
+    List.copyOf(group.members()).stream()
+        .filter(each -> each.move() == null)
+        .forEach(this::dismiss);
   }
 
   /** Gives a group up. It lingers until its attempts have ended. */

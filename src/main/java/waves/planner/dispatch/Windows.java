@@ -25,6 +25,9 @@ final class Windows {
   /** Whatever the plan says, it is pressed once its window leaves this many times that time. */
   private static final double PRESSING_TIMES = 3;
 
+  /** No copy is given up for being early by less than this. */
+  private static final double LEAST_FAR_S = 10;
+
   private static final double BLOCKED_LOOK_AGAIN_S = 60;
 
   private final ClusterView cluster;
@@ -115,6 +118,15 @@ final class Windows {
     return queue.of(group.first().vm().name()) instanceof QueueEntry entry
         && usable(entry.unit, group.isStaged() && !group.isSplit()).closesInS(cluster.epochMs())
             < 0;
+  }
+
+  /**
+   * Whether a group under way could be copied twice over before it need begin. Held ready for so
+   * long, it would resend its writes, perhaps under a throttle.
+   */
+  boolean isFarOff(CommitGroup group) {
+    return queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        && entry.unit.releaseS() - planS() > Math.max(LEAST_FAR_S, 2 * entry.unit.timeS());
   }
 
   /** Until the last unit that waits for its window is to have moved. */

@@ -10,6 +10,7 @@ import waves.planner.ClusterView;
 import waves.planner.Cut;
 import waves.planner.Obstacle;
 import waves.planner.SampledTraffic;
+import waves.planner.Trunk;
 import waves.planner.Unit;
 import waves.site.Flow;
 import waves.site.Units;
@@ -31,10 +32,12 @@ public final class ChatterGuard {
   /** The proof that is wanted then. It falls as that chatter grows, and waiting costs more. */
   private static final double STANDARD_ERRORS = 3;
 
-  /** Kept free for each byte of predicted chatter, so that moves go on. */
-  private static final double RESERVE = 1.0 / 32;
+  private static final double RESERVE = Trunk.CHATTER_RESERVE;
 
-  /** The same, for unlisted chatter, whose peak is unknown. Apps that are split may use half. */
+  /**
+   * Kept free for each byte of unlisted chatter, whose peak is unknown. Apps that are split may use
+   * half.
+   */
   private static final double UNLISTED_RESERVE = 1.0 / 7;
 
   /** The night has stopped once every unit has been held back this long, with none under way. */
@@ -255,7 +258,8 @@ public final class ChatterGuard {
                 + "; the order needs to know which VMs talk to which: turn on the hosts' flow"
                 + " samples, or give the site a true traffic.csv or app labels and run `waves"
                 + " survey` on it"
-            : load + "; quieten the VMs that talk most, or add a link",
+            : load
+                + "; quieten the VMs that talk most, give them one affinity_group, or add a link",
         null);
   }
 

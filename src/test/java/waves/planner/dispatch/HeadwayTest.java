@@ -46,4 +46,13 @@ class HeadwayTest {
     headway.calmFor(101);
     assertThat(headway.meanRate()).isNull();
   }
+
+  @Test
+  void aFewDipsWithLittleGainShowTheMeanRateHoweverMuchIsLeft() {
+    for (int dips = 0; dips <= 4; dips++) {
+      assertThat(headway.meanRate()).isNull();
+      headway.resumed(new Mark(1e6 - 10 * dips, 150.0 * dips, 15.0 * dips));
+    }
+    assertThat(headway.meanRate()).isEqualTo(new MemoryRate(10));
+  }
 }

@@ -36,7 +36,21 @@ class ChatterGuardTest {
     guard.review(underWay, 0);
 
     var unit =
-        new Unit("vm", false, vms, false, false, false, 0, 1, 0, 1, SwitchWindow.ALWAYS, 0, 1);
+        new Unit(
+            "vm",
+            false,
+            vms,
+            false,
+            false,
+            false,
+            0,
+            1,
+            0,
+            1,
+            SwitchWindow.ALWAYS,
+            0,
+            1,
+            List.of());
     assertThat(guard.admits(unit, 0)).isEqualTo(admitted);
   }
 }

@@ -1,0 +1,193 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.site.Flow;
+import waves.site.Host;
+import waves.site.Moment;
+import waves.site.Site;
+import waves.site.Units;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** The plan judges by the rules that the night obeys, and the night follows changes of the work. */
+class PlanAndNightTest {
+  @Test
+  void neighboursWaitForAVmWhoseWindowTheirChatterWouldCost() {
+    World world =
+        talking(
+            Drill.hall(
+                2,
+                vm ->
+                    vm.name().equals("vm0")
+                        ? vm
+                        : timed(busy(vm, 300, 0.99).withMemory(16L << 30), 50, 60)),
+            35);
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyWhoseWindowIsPutOffEndsAndBeginsAgainInTime() {
+    World world = Drill.hall(1, vm -> busy(vm, 2500, 0.99).withMemory(16L << 30));
+    var drill = new Drill(world).evacuate().untilSeen(Event.Sending.class);
+    survey(drill, changed(world.site(), vm -> timed(vm, 900, 2000)));
+    assertThat(drill.pass(30).ledger().attempts().all()).isEmpty();
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("window opens at");
+    assertThat(drill.pass(900).ledger().fleet().vmsLeft()).isZero();
+  }
+
+  @Test
+  void aVmThatGaveUpItsRoomIsStillBlockedByItsWindow() {
+    Site site = Drill.hall(2, vm -> vm.name().equals("vm0") ? timed(vm, 0, 0.5) : vm).site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.replaceAll(host ->
+        host.hall().equals("b")
+            ? host.withMemory(host.name().equals("b0") ? 6L << 30 : 1L << 30)
+            : host);
+    var drill = new Drill(World.asGuessed(site.withHosts(hosts))).evacuate().pass(30);
+    assertThat(drill.runs("vm1")).endsWith("b0");
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("has passed");
+  }
+
+  @Test
+  void aGroupWhoseOwnChatterWouldStopItIsNotSplit() {
+    World world = talking(toStage(5), 6);
+    assertThat(plan(world).blocked()).hasSize(5).allMatch(vm -> vm.reason().contains("chatter"));
+    var drill = new Drill(world).evacuate().pass(120);
+    assertThat(drill.ledger().fleet().vmsLeft()).isEqualTo(5);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("chatter");
+  }
+
+  @Test
+  void oneWhoseChatterLeavesRoomIsStaged() {
+    World world = talking(toStage(5), 1);
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void stagedGroupsAreForecastOneAfterAnother() {
+    Site site = Drill.hall(4).site();
+    List<Vm> vms = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      String group = "group" + i / 2;
+      vms.add(
+          new Vm(
+              "vm" + i,
+              "a" + i / 2,
+              4L << 30,
+              2,
+              "",
+              group,
+              "",
+              0.3,
+              0,
+              135e6,
+              1L << 29,
+              List.of()));
+    }
+    World world = World.asGuessed(ports(site.withVms(vms).withStaging(), "a", 2));
+    Summary night = new Drill(world).evacuate().finish();
+    assertThat(night.stagedGroups()).isEqualTo(4);
+    assertThat(plan(world).timeS()).isBetween(0.7 * night.timeS(), 1.3 * night.timeS());
+  }
+
+  @Test
+  void aGroupOnOneHostBeginsInTimeForItsWindow() {
+    World hall = Drill.hall(6, vm -> timed(Drill.inGroup(vm).on("a0"), 100, 120));
+    World world = World.asGuessed(ports(hall.site(), "a", 4));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(6);
+  }
+
+  @Test
+  void aPairThatFillsTheLinksWhicheverCrossesFirstDoesNotFit() {
+    Assessment plan = plan(talking(Drill.hall(2), 50));
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.remedies()).anyMatch(remedy -> remedy.contains("affinity_group"));
+    assertThat(plan(talking(Drill.hall(2, Drill::inGroup), 50)).fits()).isTrue();
+  }
+
+  @Test
+  void aBusyVmCrossesBeforeTheNeighbourWhoseChatterWouldStrandIt() {
+    World world =
+        talking(
+            Drill.hall(
+                2, vm -> vm.name().equals("vm0") ? vm.withMemory(32L << 30) : busy(vm, 900, 0)),
+            35);
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void twoThatWouldStrandEachOtherDoNotFit() {
+    Assessment plan = plan(talking(Drill.hall(2, vm -> busy(vm, 900, 0)), 35));
+    assertThat(plan.blocked()).singleElement().matches(vm -> vm.reason().contains("chatter"));
+  }
+
+  @Test
+  void aVmWaitsForItsOwnHostThroughABriefSilence() {
+    var drill = new Drill(Drill.hall(1)).evacuate();
+    drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);
+    drill.fault(Fault.Action.KILL, "a0", 20).pass(5);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(60).runs("vm0")).hasSizeGreaterThan(1).endsWith("a0");
+  }
+
+  private static World toStage(int members) {
+    Site site = Drill.hall(members, vm -> busy(Drill.inGroup(vm), 800, 0)).site();
+    return World.asGuessed(site.withStaging());
+  }
+
+  private static Vm busy(Vm vm, double megabytesPerS, double mostThrottle) {
+    return vm.withGuesses(megabytesPerS * Units.MB, 4L << 30).withLimits(0.3, mostThrottle);
+  }
+
+  private static Vm timed(Vm vm, double opensS, double closesS) {
+    return vm.withRules(vm.rules().withWindow(Moment.after(opensS), Moment.after(closesS)));
+  }
+
+  /** Each guest sends this much to every other. */
+  private static World talking(World world, double gbps) {
+    List<Flow> flows = new ArrayList<>();
+    for (Vm from : world.site().vms()) {
+      world.site().vms().stream()
+          .filter(to -> !to.equals(from))
+          .forEach(to -> flows.add(new Flow(from.name(), to.name(), gbps * Units.GBPS)));
+    }
+    return World.asGuessed(world.site().withTraffic(flows));
+  }
+
+  private static Site ports(Site site, String hall, double gbps) {
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.replaceAll(host ->
+        host.hall().equals(hall) ? host.slowedTo(Map.of(host.name(), gbps * Units.GBPS)) : host);
+    return site.withHosts(hosts);
+  }
+
+  private static Site changed(Site site, UnaryOperator<Vm> change) {
+    return site.withVms(site.vms().stream().map(change).toList());
+  }
+
+  private static void survey(Drill drill, Site site) {
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site)));
+  }
+
+  private static Assessment plan(World world) {
+    return Assessment.of(Backlog.of(world.site(), Scene.EPOCH_MS), Map.of(), Map.of());
+  }
+}
