@@ -36,7 +36,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} VMs cannot move. See `waves status --list blocked`."}
       - alert: WavesColdMovesNeeded
-        expr: max(waves_cold_move_vms) > 0 unless max(waves_state{state=~"IDLE|SCHEDULED"}) == 1
+        expr: max(waves_cold_move_due_vms) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} VMs cannot move live. See `waves status --cold`."}

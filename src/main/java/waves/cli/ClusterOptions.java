@@ -24,6 +24,9 @@ import waves.site.Times;
 
 /** How a command reaches a cluster, and in whose name. */
 final class ClusterOptions {
+  /** Thirty years, which still fits a count of nanoseconds. */
+  private static final double FOR_EVER_S = 1e9;
+
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -50,7 +53,7 @@ final class ClusterOptions {
     // Readies the JSON library, which takes as long as the certificates and the handshake.
     new Ahead<>(() -> Json.MAPPER.readerFor(Status.class));
     ClusterFile cluster = cluster();
-    long timeoutMs = Math.round(Times.seconds(timeout) * 1000);
+    long timeoutMs = Math.round(Math.min(Times.seconds(timeout), FOR_EVER_S) * 1000);
     return new ApiClient(cluster, credentials(cluster), Duration.ofMillis(timeoutMs));
   }
 

@@ -14,6 +14,7 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Preview;
 import waves.site.Site;
 import waves.site.SiteReader;
 
@@ -58,18 +59,20 @@ final class EvacuateCommand extends SteeringCommand {
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
-    var known = anyway ? null : new Ahead<>(() -> Knowledge.of(client));
+    output.oneLine = watch;
+    var known = anyway && like.file == null ? null : new Ahead<>(() -> Knowledge.of(client));
     Site site = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
+    var inventory = new Ahead<>(() -> Inventories.encode(site));
+    Preview preview = known == null ? null : known.get().appliedTo(site);
     request
-        .mergeFrom(like.request(site))
+        .mergeFrom(like.request(preview == null ? site : preview.site()))
         .addAllRacks(racks)
         .addAllHosts(hosts)
         .setAllowStaging(allowStaging);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
-    var inventory = new Ahead<>(() -> Inventories.encode(site));
-    Assessment plan = known == null ? null : known.get().appliedTo(site).ofNewWork(request.build());
+    Assessment plan = anyway || preview == null ? null : preview.ofNewWork(request.build());
     boolean fits = plan == null || plan.fits();
     // An id that was given may have an answer already, or be repeated: the log must decide.
     if (plan != null && !fits && givenId == null) {

@@ -18,8 +18,7 @@ record Knowledge(
     // Alone at first, so that only one request looks for the leader.
     Status status = client.status();
     var measurements = new Ahead<>(client::measurements);
-    var traffic =
-        status.chatter().measuredBytesPerS() == null ? null : new Ahead<>(client::traffic);
+    var traffic = Preview.hasSamples(status) ? new Ahead<>(client::traffic) : null;
     List<VmStatus> vms = client.vms();
     return new Knowledge(status, vms, measurements.get(), traffic == null ? null : traffic.get());
   }
@@ -28,10 +27,11 @@ record Knowledge(
    * For a caller that has just fetched the measurements and the traffic, and so has found the
    * leader.
    */
-  static Knowledge of(ApiClient client, Measurements measurements) throws IOException {
+  static Knowledge of(ApiClient client, Measurements measurements, SampledFlows traffic)
+      throws IOException {
     var status = new Ahead<>(client::status);
     List<VmStatus> vms = client.vms();
-    return new Knowledge(status.get(), vms, measurements, null);
+    return new Knowledge(status.get(), vms, measurements, traffic);
   }
 
   Preview appliedTo(Site files) {
@@ -39,7 +39,6 @@ record Knowledge(
   }
 
   Preview appliedTo(Site files, double leastRoundTripS) {
-    Site site = traffic == null ? files : traffic.appliedTo(files);
-    return new Preview(site, status, vms, measurements, leastRoundTripS);
+    return new Preview(files, status, vms, measurements, traffic, leastRoundTripS);
   }
 }

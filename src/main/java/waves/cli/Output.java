@@ -16,9 +16,16 @@ final class Output {
   @Option(names = "--json", description = "Print the result as JSON.")
   boolean json;
 
+  /** More values will follow, so each takes one line. */
+  boolean oneLine;
+
   void print(Object value, Consumer<PrintWriter> words) {
     PrintWriter out = spec.commandLine().getOut();
-    out.print(json ? Json.pretty(value) + "\n" : text(words));
+    if (json) {
+      out.print((oneLine ? Json.MAPPER.valueToTree(value).toString() : Json.pretty(value)) + "\n");
+    } else {
+      out.print(text(words));
+    }
     out.flush();
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -68,12 +69,13 @@ final class PlanCommand implements Callable<Integer> {
     Site read = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
     Site site = allowStaging ? read.withStaging() : read;
     long nowEpochMs = System.currentTimeMillis();
-    Evacuate.Builder request = like.request(site).toBuilder();
+    Preview preview = known == null ? null : known.get().appliedTo(site, roundTrip.seconds());
+    Evacuate.Builder request = like.request(preview == null ? site : preview.site()).toBuilder();
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
     Assessment plan =
-        known == null
+        preview == null
             ? Assessment.of(
                 Preview.like(
                     Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs()))
@@ -83,7 +85,8 @@ final class PlanCommand implements Callable<Integer> {
                 Map.of(),
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
-            : known.get().appliedTo(site, roundTrip.seconds()).ofHall(request.build());
+            : preview.ofHall(request.build());
+    List<String> doubts = known == null ? List.of() : known.get().status().hallDoubts();
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.pretty(plan));
@@ -91,8 +94,10 @@ final class PlanCommand implements Callable<Integer> {
       PlanText.print(site, plan, out);
     }
     out.flush();
+    doubts.forEach(
+        doubt -> spec.commandLine().getErr().println("Note: " + doubt + ". See: waves status"));
     if (outDir != null) {
-      Path page = ReportFiles.write(PlanReport.of(plan, nowEpochMs), outDir);
+      Path page = ReportFiles.write(PlanReport.of(plan, doubts, nowEpochMs), outDir);
       AppWindows.write(plan, ZoneId.systemDefault(), outDir);
       System.err.println("The report is " + page);
     }

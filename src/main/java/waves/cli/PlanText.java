@@ -13,6 +13,7 @@ import waves.planner.Assessment.Group;
 import waves.planner.Assessment.WaveView;
 import waves.planner.Blocked;
 import waves.planner.Headers;
+import waves.report.PlanReport;
 import waves.site.Site;
 import waves.site.Units;
 
@@ -33,7 +34,8 @@ final class PlanText {
   /** Whether it fits, what binds, what is blocked, and what would make it fit. */
   static void printVerdict(Site site, Assessment plan, PrintWriter out) {
     if (plan.vms() == 0) {
-      out.printf("%s is empty: nothing has to move.%n", site.evacuation().from());
+      out.printf("In %s, nothing has to move.%n", site.evacuation().from());
+      printStaying(plan, out);
       return;
     }
     out.printf(
@@ -78,11 +80,19 @@ final class PlanText {
           100 * plan.packedShare());
     }
     printPrecedent(plan, out);
+    printStaying(plan, out);
     plan.binds().forEach(bind -> out.println("  bound by  " + bind));
     printBlocked(plan.blocked(), out);
     if (!plan.remedies().isEmpty()) {
       out.printf("%nTo make it fit:%n");
       plan.remedies().forEach(remedy -> out.println("  " + remedy));
+    }
+  }
+
+  private static void printStaying(Assessment plan, PrintWriter out) {
+    List<String> staying = PlanReport.staying(plan);
+    if (!staying.isEmpty()) {
+      out.println("  staying   not due to leave, so the hall will not be empty: " + names(staying));
     }
   }
 

@@ -135,7 +135,9 @@ final class RunReport {
         null,
         longestS,
         guest.throttleS(),
-        whyLeft == null ? "" : whyLeft);
+        whyLeft == null ? "" : whyLeft,
+        null,
+        "");
   }
 
   private List<Figure> figures(List<VmRow> vms) {

@@ -62,22 +62,25 @@ final class StatusCommand extends ClientCommand {
   }
 
   static Watch.Frame frame(Status status) {
+    // Where VMs stay, nobody has asked for an empty hall.
+    boolean strays = status.vms().staying() == 0 && status.hosts().straysInHall() > 0;
     boolean whole =
-        !status.late() && status.state() == Status.State.DONE && status.vms().unknown() == 0;
+        !status.late() && status.givenUp() == 0 && status.vms().unknown() == 0 && !strays;
     return new Watch.Frame(
         status,
         out -> StatusText.print(status, out),
         StatusText.headline(status),
-        status.state() == Status.State.DONE,
+        status.state() == Status.State.DONE || (status.vms().due() == 0 && status.givenUp() > 0),
         whole ? Exit.OK : Exit.DOES_NOT_FIT);
   }
 
   private static Watch.Frame frame(VmStatus vm) {
-    boolean over =
-        switch (vm.state()) {
-          case WAITING, BLOCKED, MOVING, STOPPED, IN_DOUBT -> false;
-          case STAYING, EXCLUDED, CANCELLED, MOVED, GONE, UNKNOWN -> true;
-        };
-    return new Watch.Frame(vm, out -> VmText.print(vm, out), VmText.line(vm), over, Exit.OK);
+    boolean asAsked = vm.state() == VmStatus.State.MOVED || vm.state() == VmStatus.State.STAYING;
+    return new Watch.Frame(
+        vm,
+        out -> VmText.print(vm, out),
+        VmText.line(vm),
+        !vm.state().underWay(),
+        asAsked ? Exit.OK : Exit.DOES_NOT_FIT);
   }
 }

@@ -7,6 +7,7 @@ import static waves.site.Units.GIB;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -58,14 +59,14 @@ final class StatusText {
                       moved,
                       some(vms.blocked(), "blocked"),
                       some(vms.unheard(), "held up by SILENT agents"),
-                      doubts(vms));
+                      doubts(status));
           case BLOCKED -> "BLOCKED: %s, and the rest cannot move.".formatted(moved);
           case DONE ->
               "Done: %s%s%s."
                   .formatted(
                       moved,
-                      doubts(vms),
-                      vms.staying() > 0
+                      doubts(status),
+                      vms.staying() + status.hosts().straysInHall() > 0
                           ? ", but %s is NOT EMPTY".formatted(status.fromHall())
                           : "");
         };
@@ -76,11 +77,14 @@ final class StatusText {
     return (deadline < status.epochMs() ? "DEADLINE MISSED. " : "DEADLINE AT RISK. ") + state;
   }
 
-  /** The VMs that are not known to run. */
-  private static String doubts(Status.Counts vms) {
-    return some(vms.unknown(), "UNKNOWN")
+  /** The VMs that were given up or are not known to run, and the guests that nothing will move. */
+  private static String doubts(Status status) {
+    Status.Counts vms = status.vms();
+    return some(status.givenUp(), "CANCELLED")
+        + some(vms.unknown(), "UNKNOWN")
         + some(vms.gone(), "GONE")
-        + some(vms.unheard() == 0 ? vms.onSilentHosts() : 0, "on SILENT hosts");
+        + some(vms.unheard() == 0 ? vms.onSilentHosts() : 0, "on SILENT hosts")
+        + status.hallDoubts().stream().map(", "::concat).collect(Collectors.joining());
   }
 
   private static String some(int vms, String what) {

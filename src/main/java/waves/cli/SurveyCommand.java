@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +34,7 @@ import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
 import waves.site.Times;
+import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.LinkLoad;
@@ -116,12 +119,12 @@ final class SurveyCommand extends SteeringCommand {
     if (writeLab) {
       WorldWriter.writeLab(world(site, measured).withSite(files), lab);
     }
-    var known = new Ahead<>(() -> Knowledge.of(client, measured));
-    var planning = new Ahead<>(() -> known.get().appliedTo(site).ofHall());
+    var known = new Ahead<>(() -> Knowledge.of(client, measured, sampled));
+    var planning = new Ahead<>(() -> known.get().appliedTo(files).ofHall());
     var asking = new Ahead<>(client::cpus);
     Paths paths = client.paths();
     Cpus cpus = asking.get();
-    List<String> problems = problems(hosts, known.get());
+    List<String> problems = problems(files, hosts, known.get());
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
@@ -172,7 +175,7 @@ final class SurveyCommand extends SteeringCommand {
     try (Progress progress = new Progress()) {
       while (true) {
         Measurements now = client.measurements();
-        int guests = now.guests().size();
+        int guests = fresh(now);
         quiet = guests == most ? quiet + 1 : 0;
         most = guests;
         boolean counted = now.links().stream().allMatch(link -> link.countersAgeS() != null);
@@ -189,6 +192,11 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
+  /** How many guests this survey has measured. */
+  private static int fresh(Measurements measured) {
+    return Math.max(0, measured.guests().size() - measured.outdatedGuests());
+  }
+
   /** The hosts, once a new leader has heard each agent or given it up, which takes seconds. */
   private static List<HostStatus> afterRollCall(ApiClient client)
       throws IOException, InterruptedException {
@@ -201,7 +209,8 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
-  private static List<String> problems(List<HostStatus> all, Knowledge known) {
+  private static List<String> problems(Site files, List<HostStatus> all, Knowledge known) {
+    Set<String> listed = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
     Measurements measured = known.measurements();
     List<HostStatus> hosts =
         all.stream().filter(host -> host.state() != HostStatus.State.OFF).toList();
@@ -214,7 +223,7 @@ final class SurveyCommand extends SteeringCommand {
         problems,
         "The hypervisor does not answer",
         hosts.stream()
-            .filter(host -> host.connected() && !host.awaited() && host.guests() == null)
+            .filter(host -> host.connected() && host.overdue())
             .map(HostStatus::host)
             .toList());
     add(
@@ -242,8 +251,9 @@ final class SurveyCommand extends SteeringCommand {
         problems,
         "In the inventory, but not running",
         known.vms().stream()
-            .filter(vm -> vm.state() == VmStatus.State.GONE)
+            .filter(vm -> vm.state() == VmStatus.State.GONE || vm.state() == VmStatus.State.UNKNOWN)
             .map(VmStatus::vm)
+            .filter(listed::contains)
             .toList());
     add(
         problems,
@@ -255,15 +265,19 @@ final class SurveyCommand extends SteeringCommand {
         known.status().hosts().strays().stream()
             .map(stray -> stray.guest() + " on " + stray.host())
             .toList());
+    add(
+        problems,
+        "An agent is connected, but hosts.csv lacks its host",
+        known.status().hosts().unlisted());
     known.status().hosts().failing().forEach(host -> problems.add(host.reason()));
     if (measured.uncheckedHosts() > 0) {
       problems.add(
           "%,d hosts did not check their guests in time.".formatted(measured.uncheckedHosts()));
     }
-    if (measured.guests().size() < measured.wanted()) {
+    if (fresh(measured) < measured.wanted()) {
       problems.add(
           "%,d guests were not measured. Try a longer --for, then see their agents' logs."
-              .formatted(measured.wanted() - measured.guests().size()));
+              .formatted(measured.wanted() - fresh(measured)));
     }
     return problems;
   }
@@ -319,7 +333,7 @@ final class SurveyCommand extends SteeringCommand {
 
   private static void describe(Survey survey, Site site, PrintWriter out) {
     Measurements measured = survey.measurements();
-    out.printf("Measured %,d of %,d guests.%n", measured.guests().size(), measured.wanted());
+    out.printf("Measured %,d of %,d guests.%n", fresh(measured), measured.wanted());
     Paths paths = survey.paths();
     out.printf(
         "%,d of %,d paths between the halls are open.%n",

@@ -58,12 +58,13 @@ final class VmText {
         vm.maxDowntimeS() * 1000, vm.maxThrottle() * 100);
     if (vm.attempts() > 0) {
       out.printf(
-          "  attempts  %d: %.1f GiB sent (%.1f on the links), longest pause %.0f ms, %.1f throttle"
+          "  attempts  %d: %s%.1f GiB sent (%.1f on the links), longest pause %s, %.1f throttle"
               + " seconds%s%n",
           vm.attempts(),
+          vm.undercounted() ? "at least " : "",
           vm.sentBytes() / GIB,
           vm.wireBytes() / GIB,
-          vm.pauseS() * 1000,
+          vm.pauseS() instanceof Double pauseS ? "%.0f ms".formatted(pauseS * 1000) : "unknown",
           vm.throttleS(),
           copy == null ? "" : ", not counting the copy in flight");
     }

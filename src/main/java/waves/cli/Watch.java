@@ -53,7 +53,7 @@ final class Watch {
         System.err.println("OUT OF DATE, still trying. " + e.getMessage());
       }
     }
-    return frame.over() ? frame.exitStatus() : Exit.OK;
+    return frame.over() ? frame.exitStatus() : Exit.FAILED;
   }
 
   private void show(Frame frame) throws IOException {

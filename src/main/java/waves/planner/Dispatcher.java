@@ -56,6 +56,14 @@ public interface Dispatcher {
     return Map::of;
   }
 
+  /** A survey wants every guest sampled afresh. */
+  default void surveyed(double nowS) {}
+
+  /** How many guests still have only the figures from before the latest survey. */
+  default int outdatedGuests() {
+    return 0;
+  }
+
   /** The share of guests' memory that first rounds have found empty. */
   default double emptyShare() {
     return 0;

@@ -47,6 +47,10 @@ public final class Figures {
     String throttle = "%s, %,.0f s".formatted(count(throttled), throttleS);
     figures.add(new Figure("Throttled", throttled == 0 ? "none" : throttle));
     figures.add(new Figure("Tried again", count(retried)));
+    int unmeasured = (int) vms.stream().filter(vm -> !vm.unmeasured().isEmpty()).count();
+    if (unmeasured > 0) {
+      figures.add(new Figure("Not wholly measured", count(unmeasured)));
+    }
     return figures;
   }
 

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import waves.planner.Assessment;
 import waves.planner.Assessment.MoveView;
 import waves.planner.Assessment.WaveView;
@@ -16,25 +18,54 @@ import waves.report.Report.Figure;
 import waves.report.Report.Heading;
 import waves.report.Report.Source;
 import waves.report.Report.Tone;
+import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Times;
 import waves.site.Vm;
 
 /** The report of a night that has yet to begin. */
 public final class PlanReport {
+  private static final String EXCLUDED = "excluded";
+
   private PlanReport() {}
 
   public static Report of(Assessment plan, long nowEpochMs) {
+    return of(plan, List.of(), nowEpochMs);
+  }
+
+  /** The VMs of the hall that the plan is not asked to move. */
+  public static List<String> staying(Assessment plan) {
+    List<Vm> inHall = plan.basis().site().moving();
+    if (inHall.size() == plan.vms()) {
+      return List.of();
+    }
+    Set<String> due = new HashSet<>();
+    plan.waves().forEach(wave -> wave.moves().forEach(move -> due.add(move.vm())));
+    plan.blocked().forEach(vm -> due.add(vm.vm()));
+    return inHall.stream().map(Vm::name).filter(vm -> !due.contains(vm)).toList();
+  }
+
+  /** The plan is for the whole hall, and the doubts are a cluster's about what else that holds. */
+  public static Report of(Assessment plan, List<String> doubts, long nowEpochMs) {
+    List<String> excluded = staying(plan);
+    List<String> verdict = new ArrayList<>();
+    verdict.add(!plan.fits() ? "Does not fit" : plan.atRisk() ? "Fits, but at risk" : "Fits");
+    if (!excluded.isEmpty()) {
+      verdict.add(Figures.count(excluded.size()) + " to stay in the hall");
+    }
+    verdict.addAll(doubts);
     Site site = plan.basis().site();
-    List<VmRow> vms = rows(site, plan);
+    List<VmRow> vms = rows(site, plan, Set.copyOf(excluded));
     int planned = (int) vms.stream().filter(vm -> vm.switchS() != null).count();
     var heading =
         new Heading(
             Source.PLAN,
             site.evacuation().from(),
             site.evacuation().to(),
-            !plan.fits() ? Tone.ALARM : plan.atRisk() ? Tone.WARNING : Tone.GOOD,
-            !plan.fits() ? "Does not fit" : plan.atRisk() ? "Fits, but at risk" : "Fits",
+            !plan.fits()
+                ? Tone.ALARM
+                : plan.atRisk() || verdict.size() > 1 ? Tone.WARNING : Tone.GOOD,
+            String.join("; ", verdict),
             nowEpochMs,
             null,
             null,
@@ -61,7 +92,7 @@ public final class PlanReport {
         vms);
   }
 
-  private static List<VmRow> rows(Site site, Assessment plan) {
+  private static List<VmRow> rows(Site site, Assessment plan, Set<String> excluded) {
     Map<String, MoveView> moves = new HashMap<>();
     if (plan.timeS() != null) {
       plan.waves().forEach(wave -> wave.moves().forEach(move -> moves.put(move.vm(), move)));
@@ -72,10 +103,15 @@ public final class PlanReport {
     for (Vm vm : site.moving()) {
       MoveView move = moves.get(vm.name());
       String reason = blocked.get(vm.name());
+      String state = reason != null ? VmRow.BLOCKED : move != null ? VmRow.PLANNED : "staying";
+      if (excluded.contains(vm.name())) {
+        state = EXCLUDED;
+        reason = "It is excluded. Run: " + Shell.command("waves exclude --undo", vm.name());
+      }
       rows.add(
           new VmRow(
               vm.name(),
-              reason != null ? VmRow.BLOCKED : move != null ? VmRow.PLANNED : "staying",
+              state,
               vm.app(),
               vm.affinityGroup(),
               vm.memoryBytes(),
@@ -88,7 +124,9 @@ public final class PlanReport {
               null,
               move == null ? null : move.pauseS(),
               null,
-              reason == null ? "" : reason));
+              reason == null ? "" : reason,
+              null,
+              ""));
     }
     return rows;
   }
@@ -126,6 +164,7 @@ public final class PlanReport {
     }
     plan.remedies().forEach(text -> notices.add(new Notice(Tone.PLAIN, "remedy", "", text, null)));
     notices.addAll(Notice.about(VmRow.BLOCKED, vms));
+    list(notices, EXCLUDED, staying(plan), "Not due to leave, so the hall will not be empty.");
     list(notices, "split", plan.splitGroups(), "These declared groups are in both halls already.");
     list(notices, "staged", plan.stagedGroups(), "These declared groups will cross VM by VM.");
     list(notices, "throttled", plan.throttled(), "These converge only under a throttle.");

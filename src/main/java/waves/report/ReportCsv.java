@@ -32,7 +32,8 @@ final class ReportCsv {
               "pause_ms",
               "throttle_s",
               "reason",
-              "wire_gib"),
+              "wire_gib",
+              "unmeasured"),
           List.of());
 
   /** The start of a formula, wherever a spreadsheet of any locale might begin a cell. */
@@ -64,7 +65,8 @@ final class ReportCsv {
                 scaled(vm.pauseS(), 1000),
                 scaled(vm.throttleS(), 1),
                 text(vm.reason()),
-                scaled(vm.wireBytes(), 1 / GIB)));
+                scaled(vm.wireBytes(), 1 / GIB),
+                vm.unmeasured()));
   }
 
   /** Text that no spreadsheet takes for a formula. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param pauseS its longest pause
  * @param throttleS its throttle times the time under it
  * @param reason why it has not moved, or empty
+ * @param backOn its host, if that is in the hall being emptied and is not the one that it began on
+ * @param unmeasured which of its figures are unknown or only bounds, or empty
  */
 public record VmRow(
     String vm,
@@ -32,8 +34,9 @@ public record VmRow(
     @Nullable Long wireBytes,
     @Nullable Double pauseS,
     @Nullable Double throttleS,
-    String reason) {
-
+    String reason,
+    @Nullable String backOn,
+    String unmeasured) {
   public static final String PLANNED = "planned";
   public static final String MOVED = "moved";
   public static final String BLOCKED = "blocked";

@@ -15,6 +15,10 @@ public final class Shell {
 
   /** The name as one word that is safe to paste into a shell. */
   public static String word(String name) {
-    return PLAIN.matcher(name).matches() ? name : "'" + name.replace("'", "'\\''") + "'";
+    if (PLAIN.matcher(name).matches()) {
+      return name;
+    }
+    // A browser copies a no-break space as a plain one, so it is spelt in UTF-8.
+    return "'" + name.replace("'", "'\\''").replace("\u00a0", "'$'\\302\\240''") + "'";
   }
 }

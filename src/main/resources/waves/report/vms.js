@@ -50,6 +50,7 @@ function vmColumns(clock) {
       "number",
       (throttleS) => throttleS > 0 && `${number(throttleS, 1)} s`,
     ),
+    column("Not measured", "unmeasured"),
     column("Why", "reason", "prose", prose),
   ];
 }
@@ -70,7 +71,7 @@ export class VmTable {
       report.racks.flatMap((rack) => rack.hosts.map((host) => [host, rack.rack])),
     );
     this.#entries = report.vms.map((vm) => {
-      const rack = racks.get(vm.from);
+      const rack = racks.get(vm.back_on ?? vm.from);
       const text = [vm.vm, vm.state, vm.app, vm.group, vm.from, vm.to, rack]
         .join("\n")
         .toLowerCase();

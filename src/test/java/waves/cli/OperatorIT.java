@@ -7,15 +7,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
@@ -255,6 +262,133 @@ class OperatorIT {
     Files.writeString(copy.resolve("lab/guests.csv"), "mine");
     assertThat(run("survey", copy.toString(), "--write-lab").exit()).isEqualTo(Exit.BAD_INPUT);
     assertThat(copy.resolve("lab/guests.csv")).hasContent("mine");
+  }
+
+  @Test
+  @Timeout(60)
+  void aWatchedNightThatIsGivenUpEndsInFailureAndPrintsAValueALine() throws Exception {
+    var watch =
+        CompletableFuture.supplyAsync(() -> run("evacuate", SITE, "--anyway", "--watch", "--json"));
+    await().atMost(Duration.ofSeconds(30)).until(() -> json("status").at("/vms/due").asInt() == 14);
+    ok("cancel", "--all");
+
+    Run watched = watch.get(20, TimeUnit.SECONDS);
+    assertThat(watched.exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(watched.text().lines())
+        .hasSizeGreaterThan(1)
+        .allMatch(line -> line.matches("\\{\".*}"));
+    assertThat(run("status", "mail", "--watch").exit()).isEqualTo(Exit.DOES_NOT_FIT);
+  }
+
+  @Test
+  void newFilesOutrankOldBudgetsAndLimitsButNotACommands() throws IOException {
+    run("survey", SITE, "--for", "0s");
+    Path slow = folder.resolve("slow");
+    SiteWriter.write(site, slow);
+    Path yaml = slow.resolve("site.yaml");
+    Files.writeString(
+        yaml, Files.readString(yaml).replaceAll("migration_share:.*", "migration_share: 0.001"));
+    String strict =
+        written(
+            "strict",
+            site.withVms(site.vms().stream().map(vm -> vm.withLimits(0.001, 0)).toList()));
+    for (String files : List.of(slow.toString(), strict)) {
+      assertThat(run("evacuate", files).exit()).isEqualTo(Exit.DOES_NOT_FIT);
+      assertThat(run("evacuate", files, "--id", "id" + files.length()).exit())
+          .isEqualTo(Exit.DOES_NOT_FIT);
+    }
+
+    ok("plan", SITE);
+    ok("limits", "mail", "--max-downtime-ms", "1");
+    assertThat(run("plan", SITE).text()).contains("Does not fit", "mail: ");
+  }
+
+  @Test
+  void aSurveyNamesTheListedVmsThatDoNotRunAndNoOthers() throws IOException {
+    List<Vm> own = site.vms().stream().filter(vm -> vm.host().equals("a-1")).toList();
+    String absent = own.getFirst().name();
+    run("survey", SITE, "--for", "0s");
+    connect("a-1", own.subList(1, own.size()));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> json("status").at("/vms/unknown").asInt() == 1);
+    assertThat(run("survey", SITE, "--for", "0s").text()).contains("but not running: " + absent);
+
+    ok("limits", absent, "--max-downtime-ms", "900");
+    String fewer = written("fewer", without(absent));
+    assertThat(run("survey", fewer, "--for", "0s").text()).doesNotContain("but not running");
+  }
+
+  @Test
+  void aPlanOfAScheduledNightCountsFromTheStartThatItIsGiven() throws IOException {
+    ok("evacuate", SITE, "--start", "+3h");
+    Path night = folder.resolve("night");
+    ok("plan", SITE, "--start", "2099-01-02T12:00Z", "--out", night.toString());
+    assertThat(night.resolve("apps.csv")).content().contains("2099-01-0");
+  }
+
+  @Test
+  void aPlansReportSaysThatAnExcludedVmStays() throws IOException {
+    run("survey", SITE, "--for", "0s");
+    ok("exclude", "mail");
+    Path night = folder.resolve("night");
+    assertThat(ok("plan", SITE, "--out", night.toString())).contains("will not be empty: mail");
+    assertThat(night.resolve("report.csv")).content().contains("mail,excluded,");
+    assertThat(night.resolve("report.html")).content().contains("1 VM to stay in the hall");
+  }
+
+  @Test
+  void aPublishedPlanAlsoHoldsForVmsThatTheFilesLack() throws IOException {
+    ok("evacuate", SITE, "--start", "+3h");
+    String fewer = written("fewer", without("mail"));
+    Path plan = folder.resolve("plan.json");
+    String printed = ok("plan", fewer, "--json");
+    Files.writeString(plan, printed.substring(printed.indexOf('{'), printed.lastIndexOf('}') + 1));
+
+    assertThat(ok("evacuate", fewer, "--like", plan.toString(), "--anyway"))
+        .contains("a time for 14 of the 14 VMs");
+  }
+
+  @Test
+  void aColdVmPagesOnlyOnceAnEvacuateHasAskedForItsHost() throws Exception {
+    String files =
+        written(
+            "cold",
+            site.withVms(
+                site.vms().stream()
+                    .map(vm -> vm.name().equals("mail") ? vm.withColdMoveReason("has a GPU") : vm)
+                    .toList()));
+    run("survey", files, "--for", "0s");
+    ok("pause");
+    assertThat(metrics()).contains("waves_cold_move_vms 1", "waves_cold_move_due_vms 0");
+    ok("evacuate", files, "--anyway");
+    assertThat(metrics()).contains("waves_cold_move_due_vms 1");
+    assertThat(Path.of("packaging/prometheus/alerts.yml"))
+        .content()
+        .contains("max(waves_cold_move_due_vms) > 0");
+  }
+
+  @Test
+  void anEndlessTimeoutIsTaken() {
+    assertThat(ok("status", "--timeout", "999999999d")).contains("No inventory");
+  }
+
+  private String metrics() throws Exception {
+    var tls = cluster.credentials(LocalCluster.VIEWER).context(_ -> true);
+    URI uri = URI.create("https://" + cluster.file.scheduler("s0").api() + "/metrics");
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+      return http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body();
+    }
+  }
+
+  private Site without(String name) {
+    return site.withVms(site.vms().stream().filter(vm -> !vm.name().equals(name)).toList())
+        .withTraffic(List.of());
+  }
+
+  private String written(String name, Site files) throws IOException {
+    SiteWriter.write(files, folder.resolve(name));
+    return folder.resolve(name).toString();
   }
 
   private void connect(String host) throws IOException {

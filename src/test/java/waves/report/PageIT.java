@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.Command;
@@ -21,8 +22,12 @@ import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Night;
 import waves.scheduler.api.ReadToken;
+import waves.scheduler.view.NightReport;
 import waves.site.Host;
+import waves.site.Json;
+import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.generate.Generator;
@@ -185,6 +190,40 @@ class PageIT {
               };
               """);
       assertThat(seen).isEqualTo("Unknown, so leave on: idle, then ?vms=true");
+    }
+  }
+
+  @Test
+  void aRackListsTheVmThatCameBackToItAndNamesKeepTheirSpaces() throws IOException {
+    String name = "SQL  Server\u00a02";
+    String fix = Shell.command("waves move", name);
+    String night =
+        """
+        {"status": {"state": "DONE", "epoch_ms": 30000, "from_hall": "a", "to_hall": "b",
+          "vms": {"due": 1, "moved": 1, "staying": 1}, "links": [], "racks": {"reserved": []},
+          "hosts": {"cordoned": [], "unlisted": ["a-3"], "silent_guests": [], "strays": [],
+            "failing": [], "slow": []},
+          "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
+          "waiting": []},
+         "vms": [{"vm": %s, "state": "MOVED", "hall": "a", "home": "a-1", "host": "a-2",
+           "app": "", "group": "", "reason": "It was moved back.", "fix": %s, "pause_s": 0}],
+         "hosts": [{"host": "a-1", "hall": "a", "rack": "first", "state": "EMPTY"},
+           {"host": "a-2", "hall": "a", "rack": "second", "state": "OCCUPIED", "vms": 1}],
+         "usage": [], "actions": []}
+        """
+            .formatted(Json.pretty(name), Json.pretty(fix));
+    Report report = NightReport.of(Json.MAPPER.readValue(night, Night.class));
+    try (var browser = new Browser()) {
+      browser.open(ReportFiles.write(report, folder).toUri().toString());
+      var softly = new SoftAssertions();
+      softly.assertThat(browser.texts("h1").getFirst()).contains("1 host not in the inventory");
+      for (String command : List.of("#notices code", "#vms code")) {
+        browser.find(command).click();
+        softly.assertThat(browser.selection()).isEqualTo(fix).contains("SQL  Server");
+      }
+      browser.find(".tile.OCCUPIED").click();
+      softly.assertThat(browser.texts(NAMES)).hasSize(1);
+      softly.assertAll();
     }
   }
 

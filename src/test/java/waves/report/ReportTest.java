@@ -67,6 +67,8 @@ class ReportTest {
             null,
             null,
             null,
+            "",
+            null,
             "");
     assertThat(Figures.costs(List.of(row), 2L << 30))
         .contains(
@@ -170,7 +172,9 @@ class ReportTest {
                     null,
                     null,
                     null,
-                    "reason " + i / 10))
+                    "reason " + i / 10,
+                    null,
+                    ""))
             .toList();
     List<Notice> notices = Notice.about(VmRow.BLOCKED, vms);
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -34,6 +35,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   private final List<Guest> guests;
   private final List<Redialer> dialers;
   private volatile Members news = Members.getDefaultInstance();
+  private volatile boolean hung;
   private long listings;
   private long relist;
   private volatile long follows;
@@ -48,6 +50,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
                     .setState(GuestState.RUNNING)
                     .setMemoryBytes(vm.memoryBytes())
                     .setVcpus(vm.vcpus())
+                    .addAddresses(mac(vm.name()))
                     .build())
             .toList();
     SSLContext context = cluster.credentials(Identity.agent(host)).context(_ -> true);
@@ -67,6 +70,28 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   /** As a scheduler last told them. */
   public Set<String> revoked() {
     return news.getRevokedEpochMsMap().keySet();
+  }
+
+  /** From now on its hypervisor gives no listing. */
+  public void hang() {
+    hung = true;
+  }
+
+  /** Reports that its switch has sampled this flow for a minute. */
+  public void sampled(String from, String to, float bytesPerS) {
+    var summary = FlowSummary.newBuilder().setWatchedS(60);
+    guests.forEach(guest -> summary.addGuestsBuilder().setVm(guest.getVm()).setWatchedS(60));
+    summary
+        .addFlowsBuilder()
+        .setFromMac(mac(from))
+        .setToMac(mac(to))
+        .setBytes(60 * bytesPerS)
+        .setSamples(10_000);
+    open.forEach(connection -> connection.send(ToScheduler.newBuilder().setFlows(summary).build()));
+  }
+
+  private static long mac(String vm) {
+    return Integer.toUnsignedLong(vm.hashCode());
   }
 
   @Override
@@ -113,7 +138,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
     if (grant.getListingSeq() == 0 || grant.getRelist() != relist) {
       relist = grant.getRelist();
       var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(++listings);
-      listing.setRelist(relist).setAnswered(true).addAllGuests(guests);
+      listing.setRelist(relist).setAnswered(!hung).addAllGuests(guests);
       connection.send(ToScheduler.newBuilder().setListing(listing).build());
     }
   }

@@ -18,6 +18,7 @@ final class Destination extends Side {
   private boolean mayHaveRunBeforeResume;
   private String refusal = "";
   private double doneAtS = NEVER;
+  private boolean foundRunning;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
@@ -86,6 +87,7 @@ final class Destination extends Side {
   /** A guest that was booted here in the copy's place has its disks, so it is the VM now. */
   private void land(Holding holding, double nowS) {
     if (holding.state() == GuestState.RUNNING) {
+      foundRunning = turnedAtS == NEVER;
       finish(nowS);
     } else if (copy == GuestState.ABSENT && holding.state() != GuestState.ABSENT) {
       doubt("another guest of that name has taken its place", nowS);
@@ -168,7 +170,8 @@ final class Destination extends Side {
 
   @Override
   AttemptReport.Builder report(double nowS) {
-    AttemptReport.Builder report = super.report(nowS).setDoneForS(Math.max(0, nowS - doneAtS));
+    AttemptReport.Builder report =
+        super.report(nowS).setFoundRunning(foundRunning).setDoneForS(Math.max(0, nowS - doneAtS));
     if (doneAtS < NEVER && arrivedAtS <= doneAtS) {
       report.setHeldForS(doneAtS - arrivedAtS);
     }

@@ -253,6 +253,8 @@ final class Flight implements Move {
         .setThrottleS(
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
+        .setStopped(
+            reports.stopped() || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
         .setReadyAfterS(pause.readyAfterS())
         .build();
   }

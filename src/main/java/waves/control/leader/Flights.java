@@ -187,6 +187,9 @@ final class Flights {
     boolean dated = report.getTerm() == term && report.hasSentAfterS();
     flight.switchover.heard(part.getStep() == Step.COPYING, dated ? report.getSentAfterS() : nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
+    if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {
+      flight.pause.hearFirstAgent(part);
+    }
     if (part.getUnsure()) {
       flight.sender.metered.add(flight);
     } else {
@@ -201,7 +204,15 @@ final class Flights {
       flight.sourceSettling = true;
       boolean resumed = part.getOutcome() != Outcome.LANDED;
       double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
-      settle.addAttempts(flight.cost().toBuilder().setPauseS(resumed ? pauseS : 0));
+      boolean adopted = report.getIncarnation() != flight.attempt.getSourceIncarnation();
+      settle.addAttempts(
+          flight.cost().toBuilder()
+              .setPauseS(resumed ? pauseS : 0)
+              .setPauseUnknown(adopted && resumed && !flight.pause.neverBegan(flight))
+              .setCopyUndercounted(
+                  adopted
+                      && part.getOutcome() == Outcome.ABORTED
+                      && !flight.pause.heardFirstAgent()));
     }
     if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
@@ -299,7 +310,11 @@ final class Flights {
     }
     flight.destinationSettling = true;
     double pauseS = resumed ? flight.pause.lengthS(flight, part, nowS) : 0;
-    settle.addAttempts(Cost.newBuilder().setAttempt(flight.attempt()).setPauseS(pauseS));
+    settle.addAttempts(
+        Cost.newBuilder()
+            .setAttempt(flight.attempt())
+            .setPauseS(pauseS)
+            .setPauseUnknown(resumed && part.getFoundRunning()));
   }
 
   /** What an earlier incarnation said, and had under way, no longer counts. */

@@ -158,6 +158,9 @@ public final class Leader {
     if (entry.hasJoined()
         || (applied.reply() instanceof Reply reply && reply.getResult() == Reply.Result.ACCEPTED)) {
       registry.applied(entry, nowS);
+      if (entry.getCommand().hasSurvey()) {
+        planner.tell(dispatcher -> dispatcher.surveyed(nowS));
+      }
     }
     Outbox.Then then = outbox.take(term, entry);
     if (then != null) {

@@ -120,6 +120,11 @@ public final class LeaderView {
     return flights.all().stream().map(this::unsettled).toList();
   }
 
+  /** Whether an abort found its guest stopped, and its source has said nothing better since. */
+  public static boolean wasLeftStopped(Attempt attempt, Step source) {
+    return attempt.getStoppedEpochMs() != 0 && source != Step.FAILED && source != Step.DONE;
+  }
+
   private Unsettled unsettled(Flight flight) {
     Attempt attempt = flight.attempt;
     Hindrance hindrance = hindrance(flight);
@@ -128,7 +133,10 @@ public final class LeaderView {
           case COMMITTED -> true;
           case REVERTED -> !attempt.getSourceSettled();
           case UNDECIDED, ABORTED ->
-              (flight.reports.stopped() || hindrance.keepsStopped()) && !attempt.getSourceSettled();
+              (flight.reports.stopped()
+                      || hindrance.keepsStopped()
+                      || wasLeftStopped(attempt, flight.reports.sourceStep()))
+                  && !attempt.getSourceSettled();
           case LANDED, UNRECOGNIZED -> false;
         };
     double knownS = Math.min(flight.switchover.stoppedAtS(), flight.switchover.unansweredSinceS());

@@ -12,6 +12,8 @@ final class Pause {
   private double orderedAtS = Session.LONG_AGO;
 
   private double lagS;
+  private boolean heardFirstAgent;
+  private boolean began;
 
   /** From the stop until the destination's confirmation, on the source's clock, or 0. */
   private double readyAfterS;
@@ -25,6 +27,23 @@ final class Pause {
     if (part.getReadyAfterS() > 0) {
       readyAfterS = part.getReadyAfterS();
     }
+  }
+
+  /**
+   * Takes a report of the agent that began the attempt. A later one has timed and counted nothing.
+   */
+  void hearFirstAgent(AttemptReport part) {
+    heardFirstAgent = true;
+    began |= part.getStoppedForS() > 0;
+  }
+
+  boolean heardFirstAgent() {
+    return heardFirstAgent;
+  }
+
+  /** Whether this leader knows that the attempt did not stop its guest. */
+  boolean neverBegan(Flight flight) {
+    return heardFirstAgent && !began && flight.switchover.firstOrderedAtS() == Flight.NEVER;
   }
 
   boolean dated() {

@@ -10,9 +10,12 @@ import waves.control.proto.Proof;
 
 /**
  * Shows that this leader still leads, with one entry at a time for all the lease requests and reads
- * that arrived before it. The same entry logs the allowances that have changed.
+ * that arrived before it. The same entry logs the allowances that have changed, and now and then
+ * what the moves have cost so far.
  */
 final class Prover {
+  private static final double COSTS_EVERY_S = 1;
+
   private final Outbox outbox;
   private final Leases leases;
   private final LogSpeed speed;
@@ -22,6 +25,7 @@ final class Prover {
   private final List<DoubleConsumer> readers = new ArrayList<>();
   private boolean inFlight;
   private boolean urgent;
+  private double costedAtS = Session.LONG_AGO;
 
   private record Request(Session session, long incarnation, Session.Ask ask) {}
 
@@ -81,6 +85,13 @@ final class Prover {
     }
     if (lanes.isEmpty() && asking.isEmpty() && readers.isEmpty()) {
       return;
+    }
+    if (nowS - costedAtS >= COSTS_EVERY_S) {
+      costedAtS = nowS;
+      leases.flights().stream()
+          .filter(flight -> flight.undecided() && flight.sentBytes() > 0)
+          .map(Flight::cost)
+          .forEach(proof::addCosts);
     }
     List<Request> requests = new ArrayList<>(asking.size());
     for (Session session : asking) {

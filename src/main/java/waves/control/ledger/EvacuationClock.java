@@ -114,6 +114,11 @@ public record EvacuationClock(
     return new EvacuationClock(acknowledgedEpochMs, start, deadline, deadlineGiven);
   }
 
+  /** After a {@code schedule} that gives only a start. */
+  public EvacuationClock rescheduled(Evacuation site, long start, boolean idle, long nowEpochMs) {
+    return lapsed(nowEpochMs).withStart(site, start, idle, nowEpochMs);
+  }
+
   EvacuationClock withDeadline(long deadline) {
     return new EvacuationClock(acknowledgedEpochMs, startEpochMs, deadline, deadline != 0);
   }

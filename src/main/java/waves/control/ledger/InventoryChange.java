@@ -295,6 +295,8 @@ final class InventoryChange {
           .clearWireBytes()
           .clearThrottleS()
           .clearPauseS()
+          .clearPauseUnknown()
+          .clearCopyUndercounted()
           .clearFinalCopyS()
           .clearLastFailure();
     }

@@ -182,7 +182,10 @@ public final class Ledger {
           completeFormat1();
         }
       }
-      case PROOF -> entry.getProof().getAllowancesList().forEach(moves::allow);
+      case PROOF -> {
+        entry.getProof().getAllowancesList().forEach(moves::allow);
+        entry.getProof().getCostsList().forEach(moves::noteCost);
+      }
       case JOINED -> hosts.join(entry.getJoined());
       case ADMIT -> entry.getAdmit().getMovesList().forEach(moves::admit);
       case COMMIT -> moves.commit(entry.getCommit());

@@ -89,6 +89,31 @@ final class MoveRecords {
     }
   }
 
+  /** Keeps an attempt's running totals, in case its source and the leader are both lost. */
+  void noteCost(Cost cost) {
+    Attempt attempt = attempts.find(cost.getAttempt());
+    if (ledger.format().atLeast(Format.V3) && attempt != null && undecided(attempt)) {
+      Cost most = withSoFar(attempt, cost);
+      attempts.put(
+          attempt.toBuilder()
+              .setBytesSoFar(most.getSentBytes())
+              .setWireBytesSoFar(most.getWireBytes())
+              .setThrottleSSoFar(most.getThrottleS())
+              .build());
+    }
+  }
+
+  /** A new leader or a new agent may know less than the log does. */
+  private static Cost withSoFar(Attempt attempt, Cost cost) {
+    return attempt.getBytesSoFar() == 0
+        ? cost
+        : cost.toBuilder()
+            .setSentBytes(Math.max(cost.getSentBytes(), attempt.getBytesSoFar()))
+            .setWireBytes(Math.max(cost.getWireBytes(), attempt.getWireBytesSoFar()))
+            .setThrottleS(Math.max(cost.getThrottleS(), attempt.getThrottleSSoFar()))
+            .build();
+  }
+
   void commit(Commit commit) {
     Fleet fleet = ledger.fleet();
     List<Attempt> named = new ArrayList<>();
@@ -176,8 +201,13 @@ final class MoveRecords {
     for (Cost cost : abort.getAttemptsList()) {
       Attempt attempt = attempts.find(cost.getAttempt());
       if (attempt != null && undecided(attempt)) {
-        abort(noting(attempt, cost), abort.getReason());
-        charge(attempt, cost);
+        Cost whole = withSoFar(attempt, cost);
+        Attempt.Builder next = noting(attempt, whole);
+        if (cost.getStopped() && ledger.format().atLeast(Format.V3)) {
+          next.setStoppedEpochMs(epochMs);
+        }
+        abort(next, abort.getReason());
+        charge(attempt, whole);
       }
     }
   }
@@ -245,7 +275,10 @@ final class MoveRecords {
         }
       }
       put(next);
-      charge(attempt, attempt.getUncharged() ? cost : rest(attempt, cost));
+      charge(
+          attempt,
+          attempt.getUncharged() ? unchargedPart(attempt, host, cost) : rest(attempt, cost));
+      noteGaps(attempt, cost);
       ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
     }
   }
@@ -346,6 +379,25 @@ final class MoveRecords {
       rest.setWireBytes(Math.max(0, cost.getWireBytes() - attempt.getChargedWireBytes()));
     }
     return rest.build();
+  }
+
+  private static Cost unchargedPart(Attempt attempt, String host, Cost cost) {
+    return attempt.getSource().equals(host) ? withSoFar(attempt, cost) : cost;
+  }
+
+  private void noteGaps(Attempt attempt, Cost cost) {
+    if (ledger.format().atLeast(Format.V3)
+        && (cost.getPauseUnknown() || cost.getCopyUndercounted())) {
+      ledger
+          .fleet()
+          .update(
+              attempt.getVm(),
+              state ->
+                  state
+                      .setPauseUnknown(state.getPauseUnknown() || cost.getPauseUnknown())
+                      .setCopyUndercounted(
+                          state.getCopyUndercounted() || cost.getCopyUndercounted()));
+    }
   }
 
   private void charge(Attempt attempt, Cost cost) {

@@ -57,6 +57,11 @@ final class Sampler {
   private final Deque<DirtyRateEstimator> strangers = new ArrayDeque<>();
 
   private final Deque<DirtyRateEstimator> round = new ArrayDeque<>();
+
+  /** Those that were measured before the latest survey, and not since. */
+  private final Deque<DirtyRateEstimator> resurveyed = new ArrayDeque<>();
+
+  private double surveyedAtS;
   private final List<Sampling> orders = new ArrayList<>();
   private final List<String> compressionOrders = new ArrayList<>();
   private int compressible;
@@ -94,6 +99,16 @@ final class Sampler {
   void watch() {
     outdated = true;
     sortSome();
+  }
+
+  void surveyed(double nowS) {
+    surveyedAtS = nowS;
+    resurveyed.clear();
+    everyone.stream().filter(estimator -> estimator.measured).forEach(resurveyed::add);
+  }
+
+  int outdatedGuests() {
+    return resurveyed.size();
   }
 
   /** Whether every VM has been looked at since {@link #watch}. */
@@ -200,7 +215,9 @@ final class Sampler {
       tickedAtS = nowS;
       sortSome();
       int all = strangers.size() + round.size();
-      meet((int) Math.ceil(spanS * Math.max(LEAST_PER_S, all / FIRST_ROUND_S)), nowS);
+      int most = (int) Math.ceil(spanS * Math.max(LEAST_PER_S, all / FIRST_ROUND_S));
+      meet(most, nowS);
+      meetAgain(most, nowS);
 
       double roundS = Math.clamp(nightS / ROUNDS_A_NIGHT, LEAST_ROUND_S, MOST_ROUND_S);
       credit = Math.min(credit + spanS * round.size() / roundS, round.size());
@@ -238,6 +255,22 @@ final class Sampler {
         ask(estimator, estimator.shortWindowS(), nowS);
       }
       strangers.addLast(estimator);
+    }
+  }
+
+  /** A guest that is out of reach or throttled cannot be sampled, so nobody waits for it. */
+  private void meetAgain(int most, double nowS) {
+    for (int i = Math.min(most, resurveyed.size()); i > 0; i--) {
+      DirtyRateEstimator estimator = resurveyed.removeFirst();
+      boolean fresh = estimator.sampledAtS > surveyedAtS && !estimator.needsLong;
+      if (!fresh
+          && estimator.throttledAtS < surveyedAtS
+          && cluster.vm(estimator.vm) instanceof Vm vm
+          && isWatched(vm)
+          && cluster.reachable(vm.host())) {
+        ask(estimator, estimator.shortWindowS(), nowS);
+        resurveyed.addLast(estimator);
+      }
     }
   }
 

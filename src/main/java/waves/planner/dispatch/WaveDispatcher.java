@@ -341,6 +341,16 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public void surveyed(double nowS) {
+    sampler.surveyed(nowS);
+  }
+
+  @Override
+  public int outdatedGuests() {
+    return sampler.outdatedGuests();
+  }
+
+  @Override
   public double emptyShare() {
     return 1 - sampler.emptyPages.filledShare();
   }

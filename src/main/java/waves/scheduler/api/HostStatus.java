@@ -26,6 +26,11 @@ public record HostStatus(
     List<String> unreachableLinks,
     @Nullable String reason) {
 
+  /** Whether its agent or its hypervisor has let the time for an answer pass. */
+  public boolean overdue() {
+    return state != State.OFF && !awaited && guests == null;
+  }
+
   /** What a host or a rack holds. */
   public enum State {
     /** Its hypervisor says that it holds no guest, and no move involves it. */

@@ -17,6 +17,7 @@ import waves.planner.LinkState;
  * @param sweepS the hypervisors keep looking for dirty pages once they could send the rest in this
  *     time; 0 if they look only between rounds
  * @param uncheckedHosts how many have yet to list their guests for the latest survey
+ * @param outdatedGuests how many of the guests have yet to be sampled again for it
  * @param countedLinks those whose counters have given a rate, with or without an inventory
  */
 public record Measurements(
@@ -27,6 +28,7 @@ public record Measurements(
     double startS,
     double sweepS,
     int uncheckedHosts,
+    int outdatedGuests,
     List<CountedLink> countedLinks,
     List<Excess> excess) {
   /** An earlier scheduler reports no excess. */

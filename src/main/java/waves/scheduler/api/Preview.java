@@ -1,7 +1,6 @@
 package waves.scheduler.api;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -50,15 +49,19 @@ public final class Preview {
   private final double roundTripS;
 
   public Preview(Site files, Status status, List<VmStatus> vms, Measurements measurements) {
-    this(files, status, vms, measurements, 0);
+    this(files, status, vms, measurements, null, 0);
   }
 
-  /** With the halls at least this far apart, whatever streams have measured. */
+  /**
+   * With sampled flows, which count if status {@link #hasSamples}, and with the halls at least this
+   * far apart, whatever streams have measured.
+   */
   public Preview(
       Site files,
       Status status,
       List<VmStatus> vms,
       Measurements measurements,
+      @Nullable SampledFlows traffic,
       double leastRoundTripS) {
     this.status = status;
     roundTripS =
@@ -74,7 +77,8 @@ public final class Preview {
             switchovers(vms));
     Map<String, Measurements.Guest> guests =
         Maps.uniqueIndex(measurements.guests(), Measurements.Guest::vm);
-    for (Vm vm : files.vms()) {
+    Site corrected = corrected(status.assumesMtu() ? files.withAssumedMtu() : files);
+    for (Vm vm : corrected.vms()) {
       Measurements.Guest guest = guests.get(vm.name());
       if (guest != null) {
         double tailBytes = (double) vm.memoryBytes() - guest.hotBytes();
@@ -90,7 +94,7 @@ public final class Preview {
     measurements.countedLinks().forEach(counted -> links.put(counted.link(), counted.state()));
     site =
         lessExcess(
-            corrected(status.assumesMtu() ? files.withAssumedMtu() : files), measurements.excess());
+            traffic == null ? corrected : traffic.appliedTo(corrected), measurements.excess());
   }
 
   /**
@@ -120,6 +124,15 @@ public final class Preview {
             .toList());
   }
 
+  public static boolean hasSamples(Status status) {
+    return status.chatter().measuredBytesPerS() != null;
+  }
+
+  /** The site as the cluster will have it once it is given the files. */
+  public Site site() {
+    return site;
+  }
+
   /** The plan for emptying the whole hall from here. */
   public Assessment ofHall() {
     return ofHall(Evacuate.getDefaultInstance());
@@ -127,7 +140,7 @@ public final class Preview {
 
   /** The same with the options of a request that names no rack or host. */
   public Assessment ofHall(Evacuate everything) {
-    return Assessment.of(backlog(goals(everything), everything), measured, links, pastMoves);
+    return Assessment.of(backlog(site, goals(everything), everything), measured, links, pastMoves);
   }
 
   /** The plan for all that would be due after this request, or null if it adds no VM. */
@@ -151,18 +164,33 @@ public final class Preview {
             goals.put(vm, new Goal(site.evacuation().to(), host, 0));
           }
         });
-    return Fit.of(backlog(goals, request).goingHome(), measured, links, pastMoves);
+    Backlog backlog = backlog(turnsHalls() ? reopened(site) : site, goals, request);
+    return Fit.of(backlog.goingHome(), measured, links, pastMoves);
+  }
+
+  /** Windows that have closed were for the way out, also those of VMs that the files lack. */
+  private Site reopened(Site back) {
+    return back.withVms(
+        back.vms().stream()
+            .map(vm ->
+                vm.rules().closedBefore(status.epochMs())
+                    ? vm.withRules(vm.rules().withWindow(null, null))
+                    : vm)
+            .toList());
   }
 
   private @Nullable Backlog newWork(Evacuate request) {
     Map<String, Goal> goals = goals(request);
-    return goals.keySet().stream().allMatch(this::isDue) ? null : backlog(goals, request);
+    return goals.keySet().stream().allMatch(this::isDue) ? null : backlog(site, goals, request);
   }
 
   private static List<PastMoves.Switchover> switchovers(List<VmStatus> vms) {
     List<PastMoves.Switchover> past = new ArrayList<>();
     for (VmStatus vm : vms) {
-      if (vm.switchedEpochMs() != null && vm.finalCopyS() != null && vm.pauseS() > 0) {
+      if (vm.switchedEpochMs() != null
+          && vm.finalCopyS() != null
+          && vm.pauseS() != null
+          && vm.pauseS() > 0) {
         past.add(new PastMoves.Switchover(vm.switchedEpochMs(), vm.pauseS(), vm.finalCopyS()));
       }
     }
@@ -181,28 +209,16 @@ public final class Preview {
       } else if (now.state() == VmStatus.State.GONE) {
         gone.add(vm.name());
       } else {
-        vms.add(vm.on(now.host()).withLimits(now.maxDowntimeS(), now.maxThrottle()));
+        vms.add(terms(now).withRow(now, vm));
       }
     }
     Set<String> listed = files.vms().stream().map(Vm::name).collect(toSet());
     for (VmStatus vm : known.values()) {
       if (!listed.contains(vm.vm())
           && vm.state() != VmStatus.State.GONE
+          && vm.state() != VmStatus.State.UNKNOWN
           && hosts.contains(vm.host())) {
-        vms.add(
-            new Vm(
-                vm.vm(),
-                vm.host(),
-                vm.memoryBytes(),
-                vm.vcpus(),
-                vm.app(),
-                vm.group(),
-                "",
-                vm.maxDowntimeS(),
-                vm.maxThrottle(),
-                null,
-                null,
-                List.of()));
+        vms.add(terms(vm).withoutRow(vm, files.limits()));
       }
     }
     var traffic =
@@ -210,6 +226,10 @@ public final class Preview {
             .filter(flow -> !gone.contains(flow.from()) && !gone.contains(flow.to()))
             .toList();
     return new Site(files.links(), files.limits(), files.evacuation(), files.hosts(), vms, traffic);
+  }
+
+  private static Terms terms(VmStatus vm) {
+    return requireNonNullElse(vm.terms(), Terms.USUAL);
   }
 
   private Map<String, Goal> goals(Evacuate request) {
@@ -273,28 +293,41 @@ public final class Preview {
             requireNonNullElse(status.startEpochMs(), 0L),
             requireNonNullElse(status.deadlineEpochMs(), 0L),
             status.deadlineGiven());
-    if (!halls.from().equals(status.fromHall()) || !halls.to().equals(status.toHall())) {
+    boolean adds = !due.stream().allMatch(this::isDue);
+    if (turnsHalls()) {
       clock = clock.forOtherHalls(status.epochMs());
+    } else if (!adds && request.hasStartEpochMs()) {
+      // Only `schedule` can give the night this start.
+      clock = clock.rescheduled(halls, request.getStartEpochMs(), isIdle(), status.epochMs());
     }
     return clock.afterEvacuate(
         halls,
         request.hasStartEpochMs() ? request.getStartEpochMs() : null,
-        !due.stream().allMatch(this::isDue),
+        adds,
         isIdle(),
         status.epochMs());
+  }
+
+  private boolean turnsHalls() {
+    return !site.evacuation().from().equals(status.fromHall())
+        || !site.evacuation().to().equals(status.toHall());
   }
 
   private boolean isIdle() {
     return status.vms().moved() == status.vms().due();
   }
 
-  private Backlog backlog(Map<String, Goal> goals, Evacuate request) {
+  private Backlog backlog(Site planned, Map<String, Goal> goals, Evacuate request) {
     EvacuationClock clock = clockAfter(goals.keySet(), request);
     long start = clock.beginsEpochMs(status.epochMs());
     long deadline = clock.deadlineEpochMs();
-    Map<String, Double> budgets =
-        status.links().stream()
-            .collect(toMap(Status.LinkStatus::link, Status.LinkStatus::budgetBytesPerS));
+    Map<String, Double> budgets = new HashMap<>();
+    for (Status.LinkStatus link : status.links()) {
+      if (link.givenBudgetBytesPerS() instanceof Double given) {
+        budgets.put(link.link(), given);
+      }
+    }
+    boolean goesOn = !isIdle() || (request.getBack() && !turnsHalls());
     var controls =
         new Controls(
             false,
@@ -304,13 +337,11 @@ public final class Preview {
             Set.copyOf(status.hosts().cordoned()),
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()),
-            request.getAllowStaging()
-                || status.stagingAhead()
-                || (status.stagingAll() && !isIdle()),
+            request.getAllowStaging() || status.stagingAhead() || (status.stagingAll() && goesOn),
             clock.acknowledgedEpochMs());
     return like(
         new Backlog(
-            site, goals, Map.of(), controls, start, impediments(), compressions, roundTripS),
+            planned, goals, Map.of(), controls, start, impediments(), compressions, roundTripS),
         request);
   }
 

@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import waves.site.Units;
  *     as while any VM needs a silent agent
  * @param earliestFinishEpochMs the same if every silent agent answered at once
  * @param late whether the deadline is missed, or will be as things stand
+ * @param givenUp how many VMs the evacuation was to move, and a cancel has left in the hall
+ * @param coldMovesDue how many that cannot move live are in the way of an evacuation that has begun
  * @param wave the one under way, from 1; 0 before there is a plan
  * @param memoryBytesPerS the memory that all leases are enough for; the links give wire bytes
  * @param assumesMtu agents pay for 1,500-byte packets on links that name no MTU, and forecasts
@@ -42,6 +45,8 @@ public record Status(
     @Nullable Long finishEpochMs,
     @Nullable Long earliestFinishEpochMs,
     boolean late,
+    int givenUp,
+    int coldMovesDue,
     int wave,
     int waves,
     Counts vms,
@@ -72,6 +77,23 @@ public record Status(
   /** A stored record may be from before chatter was reported. */
   public Status {
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
+  }
+
+  /** What may keep guests in the hall, though no count of VMs shows it. */
+  public List<String> hallDoubts() {
+    List<String> doubts = new ArrayList<>();
+    note(doubts, hosts.straysInHall(), "stray guest", "in the hall");
+    note(doubts, hosts.unlisted().size(), "host", "not in the inventory");
+    if (vms.onSilentHosts() == 0) {
+      note(doubts, hosts.unseenInHall(), "host", "of the hall silent");
+    }
+    return doubts;
+  }
+
+  private static void note(List<String> doubts, int count, String noun, String rest) {
+    if (count > 0) {
+      doubts.add("%,d %s%s %s".formatted(count, noun, count == 1 ? "" : "s", rest));
+    }
   }
 
   /** Where the evacuation stands. */
@@ -117,6 +139,7 @@ public record Status(
   /**
    * One link's load.
    *
+   * @param givenBudgetBytesPerS the budget that a command set, which outranks the files
    * @param migrationBytesPerS what is leased on it
    * @param carriedBytesPerS what the moves have put on it in the last three seconds
    * @param roundTripS null until a stream has measured it
@@ -126,6 +149,7 @@ public record Status(
       String link,
       double capacityBytesPerS,
       double budgetBytesPerS,
+      @Nullable Double givenBudgetBytesPerS,
       double roomBytesPerS,
       double migrationBytesPerS,
       double carriedBytesPerS,
@@ -156,6 +180,8 @@ public record Status(
    *     them
    * @param silentGuests what the silent hosts hold
    * @param strays the first of them
+   * @param straysInHall how many are in the hall that is being emptied
+   * @param unseenInHall the hosts of that hall whose agent or hypervisor does not answer
    */
   public record Hosts(
       int total,
@@ -167,6 +193,8 @@ public record Status(
       List<String> unlisted,
       List<Guests> silentGuests,
       List<Stray> strays,
+      int straysInHall,
+      int unseenInHall,
       List<FailingHost> failing,
       List<SlowHost> slow) {}
 

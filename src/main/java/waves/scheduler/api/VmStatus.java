@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param dueIn the hall that it was asked to be in
  * @param sentBytes memory, over all its attempts that have ended
  * @param wireBytes what that came to on the links
- * @param pauseS its longest pause, as the schedulers saw it
+ * @param undercounted an attempt's last figures were lost, so bytes and throttle are lower bounds
+ * @param pauseS its longest pause, as the schedulers saw it; null if one of them was not timed
  * @param finalCopyS how long its last final copy was to take, by what was left at the stop; in a
  *     group, the slowest member's
  * @param copy its attempt in flight
  * @param fix the command that would free it
  * @param coldMove set if it has yet to leave, or is due somewhere, and cannot move live
  * @param wave its wave in the present plan, while it waits
+ * @param terms null if it has the site's limits and no rules
  */
 public record VmStatus(
     String vm,
@@ -36,7 +38,8 @@ public record VmStatus(
     double sentBytes,
     double wireBytes,
     double throttleS,
-    double pauseS,
+    boolean undercounted,
+    @Nullable Double pauseS,
     @Nullable Double finalCopyS,
     double maxDowntimeS,
     double maxThrottle,
@@ -45,7 +48,8 @@ public record VmStatus(
     @Nullable String fix,
     @Nullable String lastFailure,
     @Nullable ColdMove coldMove,
-    @Nullable Integer wave) {
+    @Nullable Integer wave,
+    @Nullable Terms terms) {
 
   /**
    * Why a VM has to be shut down and started elsewhere, unless the cause is removed.
@@ -72,7 +76,15 @@ public record VmStatus(
     /** Its hypervisor no longer runs it. */
     GONE,
     /** The inventory lists it, but no hypervisor ever has. It may run out of its agent's sight. */
-    UNKNOWN
+    UNKNOWN;
+
+    /** Whether it has a move ahead, or has yet to finish one. */
+    public boolean underWay() {
+      return switch (this) {
+        case WAITING, BLOCKED, MOVING, STOPPED, IN_DOUBT -> true;
+        case STAYING, EXCLUDED, CANCELLED, MOVED, GONE, UNKNOWN -> false;
+      };
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
@@ -66,19 +67,25 @@ final class EventStreams {
       var out = new BufferedOutputStream(context.res().getOutputStream());
       long position =
           first.isEmpty() ? writeSum(events.sum(), out) : writeAll(from, first.get(), out);
-      stream(context, position, follow ? Long.MAX_VALUE : last, out);
+      stream(context, position, last, follow, out);
       out.flush();
     } catch (IOException | IllegalStateException | Refusal ended) {
       // The reader has left or lost its right to read, or this scheduler is stopping. It learns why
       // if it asks again.
       EventLog.info("event_stream_ended", "cause", ended.toString());
+      // A body that ends well would pass for the whole answer.
+      ServletContextRequest.getServletContextRequest(context.req())
+          .getServletChannel()
+          .abort(ended);
     }
     return new Route.Streamed();
   }
 
-  private void stream(Context context, long from, long last, OutputStream out) throws IOException {
+  private void stream(Context context, long from, long last, boolean follow, OutputStream out)
+      throws IOException {
     EventSource events = backend.events();
-    for (long position = from; position < last && backend.log().health().ready(); ) {
+    // It holds all up to the last, whatever has become of the other schedulers.
+    for (long position = from; position < last || (follow && backend.log().health().ready()); ) {
       out.flush();
       boolean news = events.await(position + 1, HEARTBEAT);
       gate.admit(context, Route.Access.READ);

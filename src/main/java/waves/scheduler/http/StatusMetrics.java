@@ -42,6 +42,10 @@ final class StatusMetrics {
     gauge("gone.vms", "VMs that no hypervisor is known to run", status.vms().gone());
     gauge("unknown.vms", "VMs of the inventory that were never seen", status.vms().unknown());
     gauge("cold.move.vms", "VMs that cannot move live", status.vms().coldMoves());
+    gauge(
+        "cold.move.due.vms",
+        "Those of them in the way of an evacuation that has begun",
+        status.coldMovesDue());
     gauge("left.bytes", "Memory of the VMs that have yet to move", status.bytesLeft());
     gauge(
         "memory.bytes.per.second",

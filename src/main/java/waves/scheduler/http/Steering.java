@@ -20,6 +20,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Preview;
+import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
 import waves.site.Site;
@@ -90,8 +91,8 @@ final class Steering {
   /** Why the evacuation would not fit. None if it would, or the log has the answer. */
   private Veto misfit(Command command) {
     try (Quota.Share _ = plans.take(1)) {
-      StatusSnapshot snapshot = leader.snapshot();
       Evacuate asked = command.getEvacuate();
+      StatusSnapshot snapshot = asked.getBack() ? leader.snapshotOfRacks() : leader.snapshot();
       Site site = asked.hasInventory() ? Inventories.decode(asked.getInventory()) : snapshot.site();
       if (site == null
           || snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
@@ -99,9 +100,7 @@ final class Steering {
       } else if (asked.getBack()) {
         return misfitOfWayBack(snapshot, asked);
       }
-      Fit plan =
-          new Preview(site, snapshot.status(), snapshot.vms(), leader.measurements())
-              .fitOfNewWork(asked);
+      Fit plan = preview(site, snapshot).fitOfNewWork(asked);
       return plan == null || plan.fits() ? Veto.NONE : new Veto(words(plan), true);
     } catch (BadInput unknownPlace) {
       return new Veto(String.valueOf(unknownPlace.getMessage()), false);
@@ -122,7 +121,7 @@ final class Steering {
         snapshot.hosts().stream()
             .filter(host ->
                 wanted.contains(host.host())
-                    && !host.connected()
+                    && (!host.connected() || host.overdue())
                     && !host.cordoned()
                     && host.state() != HostStatus.State.OFF)
             .map(HostStatus::host)
@@ -133,14 +132,19 @@ final class Steering {
               .formatted(Notice.names(silent)),
           true);
     }
-    Fit plan =
-        new Preview(
-                Inventories.decode(way.inventory()),
-                snapshot.status(),
-                snapshot.vms(),
-                leader.measurements())
-            .fitOfWayBack(way, asked);
+    Fit plan = preview(Inventories.decode(way.inventory()), snapshot).fitOfWayBack(way, asked);
     return plan.fits() ? Veto.NONE : new Veto(words(plan), true);
+  }
+
+  private Preview preview(Site files, StatusSnapshot snapshot) {
+    Status status = snapshot.status();
+    return new Preview(
+        files,
+        status,
+        snapshot.vms(),
+        leader.measurements(),
+        Preview.hasSamples(status) ? leader.traffic() : null,
+        0);
   }
 
   private static String words(Fit plan) {

@@ -72,6 +72,7 @@ record Headline(Tone tone, String words) {
     if (vms.unheard() == 0) {
       note(caveats, vms.onSilentHosts(), "on silent hosts");
     }
+    caveats.addAll(status.hallDoubts());
     return caveats;
   }
 

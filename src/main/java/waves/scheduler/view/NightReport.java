@@ -166,9 +166,22 @@ public final class NightReport {
         vm.attempts(),
         Math.round(vm.sentBytes()),
         vm.wireBytes() > 0 ? Math.round(vm.wireBytes()) : null,
-        vm.pauseS() > 0 ? vm.pauseS() : null,
+        vm.pauseS() instanceof Double pauseS && pauseS > 0 ? pauseS : null,
         vm.throttleS(),
-        arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()));
+        arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()),
+        vm.hall().equals(status.fromHall()) && !vm.host().equals(vm.home()) ? vm.host() : null,
+        unmeasured(vm));
+  }
+
+  private static String unmeasured(VmStatus vm) {
+    List<String> gaps = new ArrayList<>();
+    if (vm.pauseS() == null) {
+      gaps.add("a pause was not timed");
+    }
+    if (vm.undercounted()) {
+      gaps.add("bytes and throttle are lower bounds");
+    }
+    return String.join("; ", gaps);
   }
 
   private List<Remainder> burnDown() {

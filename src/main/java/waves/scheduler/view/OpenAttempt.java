@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import waves.control.leader.LeaderView;
 import waves.control.leader.LeaderView.Hindrance;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
@@ -37,7 +38,7 @@ record OpenAttempt(
     return switch (attempt.getOutcome()) {
       case UNDECIDED -> held || (ordered && stalled);
       case COMMITTED -> destination != Step.DONE;
-      case ABORTED -> held && !released;
+      case ABORTED -> (held || LeaderView.wasLeftStopped(attempt, source)) && !released;
       case REVERTED -> source != Step.DONE && !released;
       case LANDED, UNRECOGNIZED -> false;
     };

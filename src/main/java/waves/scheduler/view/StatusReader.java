@@ -29,6 +29,7 @@ import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Measurements.CountedLink;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.site.Limits;
 import waves.site.Link;
 
 /**
@@ -107,11 +108,12 @@ public final class StatusReader {
     List<CountedLink> counted = countedLinks();
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
-      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, counted, List.of());
+      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of());
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
     Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
+    int outdated = dispatcher.outdatedGuests();
     double emptyShare = dispatcher.emptyShare();
     double startS = view.habits().startS();
     double sweepS = view.habits().sweepS();
@@ -144,7 +146,7 @@ public final class StatusReader {
         }
       }
       return new Measurements(
-          wanted, guests, links, emptyShare, startS, sweepS, unchecked, counted, excess);
+          wanted, guests, links, emptyShare, startS, sweepS, unchecked, outdated, counted, excess);
     };
   }
 
@@ -170,7 +172,8 @@ public final class StatusReader {
         splitVms,
         new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
         view.impediments(),
-        leaderFacts.waits());
+        leaderFacts.waits(),
+        ledger.hasInventory() ? ledger.fleet().site().limits() : Limits.usual(1));
   }
 
   /** By VM. An attempt that still holds its guest outranks a later one. */
@@ -197,6 +200,8 @@ public final class StatusReader {
       Tracked vm = ledger.fleet().get(attempt.getVm());
       // A new leader has watched for less time than the log shows.
       stoppedForS = Math.max(stoppedForS, (epochMs - vm.state().getSwitchedEpochMs()) / 1000.0);
+    } else if (stoppedForS > 0 && attempt.getStoppedEpochMs() != 0) {
+      stoppedForS = Math.max(stoppedForS, (epochMs - attempt.getStoppedEpochMs()) / 1000.0);
     }
     var copy =
         new VmStatus.Copy(
@@ -263,6 +268,7 @@ public final class StatusReader {
               name,
               latest == null ? link.bytesPerS() : latest.reading().capacityBytesPerS(),
               ledger.controls().budgetBytesPerS(ledger.fleet().site(), link),
+              ledger.controls().budgets().get(name),
               load.roomBytesPerS(),
               lease == null ? 0 : lease.leasedBytesPerS(),
               lease == null ? 0 : lease.carriedBytesPerS(),

@@ -4,6 +4,7 @@ import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -70,15 +71,29 @@ public final class StatusSnapshot {
     return facts.site();
   }
 
-  /** What a way back would do, or null if none could begin now. */
+  /** What a {@code return} would do now, or null if it would be refused or would add no VM. */
   public @Nullable WayBack wayBack() {
     Site site = facts.site();
-    return site == null
-            || facts.vms().stream().anyMatch(Tracked::due)
-            || WayBack.hasBegun(facts.vms())
+    if (site != null && WayBack.hasBegun(facts.vms())) {
+      return restOfWayBack(site);
+    }
+    return site == null || facts.vms().stream().anyMatch(Tracked::due)
         ? null
         : WayBack.of(
             Inventories.encode(site), facts.vms(), facts.settings(), facts.rows().epochMs());
+  }
+
+  private @Nullable WayBack restOfWayBack(Site site) {
+    List<Tracked> away =
+        facts.vms().stream()
+            .filter(vm -> vm.state().hasOriginalHost() && vm.present() && !vm.state().getExcluded())
+            .filter(vm -> vm.host().hall().equals(site.evacuation().from()))
+            .toList();
+    Map<String, String> homes = new LinkedHashMap<>();
+    away.forEach(vm -> homes.put(vm.name(), vm.state().getOriginalHost()));
+    return away.stream().allMatch(Tracked::due)
+        ? null
+        : new WayBack(Inventories.encode(site), homes, homes.keySet());
   }
 
   public List<HostStatus> hosts() {
@@ -129,7 +144,8 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Long earliest = earliestFinishEpochMs(state, tally);
+    Errand errand = Errand.of(settings, facts.vms(), rows, tally);
+    Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     return new Status(
         state,
@@ -144,7 +160,9 @@ public final class StatusSnapshot {
         settings.getDeadlineGiven(),
         state != State.DONE && needsSilentAgent(counts) ? null : earliest,
         earliest,
-        late(counts, earliest),
+        late(counts, errand, earliest),
+        errand.givenUp(),
+        errand.coldMoves(),
         facts.outlook().wave(),
         facts.outlook().waves(),
         counts,
@@ -199,11 +217,12 @@ public final class StatusSnapshot {
   }
 
   /** For a paused evacuation, as if it were resumed now. */
-  private @Nullable Long earliestFinishEpochMs(State state, VmCounts tally) {
+  private @Nullable Long earliestFinishEpochMs(State state, VmCounts tally, Errand errand) {
     Outlook outlook = facts.outlook();
     Status.Counts counts = tally.counts();
     if (state == State.DONE) {
-      return orNull(tally.lastSwitchEpochMs);
+      return orNull(
+          errand.lastSwitchEpochMs() != 0 ? errand.lastSwitchEpochMs() : tally.lastSwitchEpochMs);
     } else if (counts.moving() + counts.waiting() == counts.unheard()
         || outlook.wave() == 0
         || !Double.isFinite(outlook.remainingS())) {
@@ -221,10 +240,12 @@ public final class StatusSnapshot {
             .anyMatch(flight -> rows.silent().contains(flight.attempt().getDestination()));
   }
 
-  private boolean late(Status.Counts counts, @Nullable Long finishEpochMs) {
+  private boolean late(Status.Counts counts, Errand errand, @Nullable Long finishEpochMs) {
     long deadline = facts.settings().getDeadlineEpochMs();
     if (deadline == 0) {
       return false;
+    } else if (errand.left() == 0) {
+      return errand.lastSwitchEpochMs() > deadline;
     } else if (finishEpochMs != null && finishEpochMs > deadline) {
       return true;
     }
@@ -233,7 +254,7 @@ public final class StatusSnapshot {
     boolean choked = !Double.isFinite(outlook.remainingS()) && !outlook.warnings().isEmpty();
     boolean unheard = counts.unheard() > 0 && outlook.wave() > 0;
     boolean stuck = counts.blocked() > 0 || unheard || choked;
-    return counts.moved() < counts.due() && (stuck || facts.rows().epochMs() > deadline);
+    return stuck || facts.rows().epochMs() > deadline;
   }
 
   private List<Status.FailingHost> failingHosts() {
@@ -254,8 +275,11 @@ public final class StatusSnapshot {
     List<String> off = new ArrayList<>();
     List<Status.SlowHost> slow = new ArrayList<>();
     List<Status.Stray> strays = new ArrayList<>();
+    String hall = facts.rows().fromHall();
+    int straysInHall = 0;
     for (HostFacts host : facts.hosts()) {
       strays.addAll(host.strays());
+      straysInHall += host.host().hall().equals(hall) ? host.strays().size() : 0;
       if (facts.slowHosts().get(host.host().name()) instanceof Double bytesPerS) {
         slow.add(
             new Status.SlowHost(host.host().name(), bytesPerS, host.host().migrationBytesPerS()));
@@ -277,6 +301,8 @@ public final class StatusSnapshot {
         facts.unlisted(),
         tally.silentGuests(),
         strays.stream().limit(Status.MOST_LISTED).toList(),
+        straysInHall,
+        (int) hosts().stream().filter(host -> host.overdue() && host.hall().equals(hall)).count(),
         failingHosts(),
         slow);
   }

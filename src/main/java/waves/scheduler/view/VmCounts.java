@@ -32,6 +32,14 @@ final class VmCounts {
   double bytesLeft;
   long lastSwitchEpochMs;
 
+  /** The last switchover of a VM that is now outside the hall. */
+  long lastLeftEpochMs;
+
+  /** In the hall. */
+  int cancelledVms;
+
+  final List<Tracked> cold = new ArrayList<>();
+
   private final VmRows rows;
   private final List<VmStatus> moving = new ArrayList<>();
   private final List<VmStatus> overstaying = new ArrayList<>();
@@ -44,7 +52,7 @@ final class VmCounts {
   private int blockedVms;
   private int stayingVms;
   private int goneVms;
-  private int coldVms;
+
   private int unheardVms;
   private int unknownVms;
   private int onSilentHosts;
@@ -68,7 +76,7 @@ final class VmCounts {
         unknownVms,
         onSilentHosts,
         returningVms,
-        coldVms);
+        cold.size());
   }
 
   List<Status.Guests> silentGuests() {
@@ -140,11 +148,14 @@ final class VmCounts {
   /** Counts a VM that runs, and has no move ahead. */
   void countSettled(VmStatus.State state, String hall, long bytes, long switchedEpochMs) {
 
-    stayingVms += hall.equals(rows.fromHall()) ? 1 : 0;
+    boolean inHall = hall.equals(rows.fromHall());
+    stayingVms += inHall ? 1 : 0;
+    cancelledVms += inHall && state == VmStatus.State.CANCELLED ? 1 : 0;
     if (state == VmStatus.State.MOVED) {
       movedVms++;
       bytesMoved += bytes;
       lastSwitchEpochMs = Math.max(lastSwitchEpochMs, switchedEpochMs);
+      lastLeftEpochMs = Math.max(lastLeftEpochMs, inHall ? 0 : switchedEpochMs);
     }
   }
 
@@ -152,10 +163,11 @@ final class VmCounts {
   void count(Tracked vm) {
     long bytes = vm.vm().memoryBytes();
     VmStatus.State state = rows.state(vm);
-    if (rows.coldMove(vm) != null && ++coldVms <= MOST_LISTED) {
-      coldMoves.add(rows.row(vm));
+    if (rows.coldMove(vm) != null) {
+      cold.add(vm);
+      list(coldMoves, vm);
     }
-    returningVms += vm.due() && vm.state().getGoalHall().equals(rows.fromHall()) ? 1 : 0;
+    returningVms += state.underWay() && vm.state().getGoalHall().equals(rows.fromHall()) ? 1 : 0;
     switch (state) {
       case WAITING, MOVING, STOPPED -> unheardVms += rows.unheard(vm) != null ? 1 : 0;
       default -> {}

@@ -16,8 +16,10 @@ import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
 import waves.planner.Obstacle;
 import waves.planner.Waits;
+import waves.scheduler.api.Terms;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.VmStatus.State;
+import waves.site.Limits;
 import waves.site.Shell;
 import waves.site.Times;
 
@@ -38,7 +40,8 @@ record VmRows(
     List<String> splitVms,
     SilentHosts silent,
     Impediments impediments,
-    Waits waits) {
+    Waits waits,
+    Limits siteLimits) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
       new Reason("The start time has not come.", "waves schedule --start now");
@@ -122,7 +125,8 @@ record VmRows(
         logged.getSentBytes(),
         logged.getWireBytes(),
         logged.getThrottleS(),
-        logged.getPauseS(),
+        logged.getCopyUndercounted(),
+        logged.getPauseUnknown() ? null : logged.getPauseS(),
         logged.hasFinalCopyS() ? logged.getFinalCopyS() : null,
         vm.vm().maxDowntimeS(),
         vm.vm().maxThrottle(),
@@ -133,7 +137,8 @@ record VmRows(
             : reason.fix(),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
         coldMove(vm),
-        wave > 0 ? wave : null);
+        wave > 0 ? wave : null,
+        Terms.of(vm, siteLimits));
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */
@@ -280,13 +285,13 @@ record VmRows(
     for (String host : new String[] {copy.source(), copy.destination()}) {
       if (silent.contains(host)) {
         return new Reason(
-            "Stalled: the agent of %s does not answer. The guest runs on.".formatted(host));
+            "Stalled: the agent of %s does not answer. %s".formatted(host, whetherItRuns(flight)));
       }
     }
     if (flight.stalled()) {
       return new Reason(
-          "Stalled: the path to %s has gone quiet. The guest runs on."
-              .formatted(copy.destination()));
+          "Stalled: the path to %s has gone quiet. %s"
+              .formatted(copy.destination(), whetherItRuns(flight)));
     } else if (flight.deferred()) {
       return new Reason(
           "Copied. It runs on until other switchovers end, and the schedulers commit quickly enough"
@@ -296,6 +301,13 @@ record VmRows(
     }
     Reason held = held(vm);
     return held != null ? held : dispatched(vm, PARKED);
+  }
+
+  /** An earlier leader may have stopped a guest, and only its source can tell this one. */
+  private static String whetherItRuns(OpenAttempt flight) {
+    return flight.source() == Step.ASSIGNED
+        ? "Its source has not said whether the guest runs."
+        : "The guest runs on.";
   }
 
   private Reason inDoubt(Tracked vm, OpenAttempt flight) {

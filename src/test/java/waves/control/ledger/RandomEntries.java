@@ -130,6 +130,7 @@ final class RandomEntries {
       case 5 ->
           entry
               .getProofBuilder()
+              .addCosts(cost(attempt))
               .addAllowancesBuilder()
               .setAttempt(attempt.getId())
               .setLink("ab")
@@ -150,6 +151,9 @@ final class RandomEntries {
 
   private Cost.Builder cost(Attempt attempt) {
     return Cost.newBuilder()
+        .setStopped(attempt.getId() % 2 == 0)
+        .setPauseUnknown(attempt.getId() % 3 == 0)
+        .setCopyUndercounted(attempt.getId() % 5 == 0)
         .setAttempt(attempt.getId())
         .setSentBytes(random.nextInt(3))
         .setThrottleS(random.nextInt(3))

@@ -1,13 +1,24 @@
 package waves.scheduler.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static waves.scheduler.LocalCluster.OPERATOR;
 import static waves.scheduler.LocalCluster.VIEWER;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import waves.net.Address;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
@@ -102,6 +114,37 @@ class EventsIT {
     assertThatThrownBy(() -> read(4L))
         .isInstanceOf(BadInput.class)
         .hasMessageContaining("last event is 3");
+  }
+
+  @Test
+  void aReadThatHasBegunIsWholeThoughItsSchedulerLosesTheOthers() throws Exception {
+    for (int round = 0; round < 6; round++) {
+      survey(10_000, round % 2 == 0 ? "a-2" : "a-3");
+    }
+    var tls = cluster.credentials(VIEWER).context(_ -> true);
+    Address api = cluster.file.scheduler("s0").api();
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      socket.setReceiveBufferSize(4096);
+      socket.connect(new InetSocketAddress(api.host(), api.port()));
+      socket
+          .getOutputStream()
+          .write(("GET /v1/events HTTP/1.0\r\nHost: " + api + "\r\n\r\n").getBytes(UTF_8));
+      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(answer.readLine()).contains("200");
+      cluster.stop("s1");
+      cluster.stop("s2");
+      URI ready = URI.create("https://" + api + "/readyz");
+      try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+        await()
+            .atMost(Duration.ofSeconds(25))
+            .until(() ->
+                http.send(HttpRequest.newBuilder(ready).build(), BodyHandlers.discarding())
+                        .statusCode()
+                    == 503);
+      }
+
+      assertThat(answer.lines().filter(line -> line.startsWith("{")).count()).isEqualTo(60_000);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.report.Report;
 import waves.report.Report.Remainder;
@@ -72,6 +73,20 @@ class NightReportTest {
 
     assertThat(NightReport.of(Json.MAPPER.readValue(night, Night.class)).burnDown())
         .containsExactly(new Remainder(28, 1, 200), new Remainder(30, 1, 200));
+  }
+
+  @Test
+  void theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves() throws IOException {
+    for (String hosts :
+        List.of(
+            "\"unlisted\": [\"a-2\"]",
+            "\"unlisted\": [], \"strays_in_hall\": 1",
+            "\"unlisted\": [], \"unseen_in_hall\": 1")) {
+      String night = NIGHT.formatted(true).replace("\"unlisted\": []", hosts);
+      assertThat(NightReport.of(Json.MAPPER.readValue(night, Night.class)).heading().tone())
+          .as(hosts)
+          .isEqualTo(Tone.WARNING);
+    }
   }
 
   private static Report report(boolean routine) throws IOException {

@@ -211,7 +211,17 @@ class VmRowsTest {
 
   private VmRows rows(Controls controls, SilentHosts silence, Waits waits) {
     return new VmRows(
-        0, "a", controls, flights, blocked, Map.of(), List.of(), silence, Impediments.NONE, waits);
+        0,
+        "a",
+        controls,
+        flights,
+        blocked,
+        Map.of(),
+        List.of(),
+        silence,
+        Impediments.NONE,
+        waits,
+        Limits.usual(1));
   }
 
   private static HostFacts facts(Host host, Random random) {

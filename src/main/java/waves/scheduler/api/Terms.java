@@ -1,0 +1,100 @@
+package waves.scheduler.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Tracked;
+import waves.control.proto.VmState;
+import waves.site.CompressionPolicy;
+import waves.site.Limits;
+import waves.site.Vm;
+import waves.site.VmRules;
+
+/**
+ * What the log holds a VM to, as far as that can outlast the files that it came from.
+ *
+ * @param downtime where its pause limit comes from
+ * @param throttle where its throttle limit comes from
+ * @param dirtyBytesPerS the operator's guess, as is {@code hotBytes}
+ */
+public record Terms(
+    Origin downtime,
+    Origin throttle,
+    String spreadGroup,
+    VmRules rules,
+    CompressionPolicy compression,
+    @Nullable Double dirtyBytesPerS,
+    @Nullable Long hotBytes) {
+  static final Terms USUAL =
+      new Terms(Origin.SITE, Origin.SITE, "", VmRules.NONE, CompressionPolicy.UNSTATED, null, null);
+
+  /** Where a limit comes from, which decides what later files do to it. */
+  public enum Origin {
+    /** A command, which outranks all files. */
+    COMMAND,
+    /** Its own row. */
+    ROW,
+    /** It is the site's, which its row may have stated, so only a row loosens it. */
+    SITE,
+    /** No files have listed the VM, so it follows the site's. */
+    UNLISTED;
+
+    private static Origin of(boolean commanded, VmState state, boolean usual) {
+      if (commanded) {
+        return COMMAND;
+      }
+      return state.getNeverListed() ? UNLISTED : usual ? SITE : ROW;
+    }
+
+    private double withoutRow(double now, double sites) {
+      return switch (this) {
+        case COMMAND, ROW -> now;
+        case SITE -> Math.min(now, sites);
+        case UNLISTED -> sites;
+      };
+    }
+  }
+
+  /** Null if they are the usual ones. */
+  public static @Nullable Terms of(Tracked tracked, Limits site) {
+    Vm vm = tracked.listed();
+    VmState state = tracked.state();
+    var terms =
+        new Terms(
+            Origin.of(state.hasMaxDowntimeS(), state, vm.maxDowntimeS() == site.maxDowntimeS()),
+            Origin.of(state.hasMaxThrottle(), state, vm.maxThrottle() == site.maxThrottle()),
+            vm.spreadGroup(),
+            vm.rules(),
+            vm.compression(),
+            vm.dirtyBytesPerS(),
+            vm.hotBytes());
+    return terms.equals(USUAL) ? null : terms;
+  }
+
+  /** The VM as the log will have it under files that give it this row. */
+  Vm withRow(VmStatus now, Vm row) {
+    return row.on(now.host())
+        .withLimits(
+            downtime == Origin.COMMAND ? now.maxDowntimeS() : row.maxDowntimeS(),
+            throttle == Origin.COMMAND ? now.maxThrottle() : row.maxThrottle());
+  }
+
+  /** The same under files that leave it out. */
+  Vm withoutRow(VmStatus now, Limits site) {
+    return new Vm(
+        now.vm(),
+        now.host(),
+        now.memoryBytes(),
+        now.vcpus(),
+        now.app(),
+        now.group(),
+        spreadGroup,
+        downtime.withoutRow(now.maxDowntimeS(), site.maxDowntimeS()),
+        throttle.withoutRow(now.maxThrottle(), site.maxThrottle()),
+        dirtyBytesPerS,
+        hotBytes,
+        List.of(),
+        null,
+        compression,
+        rules);
+  }
+}

@@ -1,0 +1,184 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Cancel;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
+import waves.control.proto.SetSchedule;
+import waves.report.VmRow;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Preview;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
+import waves.site.Evacuation;
+import waves.site.Site;
+import waves.site.VmRules;
+import waves.world.Fault;
+import waves.world.GuestLoad;
+import waves.world.Steps;
+import waves.world.World;
+
+/** What status, the report and the check of a hall say, against what has happened. */
+class TrueStatusTest {
+  @Test
+  void aGuestThatADeadSourceLeftStoppedIsStillListedByTheNextLeader() {
+    Drill drill = sourceDiesInThePause(300).pass(20);
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 300).pass(5);
+
+    assertThat(status(drill).stopped())
+        .singleElement()
+        .extracting(VmStatus::copy)
+        .satisfies(copy -> assertThat(copy.stoppedForS()).isGreaterThan(20));
+  }
+
+  @Test
+  void aPauseThatOutlastedItsSourceIsNotReportedAsAShortOne() {
+    Drill drill = sourceDiesInThePause(10).pass(60);
+
+    assertThat(row(drill).state()).isEqualTo(VmRow.MOVED);
+    assertThat(row(drill).pauseS()).isNull();
+  }
+
+  @Test
+  void aDestinationsOutageIsNotReportedAsAPause() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 3));
+    drill
+        .evacuate()
+        .until(() -> drill.runs("vm0").stream().anyMatch(host -> host.startsWith("b")))
+        .pass(1);
+    drill.fault(Fault.Action.KILL, drill.runs("vm0").getLast(), 15).pass(40);
+
+    assertThat(row(drill).state()).isEqualTo(VmRow.MOVED);
+    assertThat(row(drill).pauseS()).isNull();
+  }
+
+  @Test
+  void aCopyIsChargedThoughItsSourceAndTheLeaderAreLostTogether() {
+    Drill drill = new Drill(Drill.hall(1, vm -> vm.withMemory(32L << 30))).evacuate();
+    drill.until(() -> !drill.ledger().attempts().all().isEmpty()).pass(6);
+    drill.fault(Fault.Action.KILL, "a0", 3).fault(Fault.Action.KILL, Fault.Kind.LEADER, 3).pass(90);
+
+    double sent = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
+    assertThat(row(drill).attempts()).isEqualTo(2);
+    assertThat(row(drill).sentBytes()).isBetween(Math.round(0.95 * sent), Math.round(1.01 * sent));
+  }
+
+  @Test
+  void aMoveBackAfterTheDeadlineDoesNotMakeTheNightLate() {
+    Drill drill = new Drill(Drill.hall(2)).evacuate().pass(60);
+    Status done = status(drill);
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(done.epochMs() + 1000)));
+    drill
+        .pass(5)
+        .ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(status(drill).late()).isFalse();
+
+    Status after = status(drill.pass(60));
+    assertThat(after.vms().staying()).isOne();
+    assertThat(after.late()).isFalse();
+    assertThat(after.finishEpochMs()).isLessThanOrEqualTo(done.finishEpochMs());
+  }
+
+  @Test
+  void aVmThatTheFilesDropIsCheckedWithItsRules() {
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                vm.name().equals("vm0")
+                    ? vm.withRules(VmRules.NONE.withPlacement(List.of("gpu"), false, ""))
+                    : vm);
+    Drill drill = new Drill(world);
+    drill.survey(world.site());
+
+    assertThat(preview(drill, withoutVm0(world)).ofHall().blocked()).hasSize(1);
+  }
+
+  @Test
+  void aVmThatTheFilesDropIsCheckedWithItsMeasuredWrites() {
+    World world = Drill.writing(Drill.hall(2, vm -> vm.withLimits(0.3, 0)), 5000, "vm0");
+    Drill drill = new Drill(world);
+    drill.survey(world.site());
+
+    assertThat(preview(drill, withoutVm0(world)).ofHall().blocked()).hasSize(1);
+  }
+
+  @Test
+  void aReturnAfterACancelledOneIsCheckedAgain() {
+    Drill drill = new Drill(Drill.hall(2)).evacuate().pass(60);
+    long later = status(drill).epochMs() + 3_600_000;
+    drill.ask(
+        Command.newBuilder()
+            .setEvacuate(Evacuate.newBuilder().setBack(true).setStartEpochMs(later)));
+    assertThat(drill.look(StatusReader::snapshot).wayBack()).isNull();
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+
+    assertThat(drill.look(StatusReader::snapshot).wayBack())
+        .isNotNull()
+        .satisfies(way -> assertThat(way.hosts().values()).containsExactly("a0", "a1"));
+  }
+
+  @Test
+  void aSecondSurveySamplesEveryGuestAgain() {
+    World idle = Drill.hall(1);
+    long hot = 4L << 30;
+    var load =
+        new Steps<>(
+            new GuestLoad(5e6, hot), List.of(new Steps.Change<>(100, new GuestLoad(2e9, hot))));
+    Drill drill =
+        new Drill(
+            new World(
+                idle.site().withEvacuation(new Evacuation("a", "b", 21600.0, null)),
+                Map.of("vm0", load),
+                idle.links(),
+                idle.traffic(),
+                idle.faults()));
+    drill.survey(idle.site());
+    // A world's loads count from the first evacuate, here of an empty host.
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addHosts("a1")));
+    drill.pass(110).ask(Command.newBuilder().setSurvey(Inventories.encode(idle.site())));
+
+    assertThat(measured(drill.pass(15)).guests().getFirst().dirtyBytesPerS()).isGreaterThan(1e9);
+  }
+
+  private static Drill sourceDiesInThePause(double forS) {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Fault.Action.KILL, "a0", forS));
+    return drill.evacuate().untilSeen(Event.Stopped.class);
+  }
+
+  private static Site withoutVm0(World world) {
+    return world.site().withVms(world.site().vms().subList(1, 2));
+  }
+
+  private static Preview preview(Drill drill, Site files) {
+    StatusSnapshot known = drill.look(StatusReader::snapshot);
+    return new Preview(files, known.status(), known.vms(), measured(drill));
+  }
+
+  private static Measurements measured(Drill drill) {
+    return drill.look(reader -> reader.measurements().get());
+  }
+
+  private static Status status(Drill drill) {
+    return drill.look(StatusReader::snapshot).status();
+  }
+
+  private static VmRow row(Drill drill) {
+    return drill.look(StatusReader::snapshot).report().vms().getFirst();
+  }
+}
