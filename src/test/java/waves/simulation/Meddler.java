@@ -200,8 +200,8 @@ final class Meddler {
   void relent() {
     awaitAnswers();
     insist(Command.newBuilder().setResolveHostOff(SiteFiles.GHOST_HOST));
-    if (!insist(Command.newBuilder().setSurvey(files.fresh()))) {
-      throw new IllegalStateException("the true inventory was refused");
+    while (!insist(Command.newBuilder().setSurvey(files.fresh()))) {
+      awaitWholeGroups();
     }
     undo.forEach(this::ask);
     if (simulation.ledger() instanceof Ledger ledger) {
@@ -224,6 +224,27 @@ final class Meddler {
       simulation.pass(Hearsay.CORRECTED_WITHIN_S);
     }
     hearsay.corrected(simulation.scene.nowS());
+  }
+
+  /** Files may not add to a group that is crossing. Nothing else excuses refusing the true ones. */
+  private void awaitWholeGroups() {
+    if (!isAnyGroupCrossing()) {
+      throw new IllegalStateException("the true inventory was refused");
+    }
+    undo.forEach(this::ask);
+    double untilS = simulation.scene.nowS() + site.limits().maxSplitS();
+    while (isAnyGroupCrossing()) {
+      if (simulation.scene.nowS() > untilS) {
+        throw new IllegalStateException("a group stays split, so the true inventory is refused");
+      }
+      simulation.pass(0.1);
+    }
+  }
+
+  private boolean isAnyGroupCrossing() {
+    return simulation.ledger() instanceof Ledger ledger
+        && ledger.fleet().splits().stream()
+            .anyMatch(split -> ledger.fleet().isCrossing(split.getGroup()));
   }
 
   private long inS(double spanS) {
