@@ -12,3 +12,7 @@ that reboots just then still turns it on, and starts the guest.
 `hostsThatRebootAfterTheLandingStillSettle`.
 
 **Cost.** After a reboot in that moment, the guest starts only once the agent has reached a leader.
+
+**A hole in the first fix.** A new agent took any arrival that the log was done with for a landed one. But the log also forgets a
+reverted attempt, when its off host leaves the inventory, and that host would have started the guest on its return. The welcome
+now lists the host's VMs, and only those count: `HostAgentTest.anEarlierArrivalHasLandedOnlyIfTheLogHasItsGuestHere`.

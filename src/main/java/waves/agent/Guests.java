@@ -46,7 +46,10 @@ final class Guests {
           List<Guest> guests = hypervisor.guests().stream().map(this::withAddresses).toList();
           loop.post((core, nowS) -> core.listed(guests, nowS));
         },
-        _ -> loop.post((core, nowS) -> core.listed(null, nowS)));
+        failure -> {
+          loop.post((core, nowS) -> core.listed(null, nowS));
+          LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
+        });
   }
 
   /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
@@ -172,7 +175,7 @@ final class Guests {
           Map<String, Long> arrivals = hypervisor.unsettledArrivals();
           loop.post((core, _) ->
               arrivals.forEach((vm, attempt) -> {
-                if (!core.isOpen(attempt)) {
+                if (core.hasLanded(vm, attempt)) {
                   settleArrival(vm, attempt);
                 }
               }));

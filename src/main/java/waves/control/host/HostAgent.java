@@ -3,6 +3,7 @@ package waves.control.host;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class HostAgent {
   private double joinAtS = Side.NEVER;
   private double wakeAtS = Side.NEVER;
   private @Nullable Member member;
+  private Set<String> guestsAtJoin = Set.of();
 
   /** What exists once the log has named the incarnation. */
   private record Member(long incarnation, Reporter reporter, Census census) {}
@@ -79,9 +81,12 @@ public final class HostAgent {
     return member != null;
   }
 
-  /** Whether this host's side of the attempt is not known to be settled. */
-  public boolean isOpen(long attempt) {
-    return sides.get(attempt) != null;
+  /**
+   * Whether an arrival that an earlier incarnation left has landed for good. That the log is done
+   * with it is no proof: it also forgets a reverted one, with a host that is off.
+   */
+  public boolean hasLanded(String vm, long attempt) {
+    return sides.get(attempt) == null && guestsAtJoin.contains(vm);
   }
 
   public boolean idle() {
@@ -151,6 +156,7 @@ public final class HostAgent {
               incarnation,
               new Reporter(incarnation, sides, effects),
               new Census(incarnation, effects, programs, nowS));
+      guestsAtJoin = Set.copyOf(welcome.getGuestsList());
       welcome.getProgramsOwedList().forEach(programs::owe);
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);

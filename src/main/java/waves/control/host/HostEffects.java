@@ -122,7 +122,7 @@ public interface HostEffects {
   default void landed(Attempt attempt) {}
 
   /**
-   * From now on, an arrival that is not {@linkplain HostAgent#isOpen open} has landed, though an
+   * From now on it can tell which arrivals {@linkplain HostAgent#hasLanded have landed}, though an
    * earlier incarnation may not have lived to say so.
    */
   default void joined() {}

@@ -189,6 +189,9 @@ final class AgentRegistry {
             .addAllAttempts(ledger.attempts().awaiting(session.host));
     if (ledger.hasInventory()) {
       welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));
+      ledger.fleet().all().stream()
+          .filter(tracked -> tracked.host().name().equals(session.host))
+          .forEach(tracked -> welcome.addGuests(tracked.vm().name()));
     }
     effects.send(session.host, ToAgent.newBuilder().setWelcome(welcome).build());
     announceTo(session);

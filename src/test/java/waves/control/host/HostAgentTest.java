@@ -56,6 +56,16 @@ class HostAgentTest {
     agent.received("s", ToAgent.newBuilder().setWelcome(welcome).build(), 0);
   }
 
+  @Test
+  void anEarlierArrivalHasLandedOnlyIfTheLogHasItsGuestHere() {
+    agent.start(0);
+    var welcome =
+        Welcome.newBuilder().setIncarnation(INCARNATION).setNonce(NONCE).addGuests("here");
+    agent.received("s", ToAgent.newBuilder().setWelcome(welcome).build(), 0);
+    assertThat(agent.hasLanded("here", 3)).isTrue();
+    assertThat(agent.hasLanded("turned-back", 4)).isFalse();
+  }
+
   private void tell(Assignments.Builder news, double nowS) {
     agent.received("s", ToAgent.newBuilder().setAssignments(news).build(), nowS);
   }
