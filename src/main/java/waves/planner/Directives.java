@@ -25,6 +25,9 @@ public final class Directives {
   /** Split groups that should move back. */
   public final List<String> retreats = new ArrayList<>();
 
+  /** Split groups that are to give up their way back, and go on. */
+  public final List<String> advances = new ArrayList<>();
+
   /**
    * A move to admit.
    *

@@ -45,6 +45,7 @@ final class EntryLog {
               "abort", entry.getAbort().getAttemptsList(), entry.getAbort().getReason(), ledger);
       case REVERT -> EventLog.warn("revert", "attempt", entry.getRevert().getAttempt());
       case RETREAT -> EventLog.warn("retreat", "group", entry.getRetreat());
+      case ADVANCE -> EventLog.warn("advance", "group", entry.getAdvance());
       case RECONCILE ->
           EventLog.info(
               "reconcile",

@@ -3,6 +3,7 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -10,17 +11,22 @@ import org.junit.jupiter.api.Test;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.MoveVms;
+import waves.control.proto.SplitState;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.site.Flow;
 import waves.site.Host;
+import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
 import waves.world.Fault;
+import waves.world.GuestLoad;
+import waves.world.Steps;
 import waves.world.World;
 
 /** The plan judges by the rules that the night obeys, and the night follows changes of the work. */
@@ -64,6 +70,22 @@ class PlanAndNightTest {
   }
 
   @Test
+  void aBusyVmGivesItsHostsPortToOneWhoseWindowClosesSooner() {
+    World hall = Drill.hall(2, vm -> vm.on("a0").withMemory(8L << 30));
+    Vm busy = hall.site().vms().getFirst().withGuesses(450 * Units.MB, null).withLimits(0.1, 0);
+    Vm hurried = hall.site().vms().getLast().withGuesses(150 * Units.MB, 1L << 30);
+    List<Vm> vms = List.of(timed(busy, 200, 260), timed(hurried, 200, 220));
+    Site site = ports(hall.site(), "a", 5);
+    var link = new Link("link", "a", "b", 10 * Units.GBPS, 0);
+    World world =
+        World.asGuessed(
+            new Site(
+                List.of(link), site.limits(), site.evacuation(), site.hosts(), vms, List.of()));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(2);
+  }
+
+  @Test
   void aGroupWhoseOwnChatterWouldStopItIsNotSplit() {
     World world = talking(toStage(5), 6);
     assertThat(plan(world).blocked()).hasSize(5).allMatch(vm -> vm.reason().contains("chatter"));
@@ -77,6 +99,25 @@ class PlanAndNightTest {
     World world = talking(toStage(5), 1);
     assertThat(plan(world).fits()).isTrue();
     assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void aGroupWhoseWayBackClosesGoesOnOnceItCan() {
+    World calm = Drill.groupToStage();
+    var busy = new GuestLoad(3000 * Units.MB, 4L << 30);
+    Map<String, Steps<GuestLoad>> guests = new HashMap<>(calm.guests());
+    guests.replaceAll((vm, usual) ->
+        new Steps<>(
+            usual.initial(),
+            List.of(new Steps.Change<>(300, vm.equals("vm4") ? usual.initial() : busy))));
+    var drill =
+        new Drill(new World(calm.site(), guests, calm.links(), calm.traffic(), calm.faults()));
+    drill
+        .evacuate()
+        .until(() -> drill.ledger().attempts().all().stream().anyMatch(Attempt::getStaged));
+    drill.fault(Fault.Action.KILL, "a4", 620);
+    drill.until(() -> drill.ledger().fleet().splits().stream().anyMatch(SplitState::getRetreating));
+    assertThat(drill.pass(300).ledger().fleet().vmsLeft()).isZero();
   }
 
   @Test

@@ -24,7 +24,7 @@ final class Steering {
   private final Switchovers switchovers;
   private final Set<Session> toGrant;
   private final SchedulerEffects effects;
-  private final Set<String> retreating = new HashSet<>();
+  private final Set<String> turning = new HashSet<>();
   private boolean admitting;
 
   Steering(
@@ -65,10 +65,13 @@ final class Steering {
     admit(directives.admissions, holding);
     directives.samples.forEach(this::sample);
     directives.compressionSamples.forEach(this::sampleCompression);
-    for (String group : directives.retreats) {
-      if (retreating.add(group)) {
-        outbox.submit(Entry.newBuilder().setRetreat(group), (_, _) -> retreating.remove(group));
-      }
+    directives.retreats.forEach(group -> turn(group, Entry.newBuilder().setRetreat(group)));
+    directives.advances.forEach(group -> turn(group, Entry.newBuilder().setAdvance(group)));
+  }
+
+  private void turn(String group, Entry.Builder entry) {
+    if (turning.add(group)) {
+      outbox.submit(entry, (_, _) -> turning.remove(group));
     }
   }
 

@@ -162,7 +162,11 @@ public final class Ledger {
     if (reply != null && reply.getResult() == Reply.Result.ACCEPTED) {
       told.beginIfDue();
     }
-    if (entry.hasCommand() || entry.hasReconcile() || entry.hasRevert() || entry.hasRetreat()) {
+    if (entry.hasCommand()
+        || entry.hasReconcile()
+        || entry.hasRevert()
+        || entry.hasRetreat()
+        || entry.hasAdvance()) {
       told.review();
     }
   }
@@ -194,6 +198,7 @@ public final class Ledger {
       case REVERT -> moves.revert(entry.getRevert());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
+      case ADVANCE -> moves.advance(entry.getAdvance());
       case USAGE -> history.add(entry.getUsage());
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");

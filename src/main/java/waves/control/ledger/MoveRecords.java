@@ -349,6 +349,14 @@ final class MoveRecords {
     abortUnwanted("its group is moving back, having stalled while split");
   }
 
+  void advance(String group) {
+    if (ledger.format().atLeast(Format.V3) && ledger.fleet().isRetreating(group)) {
+      ledger.fleet().setRetreating(group, false);
+      ledger.revise();
+      abortUnwanted("its group is going on, having stalled on its way back");
+    }
+  }
+
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
     if (fleet.review(group, fleet.host(cause.getSource()).hall(), epochMs)) {

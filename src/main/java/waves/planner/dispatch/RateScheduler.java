@@ -94,6 +94,7 @@ final class RateScheduler {
 
   private double idleBytesPerS;
   private double endingBytesPerS;
+  private double soonestDueEpochMs;
   private boolean alert;
   private double spareSinceS = Double.POSITIVE_INFINITY;
 
@@ -144,6 +145,12 @@ final class RateScheduler {
     line.clear();
     ending.clear();
 
+    soonestDueEpochMs = Double.POSITIVE_INFINITY;
+    for (CommitGroup group : groups) {
+      if (group.isActive()) {
+        soonestDueEpochMs = Math.min(soonestDueEpochMs, criticalPath.dueEpochMs(group));
+      }
+    }
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     boolean first = true;
@@ -210,11 +217,15 @@ final class RateScheduler {
       return new Place(group, Priority.PARKED, 1, 0);
     }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
-    if (converging || group.convergence().strikes() > 0 || isDearToPark(group)) {
+    double dueEpochMs = criticalPath.dueEpochMs(group);
+    boolean dear = isDearToPark(group);
+    // A break costs bytes, but a missed window costs the move.
+    if (converging
+        || group.convergence().strikes() > 0
+        || (dear && dueEpochMs <= soonestDueEpochMs)) {
       return new Place(group, Priority.FINISHING, 0, finishingSinceS.getOrDefault(group, nowS));
     }
-    double dueEpochMs = criticalPath.dueEpochMs(group);
-    if (Double.isFinite(dueEpochMs)) {
+    if (dear || Double.isFinite(dueEpochMs)) {
       return new Place(group, Priority.DUE, 0, dueEpochMs);
     }
     boolean begun = group.isBegun();

@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.ClusterView.Split;
 import waves.planner.CrossingTime;
+import waves.planner.Directives;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
+import waves.planner.PauseBudget;
 import waves.planner.Unit;
 import waves.planner.WireRate;
+import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Vm;
 
-/** Watches the declared groups that are in both halls, and turns back one that will not make it. */
+/**
+ * Watches the declared groups that are in both halls, and turns round one that will not make it. If
+ * its way back closes and its way on opens, it is turned again.
+ */
 final class SplitGuard {
   /** A way back is allowed this many times its predicted time, and this share of the limit. */
   private static final double BACK_MARGIN = 1.5;
@@ -40,11 +46,21 @@ final class SplitGuard {
     }
   }
 
+  /** A group that has turned looks stalled until it has been planned for and admitted. */
+  private static final double TURNING_S = 10;
+
+  /** Which way a split group faces, and how often it has turned under this leader. */
+  private record Course(boolean retreating, int turns) {}
+
+  /** A guest that would have to move the other way is judged by samples no older than this. */
+  private static final double FRESH_S = 5;
+
   private final ClusterView cluster;
   private final CommitGroups groups;
   private final Sampler sampler;
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
+  private final Map<String, Course> courses = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
   SplitGuard(ClusterView cluster, CommitGroups groups, Sampler sampler) {
@@ -88,21 +104,33 @@ final class SplitGuard {
     return last == null ? Double.NEGATIVE_INFINITY : last.untilS;
   }
 
-  /** The groups that must turn back now to be whole in time, or at all. */
-  List<String> retreats(WireRate room, double nowS) {
+  /** Turns the groups that must go the other way now to be whole in time, or at all. */
+  void steer(WireRate room, Directives directives, double nowS) {
     stalledSinceS.keySet().retainAll(split);
-    List<String> retreats = new ArrayList<>();
+    courses.keySet().retainAll(split);
     for (Split each : split.isEmpty() ? List.<Split>of() : cluster.splits()) {
       if (each.retreating()) {
         setbacks.compute(each.group(), (_, last) -> Setback.of(each, last, nowS));
-      } else if (mustRetreat(each, room, nowS)) {
-        retreats.add(each.group());
+      }
+      if (mustTurn(each, turns(each), room, nowS)) {
+        (each.retreating() ? directives.advances : directives.retreats).add(each.group());
       }
     }
-    return retreats;
   }
 
-  private boolean mustRetreat(Split each, WireRate room, double nowS) {
+  private int turns(Split each) {
+    Course course = courses.getOrDefault(each.group(), new Course(false, 0));
+    if (course.retreating != each.retreating()) {
+      course = new Course(each.retreating(), course.turns + 1);
+      courses.put(each.group(), course);
+      stalledSinceS.remove(each.group());
+    }
+    return course.turns;
+  }
+
+  /** "On" is the way that it faces now, and "back" the other. */
+  private boolean mustTurn(Split each, int turns, WireRate room, double nowS) {
+    List<Vm> ahead = new ArrayList<>();
     var on = new CrossingTime(cluster.costs(), room);
     var back = new CrossingTime(cluster.costs(), room);
     String hall = dueIn(each.group());
@@ -122,9 +150,11 @@ final class SplitGuard {
       } else if (cluster.host(vm.host()).hall().equals(hall)) {
         boolean outward = hall.equals(cluster.inventory().evacuation().to());
         String home = cluster.cameFrom(name);
-        if ((outward && vm.host().equals(home)) || !cluster.reachable(vm.host())) {
+        if ((outward && !each.retreating() && vm.host().equals(home))
+            || !cluster.reachable(vm.host())) {
           return false; // It was there before the evacuation, or cannot leave.
         }
+        ahead.add(vm);
         boolean listed = outward && isListed(home);
         welcome &=
             !outward || (listed && cluster.reachable(home) && cluster.controls().takesVms(home));
@@ -139,12 +169,29 @@ final class SplitGuard {
       stalledSinceS.remove(each.group());
     }
     double stalledS = stalled ? nowS - stalledSinceS.computeIfAbsent(each.group(), _ -> nowS) : 0;
-    if (backS >= leftS) {
+    if (turns > 0) {
+      // Each turn throws copies away, so it waits twice as long before the next.
+      ahead.stream()
+          .filter(_ -> stalledS > OVERDUE_S)
+          .forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
+      return stalledS > Math.scalb(Math.max(TURNING_S, backS + OVERDUE_S), turns - 1)
+          && !ahead.isEmpty()
+          && ahead.stream().allMatch(vm -> canLeave(vm, hall));
+    } else if (backS >= leftS) {
       // Too late to be whole in time. It waits as long as the way back would take, and no longer.
       return welcome && stalledS > backS + OVERDUE_S;
     }
     boolean lastChance = leftS < BACK_MARGIN * backS + RESERVE_SHARE * limitS;
     return lastChance && (stalled || (BACK_MARGIN * onS > leftS && backS < onS));
+  }
+
+  /** Whether some host of the other hall could take the VM now. */
+  private boolean canLeave(Vm vm, String hall) {
+    Evacuation halls = cluster.inventory().evacuation();
+    String other = hall.equals(halls.to()) ? halls.from() : halls.to();
+    return PauseBudget.canKeep(vm.maxDowntimeS(), cluster.costs().roundTripS())
+        && cluster.inventory().hosts().stream()
+            .anyMatch(host -> host.hall().equals(other) && cluster.fits(vm.name(), host.name()));
   }
 
   /** Later files may leave out a host that a member has left. */

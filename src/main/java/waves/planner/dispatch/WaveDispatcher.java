@@ -221,7 +221,7 @@ public final class WaveDispatcher implements Dispatcher {
         directives.paces.clear();
         rates.share(groups.all(), directives.paces, nowS);
       }
-      directives.retreats.addAll(splits.retreats(room, nowS));
+      splits.steer(room, directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && (queue.hasHomeless() || !queue.aside().isEmpty())
           && groups.underWay() == 0) {

@@ -65,7 +65,12 @@ final class RandomEntries {
         if (oneIn(2)) {
           findings(entry);
         } else if (oneIn(2)) {
-          entry.setRetreat(any(GROUPS));
+          String group = any(GROUPS);
+          if (ledger.format().atLeast(Format.V3) && ledger.fleet().isRetreating(group)) {
+            entry.setAdvance(group);
+          } else {
+            entry.setRetreat(group);
+          }
         } else {
           entry.getUsageBuilder().setEpochMs(epochMs).setVmsLeft(ledger.fleet().vmsLeft());
         }
