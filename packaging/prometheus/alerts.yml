@@ -13,7 +13,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No scheduler leads, so nothing moves. See `waves replicas`."}
       - alert: WavesDeadlineAtRisk
-        expr: max(waves_late) == 1 unless max(waves_state{state="DONE"}) == 1
+        expr: max(waves_late) == 1 unless max(waves_state{state=~"DONE|IDLE"}) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The hall will not be empty in time. See `waves status`."}

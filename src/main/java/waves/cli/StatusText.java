@@ -50,7 +50,9 @@ final class StatusText {
     String state =
         switch (status.state()) {
           case NO_INVENTORY -> "No inventory yet. Run: waves survey SITE, or waves evacuate SITE";
-          case IDLE -> "Idle: no VM is due to move. To begin, run: waves evacuate SITE";
+          case IDLE ->
+              "Idle: no VM is due to move%s. To begin, run: waves evacuate SITE"
+                  .formatted(some(status.givenUp(), "CANCELLED"));
           case SCHEDULED -> "Scheduled: %s.".formatted(moved);
           case PAUSED -> "PAUSED: %s.".formatted(moved);
           case MOVING ->

@@ -94,6 +94,23 @@ class TrueStatusTest {
   }
 
   @Test
+  void aMissedDeadlineStaysMissedWhenTheNightIsGivenUp() {
+    Drill drill =
+        new Drill(
+                Drill.hall(
+                    2, vm -> vm.name().equals("vm0") ? vm.withColdMoveReason("has a GPU") : vm))
+            .evacuate()
+            .pass(60);
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(
+                SetSchedule.newBuilder().setDeadlineEpochMs(status(drill).epochMs() + 1000)));
+    drill.pass(5).ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+
+    assertThat(status(drill).late()).isTrue();
+  }
+
+  @Test
   void aVmThatTheFilesDropIsCheckedWithItsRules() {
     World world =
         Drill.hall(

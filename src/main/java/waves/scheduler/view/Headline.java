@@ -26,7 +26,8 @@ record Headline(Tone tone, String words) {
     boolean late = status.late();
     return switch (status.state()) {
       case NO_INVENTORY -> new Headline(Tone.PLAIN, "No inventory");
-      case IDLE -> new Headline(Tone.PLAIN, "Idle");
+      case IDLE ->
+          late ? new Headline(Tone.ALARM, "Given up, late") : new Headline(Tone.PLAIN, "Idle");
       case SCHEDULED ->
           late
               ? new Headline(Tone.ALARM, "Scheduled; deadline at risk")

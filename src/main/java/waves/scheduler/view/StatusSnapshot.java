@@ -245,7 +245,8 @@ public final class StatusSnapshot {
     if (deadline == 0) {
       return false;
     } else if (errand.left() == 0) {
-      return errand.lastSwitchEpochMs() > deadline;
+      return errand.lastSwitchEpochMs() > deadline
+          || (errand.givenUp() > 0 && cancelledAfter(deadline));
     } else if (finishEpochMs != null && finishEpochMs > deadline) {
       return true;
     }
@@ -255,6 +256,14 @@ public final class StatusSnapshot {
     boolean unheard = counts.unheard() > 0 && outlook.wave() > 0;
     boolean stuck = counts.blocked() > 0 || unheard || choked;
     return stuck || facts.rows().epochMs() > deadline;
+  }
+
+  /** To give up after the deadline does not undo that it was missed. */
+  private boolean cancelledAfter(long epochMs) {
+    return facts.actions().reversed().stream()
+        .map(ApiRecords::action)
+        .takeWhile(action -> action.epochMs() > epochMs)
+        .anyMatch(action -> action.accepted() && action.kind().equals("cancel"));
   }
 
   private List<Status.FailingHost> failingHosts() {
