@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,9 @@ final class IncomingLane implements Pump.Client {
   /** A source wants its answer by its next frame, so a frame waits for half that time at most. */
   private static final double MOST_PATIENCE_S = 0.004;
 
+  /** A source with a lease pings, and a lowered budget must hold after 3 s. */
+  private static final double SILENT_S = 2.5;
+
   private final IncomingStream stream;
   private final TlsChannel channel;
   private final Runnable onClose;
@@ -33,6 +37,8 @@ final class IncomingLane implements Pump.Client {
   private long frameEnd;
   private long urgentUpTo;
   private double frameAtS = Double.NEGATIVE_INFINITY;
+  private double heardAtS = Double.POSITIVE_INFINITY;
+  private boolean heard;
   private double frameGapS = LONGEST_GAP_S;
 
   /** The opening counts as a frame. */
@@ -40,6 +46,9 @@ final class IncomingLane implements Pump.Client {
 
   private long toldBytes;
   private boolean toldConfirmed;
+
+  /** A connection that is opened ahead of its move has no lease to ping with. */
+  private boolean used;
 
   IncomingLane(IncomingStream stream, TlsChannel channel, Runnable onClose) {
     this.stream = stream;
@@ -64,6 +73,8 @@ final class IncomingLane implements Pump.Client {
   @Override
   public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     this.seat = seat;
+    // After a freeze the timer comes first, and the frames that are waiting must count.
+    readable |= used && stream.settings.nowS() >= heardAtS + SILENT_S;
     for (int reads = 0; readable && reads < MOST_READS_AN_ACK; reads++) {
       readable = channel.read(reader);
     }
@@ -73,11 +84,29 @@ final class IncomingLane implements Pump.Client {
       frameAtS = nowS;
       seat.expect(1 / (frameGapS * stream.laneCount()), Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
+    requireHeard(seat);
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || channel.flush();
     while (free && compose(taken)) {
       channel.seal(reply);
       free = channel.flush();
+    }
+  }
+
+  /**
+   * Resets a connection that falls silent. Its path may be cut, and the answers that it holds would
+   * arrive when it heals, whatever the budget then is. So would a frozen source's whole queue.
+   */
+  private void requireHeard(Pump.Seat seat) throws IOException {
+    double nowS = stream.settings.nowS();
+    if (heard) {
+      heard = false;
+      heardAtS = nowS;
+    } else if (used && nowS >= heardAtS + SILENT_S) {
+      throw new SocketTimeoutException("the source has fallen silent");
+    }
+    if (used) {
+      seat.comeBack(heardAtS + SILENT_S, heardAtS + SILENT_S);
     }
   }
 
@@ -108,6 +137,7 @@ final class IncomingLane implements Pump.Client {
   }
 
   private void take(ByteBuffer plain) throws ProtocolException {
+    heard = true;
     while (plain.hasRemaining()) {
       if (offset < frameEnd) {
         int limit = plain.limit();
@@ -131,6 +161,7 @@ final class IncomingLane implements Pump.Client {
     }
     offset = Frames.offset(fields);
     frameEnd = offset + Frames.length(fields);
+    used |= frameEnd > offset;
     if (Frames.isCompressed(fields)) {
       stream.reassembly.markCompressed(offset, frameEnd);
     }

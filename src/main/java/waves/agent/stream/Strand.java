@@ -53,7 +53,9 @@ final class Strand {
     if (lane.isClosed()) {
       return;
     }
-    if (!cause.toString().equals(lastFailure)) {
+    // The destination resets a connection that rests, which is no failure.
+    boolean resting = lane.pacer.bytesPerS() == 0 || !lane.pacer.live(stream.settings.nowS());
+    if (!resting && !cause.toString().equals(lastFailure)) {
       lastFailure = cause.toString();
       LOG.warn(
           "lane failed {} link={} address={} cause=\"{}\"",

@@ -94,6 +94,17 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void aDestinationResetsAConnectionThatFallsSilentAndTheStreamGoesOnLater() {
+    outgoing.lease(Map.of(one.route("one", 0), SLOW));
+    outgoing.start(source, ZstdCodec::new);
+    await(() -> destination.keptBytes() > 0);
+    outgoing.lease(Map.of(one.route("one", 0), new Lease(0, ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> incoming.laneCount() == 0);
+    outgoing.lease(Map.of(one.route("one", 0), FAST));
+    awaitWholeStream();
+  }
+
+  @Test
   void takesNothingMoreFromASourceThatIsRevokedInMidStream() {
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
     outgoing.start(source, ZstdCodec::new);
