@@ -13,5 +13,8 @@ guest's memory to another's destination.
 
 **Test.** `BufferLimitTest`.
 
+**Measured.** Forty seconds into the same night, the source's live heap was 85 MB and the destination's 78 MB. Dropped blocks
+wait for a full collection, so an agent's resident size still reached about 500 MiB.
+
 **Cost.** A host with more than 160 MiB on its way is slowed, and a full destination has some bytes sent twice. Hundreds
 of streams that are all backed up at once can still pass the limit by their own 1 to 3 MiB each.

@@ -108,6 +108,26 @@ final class Drill {
             List.of()));
   }
 
+  /** Guests of 48 GiB, each of which takes over half a minute. */
+  static World ofLargeGuests(int vms) {
+    return hall(
+        vms,
+        vm ->
+            new Vm(
+                vm.name(),
+                vm.host(),
+                48L << 30,
+                2,
+                "",
+                "",
+                "",
+                0.3,
+                0.99,
+                20 * Units.MB,
+                null,
+                List.of()));
+  }
+
   static Vm inGroup(Vm vm) {
     return new Vm(
         vm.name(),

@@ -1,8 +1,8 @@
 package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static waves.simulation.Drill.ofLargeGuests;
 
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import waves.audit.evidence.Event;
@@ -10,7 +10,6 @@ import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
 import waves.scheduler.view.StatusReader;
 import waves.site.Units;
-import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.GuestLoad;
 import waves.world.Steps;
@@ -18,25 +17,6 @@ import waves.world.World;
 
 /** Budgets and rooms bind every move, whatever it or its host is doing. */
 class LinkLimitsTest {
-  private static World ofLargeGuests(int vms, double pauseS) {
-    return Drill.hall(
-        vms,
-        vm ->
-            new Vm(
-                vm.name(),
-                vm.host(),
-                48L << 30,
-                2,
-                "",
-                "",
-                "",
-                pauseS,
-                0,
-                20 * Units.MB,
-                null,
-                List.of()));
-  }
-
   private static double carriedGbps(Drill drill, double spanS) {
     double before = drill.simulation.halls.links.carriedBytes();
     drill.pass(spanS);
@@ -50,7 +30,7 @@ class LinkLimitsTest {
 
   @Test
   void aLongFinalCopyKeepsToALoweredBudgetAndTakesItsRateBackAfterwards() {
-    World calm = ofLargeGuests(1, 40);
+    World calm = Drill.hall(1, _ -> ofLargeGuests(1).site().vms().getFirst().withLimits(40, 0));
     var busy = Map.of("vm0", Steps.constant(new GuestLoad(3000 * Units.MB, 16L << 30)));
     Drill drill =
         new Drill(new World(calm.site(), busy, calm.links(), calm.traffic(), calm.faults()));
@@ -64,7 +44,7 @@ class LinkLimitsTest {
   /** Simulated streams keep true time, so they show the rate that the agent was given. */
   @Test
   void aSourceWhoseClockGainsIsGivenThatMuchLess() {
-    Drill drill = new Drill(ofLargeGuests(1, 0.3)).evacuate();
+    Drill drill = new Drill(ofLargeGuests(1)).evacuate();
     budget(drill, 5);
     double usualGbps = carriedGbps(drill.pass(5), 5);
     var source = new Fault.Target(Fault.Kind.AGENT, "a0");
@@ -75,7 +55,7 @@ class LinkLimitsTest {
 
   @Test
   void aDeadSourceLeavesRoomForOthersAndIsNamed() {
-    Drill drill = new Drill(ofLargeGuests(2, 0.3), Policies.waves(Order.GRAPH), 0.03);
+    Drill drill = new Drill(ofLargeGuests(2), Policies.waves(Order.GRAPH), 0.03);
     drill.evacuate().pass(5).fault(Fault.Action.KILL, "a0", 500).pass(5);
     budget(drill, 1);
     assertThat(carriedGbps(drill.pass(5), 5)).isBetween(0.3, 1.0);

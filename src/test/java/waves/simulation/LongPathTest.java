@@ -3,6 +3,7 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static waves.simulation.Drill.ofLargeGuests;
 
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +24,6 @@ import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.site.Link;
 import waves.site.Units;
-import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -48,26 +48,6 @@ class LongPathTest {
   private static void slow(Drill drill, String host, double forS) {
     var target = new Fault.Target(Fault.Kind.AGENT, host);
     drill.simulation.injector.inject(new Fault(0, Fault.Action.SLOW, target, forS, null, 1 / 3.0));
-  }
-
-  /** Guests of 48 GiB, each of which takes over half a minute. */
-  private static World ofLargeGuests(int vms) {
-    return Drill.hall(
-        vms,
-        vm ->
-            new Vm(
-                vm.name(),
-                vm.host(),
-                48L << 30,
-                2,
-                "",
-                "",
-                "",
-                0.3,
-                0.99,
-                20 * Units.MB,
-                null,
-                List.of()));
   }
 
   private static Attempt aCopy(Drill drill) {
