@@ -11,7 +11,8 @@ drops the answers that it holds, before a lowered budget is due. With no freeze,
 
 **Test.** `StreamTest.aDestinationResetsAConnectionThatFallsSilentAndTheStreamGoesOnLater`.
 
-**Cost.** A move that rests for over 2.5 s makes a new handshake when it goes on.
+**Cost.** A move that rests for over 2.5 s makes a new handshake when it goes on, and its agent may log one
+`lane failed`. After a pause of 8 s, the first second carried 5.5 to 6.5 Gbps of 6.9.
 
 **Still open: a source that is frozen and cut off.** Its kernel holds the queue, and nobody can reach it. The reset did
 not help in the lab, whose relay hands over all that it holds before it learns of the reset: 80 MB still landed. Real

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 import static waves.simulation.Drill.ofLargeGuests;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
