@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import waves.audit.Summary;
 import waves.site.Vm;
@@ -27,6 +29,15 @@ class LargeGroupTest {
       int members,
       IntToDoubleFunction megabytesPerS,
       IntToDoubleFunction hotGib) {
+    return night(1, change, members, megabytesPerS, hotGib);
+  }
+
+  private static Summary night(
+      long seed,
+      UnaryOperator<Vm> change,
+      int members,
+      IntToDoubleFunction megabytesPerS,
+      IntToDoubleFunction hotGib) {
     World world = Drill.hall(members, change);
     Map<String, Steps<GuestLoad>> guests = new HashMap<>();
     for (int i = 0; i < members; i++) {
@@ -35,7 +46,8 @@ class LargeGroupTest {
           "vm" + i, Steps.constant(new GuestLoad(megabytesPerS.applyAsDouble(i) * MB, hotBytes)));
     }
     var busy = new World(world.site(), guests, world.links(), world.traffic(), world.faults());
-    Summary summary = new Drill(busy).evacuate().finish();
+    var setup = new Setup(seed, 3, 1, 1, Policies.waves(Order.GRAPH));
+    Summary summary = new Drill(busy, setup).evacuate().finish();
     assertThat(summary.moved()).isEqualTo(members);
     assertThat(summary.aborts()).isZero();
     return summary;
@@ -49,11 +61,21 @@ class LargeGroupTest {
     assertThat(summary.throttleS()).isZero();
   }
 
-  /** It sends 1.42 if members that are nearly ready keep rate from those that have none yet. */
+  /**
+   * It sends 1.42 if members that are nearly ready keep rate from those that have none yet. The
+   * timing of messages alone moves one night from 1.32 to 1.41, so several are judged together.
+   */
   @Test
   void aGroupThatWritesAllThatTheLinkCanHoldCatchesUpInTurn() {
-    Summary summary = night(100, i -> 2 * Math.pow(1.044, i), i -> 0.2 + i % 7 * 0.5);
-    assertThat(summary.bytesRatio()).isLessThan(1.405);
+    double meanRatio =
+        LongStream.rangeClosed(1, 6)
+            .mapToObj(seed ->
+                night(
+                    seed, Drill::inGroup, 100, i -> 2 * Math.pow(1.044, i), i -> 0.2 + i % 7 * 0.5))
+            .mapToDouble(summary -> requireNonNull(summary.bytesRatio()))
+            .average()
+            .orElseThrow();
+    assertThat(meanRatio).isLessThan(1.37);
   }
 
   /** Throttling them all for the last two minutes takes over 9,000 seconds, and saves nothing. */
