@@ -60,7 +60,8 @@ tests:
     input_series:
       - {series: 'waves_scheduler_leader{instance="a"}', values: 1x20}
       - {series: 'waves_state{instance="a",state="IDLE"}', values: 1x5 0x14}
-      - {series: 'waves_cold_move_due_vms{instance="a"}', values: 1x12 0x7}
+      - {series: 'waves_cold_move_vms{instance="a"}', values: 1x12 0x7}
+      - {series: 'waves_cold_move_due_vms{instance="a"}', values: 0x5 1x6 0x7}
       - {series: 'waves_hosts_failing{instance="a"}', values: 0x6 1x5 0x7}
     promql_expr_test:
       - {eval_time: 2m, expr: *firing, exp_samples: []}
