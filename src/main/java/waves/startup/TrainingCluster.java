@@ -48,7 +48,7 @@ public final class TrainingCluster {
         "--cluster=" + clusterFile,
         "--host=" + AGENT.name(),
         "--listen=" + new Address(LOOPBACK.getHostAddress(), 0),
-        "--hypervisor=qemu:unused");
+        "--hypervisor=qemu:/unused?start=/bin/sh");
   }
 
   private static Address free(Closer held) throws IOException {
