@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static waves.site.Units.GIB;
 import static waves.site.Units.MB;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
@@ -67,15 +68,15 @@ class LargeGroupTest {
    */
   @Test
   void aGroupThatWritesAllThatTheLinkCanHoldCatchesUpInTurn() {
-    double meanRatio =
+    DoubleSummaryStatistics ratios =
         LongStream.rangeClosed(1, 6)
             .mapToObj(seed ->
                 night(
                     seed, Drill::inGroup, 100, i -> 2 * Math.pow(1.044, i), i -> 0.2 + i % 7 * 0.5))
             .mapToDouble(summary -> requireNonNull(summary.bytesRatio()))
-            .average()
-            .orElseThrow();
-    assertThat(meanRatio).isLessThan(1.37);
+            .summaryStatistics();
+    assertThat(ratios.getAverage()).isLessThan(1.37);
+    assertThat(ratios.getMax()).isLessThan(1.41);
   }
 
   /** Throttling them all for the last two minutes takes over 9,000 seconds, and saves nothing. */

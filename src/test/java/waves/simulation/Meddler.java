@@ -200,15 +200,20 @@ final class Meddler {
   void relent() {
     awaitAnswers();
     insist(Command.newBuilder().setResolveHostOff(SiteFiles.GHOST_HOST));
-    while (!insist(Command.newBuilder().setSurvey(files.fresh()))) {
+    Reply reply = answerTo(Command.newBuilder().setSurvey(files.fresh()));
+    // Each group may be found crossing once.
+    for (int left = site.vms().size(); reply.getResult() != Reply.Result.ACCEPTED; left--) {
+      if (left == 0 || !reply.getMessage().contains(" is split, and the files add ")) {
+        throw new IllegalStateException("the true inventory was refused: " + reply.getMessage());
+      }
       awaitWholeGroups();
+      reply = answerTo(Command.newBuilder().setSurvey(files.fresh()));
     }
     undo.forEach(this::ask);
     if (simulation.ledger() instanceof Ledger ledger) {
       // Files can add a host cordoned.
-      ledger
-          .controls()
-          .cordoned()
+      ledger.controls().cordoned().stream()
+          .filter(files::everLeftOut)
           .forEach(host -> ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host))));
     }
     ask(Command.newBuilder().setSetPaused(false));
@@ -253,13 +258,17 @@ final class Meddler {
 
   /** Waits for the answer, and returns whether the command was accepted. */
   private boolean insist(Command.Builder command) {
+    return answerTo(command).getResult() == Reply.Result.ACCEPTED;
+  }
+
+  private Reply answerTo(Command.Builder command) {
     List<Reply> replies = new ArrayList<>();
     simulation.operator.ask(
         command, INSISTS_S, reply -> replies.add(requireNonNull(reply, "no scheduler answered")));
     while (replies.isEmpty()) {
       simulation.pass(0.1);
     }
-    return replies.getFirst().getResult() == Reply.Result.ACCEPTED;
+    return replies.getFirst();
   }
 
   private void awaitAnswers() {
