@@ -62,10 +62,7 @@ class LargeGroupTest {
     assertThat(summary.throttleS()).isZero();
   }
 
-  /**
-   * It sends 1.42 if members that are nearly ready keep rate from those that have none yet. The
-   * timing of messages alone moves one night from 1.32 to 1.41, so several are judged together.
-   */
+  /** The timing of messages alone moves one night from 1.32 to 1.41, so several are judged. */
   @Test
   void aGroupThatWritesAllThatTheLinkCanHoldCatchesUpInTurn() {
     DoubleSummaryStatistics ratios =
