@@ -72,8 +72,9 @@ final class SourceSocket {
 
   /** Lets the migration finish. */
   void release() throws IOException {
-    socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
+    // QEMU may hang up before the write returns, and the reader must know why.
     released = true;
+    socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
     selector.wakeup();
   }
 
@@ -92,7 +93,8 @@ final class SourceSocket {
         into.put(held.clear().get(0));
       } else {
         long read = whole ? socket.read(into) : readAllButOne(into);
-        if (read < 0) {
+        // If it was released meanwhile, the held byte is still to be given.
+        if (read < 0 && whole == released) {
           return -1;
         } else if (read == 0) {
           awaitBytes(0);

@@ -9,6 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +44,35 @@ class SourceSocketTest {
         }
         assertThat(got.flip()).isEqualTo(ByteBuffer.wrap(sent));
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aQemuThatHangsUpAtOnceOnItsReleaseHasSentAllAndIsKnownToBeReleased() throws Exception {
+    Path path = folder.resolve("stream");
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      for (int round = 0; round < 3000; round++) {
+        try (var qemu = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+          SourceSocket socket =
+              SourceSocket.accept(
+                  "QEMU", path, _ -> qemu.connect(UnixDomainSocketAddress.of(path)), false);
+          qemu.write(ByteBuffer.allocate(2));
+          var _ =
+              threads.submit(() -> {
+                qemu.read(ByteBuffer.allocate(8));
+                return qemu.shutdownOutput();
+              });
+          Future<String> end =
+              threads.submit(() -> {
+                var got = ByteBuffer.allocate(8);
+                while (socket.read(got) >= 0) {}
+                return socket.isReleased() + " " + got.position();
+              });
+          socket.release();
+          assertThat(end.get()).isEqualTo("true 2");
+          socket.close();
+        }
       }
     }
   }
