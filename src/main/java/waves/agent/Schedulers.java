@@ -86,12 +86,20 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
 
   @Override
   public void opened(Connection<ToScheduler> connection) {
-    open.put(connection.peer().name(), connection);
+    synchronized (this) {
+      if (connection.closeIfRevoked(revoked)) {
+        return;
+      }
+      open.put(connection.peer().name(), connection);
+    }
     LOG.info("connected scheduler={}", connection.peer().name());
   }
 
   @Override
   public void received(Connection<ToScheduler> connection, ToAgent message) {
+    if (!connection.equals(open.get(connection.peer().name()))) {
+      return;
+    }
     if (message.hasMembers()) {
       noteCluster(message.getMembers().getFoundersList());
       noteRevoked(new Revocations(message.getMembers().getRevokedEpochMsMap()));
@@ -146,13 +154,13 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private synchronized void noteRevoked(Revocations heard) {
     revoked = revoked.and(heard);
     credentials.setRevoked(revoked);
+    open.values().removeIf(connection -> connection.closeIfRevoked(revoked));
   }
 
   private synchronized void noteCluster(List<Long> heard) {
     if (founders.isEmpty()) {
       founders = heard;
     } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
-
       anotherCluster.complete(true);
     }
   }

@@ -124,6 +124,6 @@ public final class Credentials {
 
   /** For libraries that build their own context. */
   public TrustManager trustManager(Predicate<Identity> accepted) {
-    return new IdentityTrust(authority, accepted);
+    return new IdentityTrust(authority, accepted, this::revoked);
   }
 }

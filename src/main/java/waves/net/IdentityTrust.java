@@ -1,5 +1,6 @@
 package waves.net;
 
+import java.util.function.Supplier;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -15,8 +16,11 @@ import javax.net.ssl.X509TrustManager;
 final class IdentityTrust extends X509ExtendedTrustManager {
   private final X509TrustManager authority;
   private final Predicate<Identity> accepted;
+  private final Supplier<Revocations> revoked;
 
-  IdentityTrust(X509TrustManager authority, Predicate<Identity> accepted) {
+  IdentityTrust(
+      X509TrustManager authority, Predicate<Identity> accepted, Supplier<Revocations> revoked) {
+    this.revoked = revoked;
     this.authority = authority;
     this.accepted = accepted;
   }
@@ -68,6 +72,10 @@ final class IdentityTrust extends X509ExtendedTrustManager {
     Identity peer = Identity.of(certificate);
     if (!accepted.test(peer)) {
       throw new CertificateException(peer + " is not expected on this connection");
+    }
+    // Others are let through the handshake, so that they can be told why they are refused.
+    if (peer.role() == Role.SCHEDULER) {
+      revoked.get().check(certificate);
     }
   }
 }

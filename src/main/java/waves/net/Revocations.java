@@ -55,10 +55,14 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
     return new Revocations(both);
   }
 
-  /** Those of one role. */
-  public Revocations of(Role role) {
+  /** Those of agents and schedulers, without the users. */
+  public Revocations ofServers() {
     return new Revocations(
-        Maps.filterKeys(epochMsByIdentity, key -> key.startsWith(role.word() + ":")));
+        Maps.filterKeys(
+            epochMsByIdentity,
+            key ->
+                key.startsWith(Role.AGENT.word() + ":")
+                    || key.startsWith(Role.SCHEDULER.word() + ":")));
   }
 
   /** The same for equal lists, in any process. */
@@ -70,6 +74,12 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
     return sum;
   }
 
+  /** Whether the certificate that was then issued to this owner is revoked. */
+  public boolean covers(Identity owner, long issuedEpochMs) {
+    Long revokedMs = epochMsByIdentity.get(owner.toString());
+    return revokedMs != null && issuedEpochMs <= revokedMs;
+  }
+
   /** Throws if this certificate is revoked. */
   public void check(X509Certificate certificate) throws CertificateException {
     check(Identity.of(certificate), issuedEpochMs(certificate));
@@ -77,8 +87,7 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
 
   /** Throws if the certificate that was then issued to this owner is revoked. */
   public void check(Identity owner, long issuedEpochMs) throws CertificateException {
-    Long revokedMs = epochMsByIdentity.get(owner.toString());
-    if (revokedMs != null && issuedEpochMs <= revokedMs) {
+    if (covers(owner, issuedEpochMs)) {
       throw new CertificateException("this certificate of " + owner + " is revoked");
     }
   }

@@ -10,7 +10,6 @@ import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Revocations;
-import waves.net.Role;
 
 /**
  * The agents' connections, one a host. The host is the one that the certificate names: no message
@@ -67,7 +66,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     tell(news.toBuilder().clearFounders().addAllFounders(founders).build());
   }
 
-  /** On the loop. Drops the agents that are revoked, and tells the others who those are. */
+  /** On the loop. Drops the agents that are revoked, and tells the others whom to shut out. */
   void shutOut(Revocations revocations) {
     revoked = revocations;
     for (Connection<ToAgent> connection : List.copyOf(byHost.values())) {
@@ -75,7 +74,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
         forget(connection);
       }
     }
-    tell(news.toBuilder().putAllRevokedEpochMs(revoked.of(Role.AGENT).epochMsByIdentity()).build());
+    tell(news.toBuilder().putAllRevokedEpochMs(revoked.ofServers().epochMsByIdentity()).build());
   }
 
   private void tell(Members latest) {

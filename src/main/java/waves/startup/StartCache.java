@@ -151,7 +151,7 @@ public enum StartCache {
     }
   }
 
-  private void dropOldBuilds(Path folder) throws IOException {
+  void dropOldBuilds(Path folder) throws IOException {
     try (Stream<Path> builds = Files.list(folder.toAbsolutePath().resolve("..").normalize())) {
       for (Path old :
           builds
@@ -160,10 +160,19 @@ public enum StartCache {
               .filter(Files::exists)
               .sorted(Comparator.comparing(each -> -each.toFile().lastModified()))
               .skip(BUILDS_KEPT - 1)
+              .filter(old -> !isInUse(old))
               .toList()) {
         delete(old);
       }
     }
+  }
+
+  /** A running JVM opens its jars as it needs them, and an agent starts watchdogs from them. */
+  private static boolean isInUse(Path home) {
+    String jar = home.subpath(home.getNameCount() - 2, home.getNameCount()) + "/waves.jar";
+    return ProcessHandle.allProcesses()
+        .flatMap(process -> process.info().commandLine().stream())
+        .anyMatch(line -> line.contains(jar));
   }
 
   private static Path ownJar() {

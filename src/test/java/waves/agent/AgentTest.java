@@ -1,5 +1,6 @@
 package waves.agent;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -50,6 +51,7 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final BlockingQueue<ToScheduler> heard = new LinkedBlockingQueue<>();
   private final BlockingQueue<Connection<ToAgent>> connections = new LinkedBlockingQueue<>();
+  private final CompletableFuture<IOException> hungUp = new CompletableFuture<>();
   private Acceptor scheduler;
   private Agent agent;
   private Future<?> running;
@@ -99,6 +101,15 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> config(new Address("0.0.0.0", 7000), Map.of()))
         .withMessageContaining("no source can dial");
+  }
+
+  @Test
+  void hangsUpOnASchedulerThatIsRevoked() {
+    var news = Members.newBuilder().putRevokedEpochMs(SCHEDULER.toString(), Long.MAX_VALUE);
+
+    connection.send(ToAgent.newBuilder().setMembers(news).build());
+
+    assertThat(hungUp).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
@@ -240,5 +251,7 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   }
 
   @Override
-  public void closed(Connection<ToAgent> closed, IOException cause) {}
+  public void closed(Connection<ToAgent> closed, IOException cause) {
+    hungUp.complete(cause);
+  }
 }

@@ -115,7 +115,7 @@ class ReplicasIT {
       until(() -> agentsAt("s0") + agentsAt("s1") + agentsAt("s2") == 3);
       assertThat(statusWith(token)).isEqualTo(200);
 
-      assertThat(waves(cluster, "revoke scheduler:s0")).startsWith("exit 2");
+      assertThat(waves(cluster, "revoke scheduler:s0")).startsWith("exit 2").contains("--replace");
       assertThat(waves(cluster, "revoke vera")).startsWith("exit 2").contains("viewer:NAME");
       assertThat(waves(cluster, "revoke viewer:vera")).startsWith("exit 0");
       assertThat(waves(cluster, "revoke agent:b-1")).startsWith("exit 0");
@@ -161,6 +161,29 @@ class ReplicasIT {
       cluster.start("s2", _ -> STILL);
       until(() -> client.replica("s2").waitingFor().equals(List.of("s0")));
       assertThatThrownBy(() -> gone.vouch("s2")).hasMessageContaining("operator:gone is revoked");
+    }
+  }
+
+  @Test
+  void aSchedulerThatHasLostTheOthersTakesNobodysWord() throws Exception {
+    cluster.stop("s1");
+    cluster.stop("s2");
+
+    assertThatThrownBy(() -> client.vouch("s0")).hasMessageContaining("cannot know who is revoked");
+  }
+
+  @Test
+  void aReplacedSchedulerCanBeRevoked() throws Exception {
+    try (LocalCluster next = cluster.replacing("s2", "s3");
+        var agent = new IdleAgent(cluster, "b-1", List.of())) {
+      cluster.stop("s2");
+      next.start("s3", _ -> STILL);
+      until(() -> replicas(next, "--replace s2 --with s3").startsWith("exit 0"));
+
+      assertThat(waves(next, "revoke scheduler:s2")).startsWith("exit 0");
+
+      until(() -> agent.revoked().equals(Set.of("scheduler:s2")));
+      assertThat(replicas(next, "")).startsWith("exit 0");
     }
   }
 

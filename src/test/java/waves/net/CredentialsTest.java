@@ -58,6 +58,15 @@ class CredentialsTest {
   }
 
   @Test
+  void noHandshakeSucceedsWithASchedulerThatIsKnownToBeRevoked() throws Exception {
+    Credentials agent = Credentials.load(folder, AGENT);
+    agent.setRevoked(new Revocations(Map.of(SCHEDULER.toString(), Long.MAX_VALUE)));
+
+    assertThatThrownBy(() -> callerSeen(agent.context(ANYONE), context(SCHEDULER, ANYONE)))
+        .hasMessageContaining("scheduler:s0 is revoked");
+  }
+
+  @Test
   void aRevocationTellsApartCertificatesOfOneSecond() throws Exception {
     for (int round = 0; round < 5; round++) {
       X509Certificate before = Pem.certificate(Files.readString(VIEWER.file(folder)));

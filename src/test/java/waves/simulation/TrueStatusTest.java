@@ -94,6 +94,19 @@ class TrueStatusTest {
   }
 
   @Test
+  void aPreviewGoesByTheColdMoveReasonOfTheFilesThatItIsGiven() {
+    World cold =
+        Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withColdMoveReason("has a GPU") : vm);
+    Drill drill = new Drill(cold);
+    drill.survey(cold.site());
+    drill.pass(1);
+
+    assertThat(preview(drill, cold.site()).ofHall().fits()).isFalse();
+    assertThat(preview(drill, withoutVm0(cold)).ofHall().fits()).isFalse();
+    assertThat(preview(drill, Drill.hall(2).site()).ofHall().fits()).isTrue();
+  }
+
+  @Test
   void aMissedDeadlineStaysMissedWhenTheNightIsGivenUp() {
     Drill drill =
         new Drill(

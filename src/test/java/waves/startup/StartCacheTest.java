@@ -1,5 +1,8 @@
 package waves.startup;
 
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +14,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StartCacheTest {
+  @Test
+  void anOldBuildIsKeptWhileAProcessRunsFromIt(@TempDir Path folder) throws IOException {
+    List<Path> homes = new ArrayList<>();
+    for (int build = 0; build < 4; build++) {
+      homes.add(Files.createDirectories(folder.resolve("build-" + build + "/agent")));
+      Files.setLastModifiedTime(homes.getLast(), FileTime.fromMillis(build * 1_000L));
+    }
+    Process running =
+        new ProcessBuilder("sh", "-c", "echo; read line", homes.getFirst() + "/waves.jar").start();
+    try {
+      assertThat(running.getInputStream().read()).isEqualTo('\n');
+      StartCache.AGENT.dropOldBuilds(folder.resolve("build-4"));
+    } finally {
+      running.destroyForcibly();
+    }
+
+    assertThat(homes).map(Files::exists).containsExactly(true, false, true, true);
+  }
+
   @Test
   void everyCopiedJarAndItsNameAreOnDisk(@TempDir Path folder) throws IOException {
     Files.createFile(Files.createDirectory(folder.resolve("lib")).resolve("guava.jar"));

@@ -59,7 +59,10 @@ final class ImpedimentTracker {
     if (snapshot == null) {
       Map<String, Impediment> byVm = new TreeMap<>(guests.impediments());
       listed.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
-      declared.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
+      // What a hypervisor has shown is not hidden, since it holds under any files.
+      declared.forEach((vm, obstacle) ->
+          byVm.merge(
+              vm, new Impediment(obstacle, false), (shown, said) -> shown.onTrial() ? said : shown));
       snapshot = new Impediments(byVm, hosts.impediments());
     }
     return snapshot;

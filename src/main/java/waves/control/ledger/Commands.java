@@ -29,7 +29,7 @@ final class Commands {
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
-  private static final Pattern REVOCABLE = Pattern.compile("(agent|operator|viewer):.{1,255}");
+  private static final Pattern REVOCABLE = Pattern.compile("(agent|operator|scheduler|viewer):.{1,255}");
   private static final Set<Command.BodyCase> SETTINGS_ALONE =
       EnumSet.of(
           Command.BodyCase.SET_PAUSED,
@@ -272,10 +272,13 @@ final class Commands {
   }
 
   private void revoke(String identity) throws Refusal {
-    if (identity.startsWith("scheduler:")) {
+    boolean schedulersToo = ledger.format().atLeast(Format.V3);
+    if (!schedulersToo && identity.startsWith("scheduler:")) {
       throw new Refusal("a scheduler cannot be revoked; give the cluster new credentials");
     } else if (!REVOCABLE.matcher(identity).matches()) {
-      throw new Refusal("name agent:HOST, operator:NAME or viewer:NAME");
+      throw new Refusal(
+          "name agent:HOST, %soperator:NAME or viewer:NAME"
+              .formatted(schedulersToo ? "scheduler:ID, " : ""));
     } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED) {
       throw new Refusal("too many are revoked already; give the cluster new credentials");
     }

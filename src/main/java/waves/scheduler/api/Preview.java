@@ -41,6 +41,7 @@ import waves.site.Vm;
 public final class Preview {
   private final Site site;
   private final Status status;
+  private final Set<String> listed;
   private final Map<String, VmStatus> known = new LinkedHashMap<>();
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, Compression> compressions = new HashMap<>();
@@ -64,6 +65,7 @@ public final class Preview {
       @Nullable SampledFlows traffic,
       double leastRoundTripS) {
     this.status = status;
+    listed = files.vms().stream().map(Vm::name).collect(toSet());
     roundTripS =
         status.links().stream()
             .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
@@ -212,7 +214,6 @@ public final class Preview {
         vms.add(terms(now).withRow(now, vm));
       }
     }
-    Set<String> listed = files.vms().stream().map(Vm::name).collect(toSet());
     for (VmStatus vm : known.values()) {
       if (!listed.contains(vm.vm())
           && vm.state() != VmStatus.State.GONE
@@ -359,7 +360,9 @@ public final class Preview {
   private Impediments impediments() {
     Map<String, Impediment> guests = new HashMap<>();
     for (VmStatus vm : known.values()) {
-      if (vm.coldMove() instanceof VmStatus.ColdMove cold) {
+      // A row in these files replaces what the last ones declared.
+      if (vm.coldMove() instanceof VmStatus.ColdMove cold
+          && !(cold.declared() && listed.contains(vm.vm()))) {
         guests.put(vm.vm(), new Impediment(new Obstacle(cold.reason(), cold.fix()), false));
       }
     }

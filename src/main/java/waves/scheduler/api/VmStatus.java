@@ -56,8 +56,9 @@ public record VmStatus(
    *
    * @param fix the command to give once it is removed, if the files need no change
    * @param retrying it is being given another try
+   * @param declared the cause is its {@code cold_move_reason}, and no finding of a hypervisor
    */
-  public record ColdMove(String reason, @Nullable String fix, boolean retrying) {}
+  public record ColdMove(String reason, @Nullable String fix, boolean retrying, boolean declared) {}
 
   /** Where a VM stands. */
   public enum State {

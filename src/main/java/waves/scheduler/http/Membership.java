@@ -17,12 +17,15 @@ import waves.site.Json;
 /** Changes which schedulers take part in the log. */
 final class Membership {
   private static final Duration REPLACE_WAIT = Duration.ofMinutes(5);
+  private static final Duration POLL_WAIT = Duration.ofSeconds(3);
 
   private final Backend backend;
   private final Leading leader;
   private final Bodies bodies;
+  private final Gate gate;
 
-  Membership(Backend backend, Leading leader, Bodies bodies) {
+  Membership(Backend backend, Leading leader, Bodies bodies, Gate gate) {
+    this.gate = gate;
     this.backend = backend;
     this.leader = leader;
     this.bodies = bodies;
@@ -30,6 +33,14 @@ final class Membership {
 
   Replica vouch(Context context) {
     Bodies.requireJson(context);
+    // The log checks the sender of every other command.
+    if (!backend.log().learnRevocations(POLL_WAIT)) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE,
+          "It cannot reach a majority, so it cannot know who is revoked. Start or reconnect the"
+              + " other schedulers; see `waves replicas`.");
+    }
+    gate.refuseIfRevoked(context);
     EventLog.warn("vouched", "user", Gate.caller(context).name());
     backend.log().vouch();
     return backend.replica();

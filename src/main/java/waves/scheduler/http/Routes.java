@@ -49,7 +49,7 @@ final class Routes {
     steering = new Steering(backend, leader, bodies);
     lookups = new Lookups(leader);
     events = new EventStreams(backend, leader, forwarder, gate);
-    membership = new Membership(backend, leader, bodies);
+    membership = new Membership(backend, leader, bodies, gate);
     monitoring = new Monitoring(backend, processMetrics);
   }
 

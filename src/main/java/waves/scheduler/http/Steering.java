@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import waves.net.Identity;
 import com.google.common.collect.Maps;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -70,12 +71,24 @@ final class Steering {
       if (!veto.equals(Veto.NONE)) {
         logged.getEvacuateBuilder().clearInventory();
       }
+    } else if (command.hasRevoke()) {
+      veto = revokesMember(command.getRevoke());
     }
     Reply reply = Waits.await(backend.command(logged.build(), veto), Waits.COMMIT);
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
       throw new Refusal.NotLeader();
     }
     return Ack.of(command.getId(), reply);
+  }
+
+  /** To shut out a member could cost the majority, and with it every way to mend that. */
+  private Veto revokesMember(String identity) {
+    return backend.log().health().members().stream()
+            .anyMatch(id -> Identity.scheduler(id).toString().equals(identity))
+        ? new Veto(
+            identity + " is a member; stop it, and swap it with `waves replicas --replace` first",
+            false)
+        : Veto.NONE;
   }
 
   Paths paths(Context context) {

@@ -1,5 +1,8 @@
 package waves.scheduler.raft;
 
+import waves.net.Revocations;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLSession;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,14 +25,17 @@ import waves.scheduler.raft.wire.Poll;
 /**
  * Stands before everything that arrives at the Raft port. Polls pass. Appends, snapshots and votes
  * pass if the {@link DiskIdentity} and the {@link Guard} admit them and they name their true
- * sender. Ratis's client and admin services are closed.
+ * sender. Nothing passes from a scheduler that is revoked. Ratis's client and admin services are
+ * closed.
  */
 final class Gate implements ServerInterceptor {
   private final String self;
   private final Guard guard;
   private final DiskIdentity identity;
+  private final SharedRevocations revocations;
 
-  Gate(String self, Guard guard, DiskIdentity identity) {
+  Gate(String self, Guard guard, DiskIdentity identity, SharedRevocations revocations) {
+    this.revocations = revocations;
     this.identity = identity;
     this.self = self;
     this.guard = guard;
@@ -38,22 +44,24 @@ final class Gate implements ServerInterceptor {
   @Override
   public <Q, A> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-    String peer;
+    Identity caller;
+    long issuedEpochMs;
     try {
-      peer =
-          Identity.of(
-                  Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)))
-              .name();
+      SSLSession session =
+          Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      caller = Identity.of(session);
+      issuedEpochMs = Revocations.issuedEpochMs((X509Certificate) session.getPeerCertificates()[0]);
     } catch (SSLPeerUnverifiedException e) {
       throw Status.UNAUTHENTICATED.withCause(e).asRuntimeException();
     }
+    String peer = caller.name();
     GatedCall<Q, A> gated = new GatedCall<>(call);
     return new SimpleForwardingServerCallListener<>(next.startCall(gated, headers)) {
       private boolean refused;
 
       @Override
       public void onMessage(Q request) {
-        refused = refused || !admits(peer, request);
+        refused = refused || revocations.covers(caller, issuedEpochMs) || !admits(peer, request);
         if (refused) {
           gated.close(
               Status.UNAVAILABLE.withDescription(

@@ -1,5 +1,7 @@
 package waves.scheduler.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +78,7 @@ public final class RatisLog implements ReplicatedLog {
     var identity = new DiskIdentity(id, folder);
     guard = new Guard(id, raft, mark, identity, this::fail);
     kinship = new Kinship(id, folder, raft, identity, guard, this::fail);
-    revocations = new SharedRevocations(listener, folder);
+    revocations = new SharedRevocations(listener, config.credentials(), folder);
     this.listener = listener;
     delivery = new Delivery(listener, raft);
     submitter = new Submitter(raft, delivery);
@@ -98,7 +100,7 @@ public final class RatisLog implements ReplicatedLog {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
-            builder.addService(peers.service()).intercept(new Gate(id, guard, identity)));
+            builder.addService(peers.service()).intercept(new Gate(id, guard, identity, revocations)));
     var votes = new VoteRequests(raft, guard, peers, elections, identity, newcomers);
     Transport.provide(parameters, votes, peers, intake, identity);
     server =
@@ -211,6 +213,19 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean learnRevocations(Duration patience) {
+    // An answer in this same millisecond may have come before the call.
+    long sinceMs = PeerHealth.nowMs() + 1;
+    while (!raft.isMajorityWith(peerHealth.since(sinceMs).keySet())) {
+      if (PeerHealth.nowMs() - sinceMs > patience.toMillis()) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Tenure.TICK_MS));
+    }
+    return true;
+  }
+
+  @Override
   public void vouch() {
     LOG.warn("an operator vouches for this replica's disk");
     guard.vouch();
@@ -316,6 +331,7 @@ public final class RatisLog implements ReplicatedLog {
         throw new IOException("it has been replaced, and is no longer a member");
       }
       stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());
+      revocations.shutOut();
       peers.follow(guard.members());
       tenure.review(peers.refusedTerm(), guard.takesPart());
       AppendLinks links = raft.appendLinks();

@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Whether a majority has told this replica who is revoked, since it started. */
   boolean knowsRevocations();
+
+  /** Waits until a majority has told it anew who is revoked, and says whether one has. */
+  boolean learnRevocations(Duration patience);
 
   /** An operator's word that this replica's disk is intact, so that it stops waiting for others. */
   void vouch();

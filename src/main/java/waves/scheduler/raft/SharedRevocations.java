@@ -1,5 +1,7 @@
 package waves.scheduler.raft;
 
+import waves.net.Identity;
+import waves.net.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -17,11 +19,13 @@ import waves.scheduler.raft.wire.Revoked;
  */
 final class SharedRevocations {
   private final LogListener listener;
+  private final Credentials credentials;
   private final StoredMessage<Revoked> file;
   private final Set<String> informants = ConcurrentHashMap.newKeySet();
   private @Nullable Revocations stored;
 
-  SharedRevocations(LogListener listener, Path folder) {
+  SharedRevocations(LogListener listener, Credentials credentials, Path folder) {
+    this.credentials = credentials;
     this.listener = listener;
     file = new StoredMessage<>(folder.resolve("revoked"), Revoked.parser());
   }
@@ -37,6 +41,16 @@ final class SharedRevocations {
       file.write(toWire(now));
       stored = now;
     }
+  }
+
+  /** Has new connections refuse the schedulers that are revoked. */
+  void shutOut() {
+    credentials.setRevoked(listener.revocations());
+  }
+
+  /** For a connection that was made, or a TLS session that began, before its peer was revoked. */
+  boolean covers(Identity peer, long issuedEpochMs) {
+    return listener.revocations().covers(peer, issuedEpochMs);
   }
 
   long digest() {

@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import waves.net.Revocations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -19,6 +20,7 @@ final class Journal implements LogListener {
   private int snapshots;
   private Runnable beforeStanding = () -> {};
   private long woundDownTerm;
+  private volatile Revocations revoked = Revocations.NONE;
 
   static String describe(byte[] entry) {
     return entry.length > 100
@@ -37,6 +39,16 @@ final class Journal implements LogListener {
   /** Zero unless it leads. */
   synchronized long leadingTerm() {
     return leadingTerm;
+  }
+
+  @Override
+  public Revocations revocations() {
+    return revoked;
+  }
+
+  @Override
+  public void revoked(Revocations committed) {
+    revoked = committed;
   }
 
   @Override

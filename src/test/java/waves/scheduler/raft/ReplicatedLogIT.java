@@ -1,5 +1,7 @@
 package waves.scheduler.raft;
 
+import java.util.Map;
+import waves.net.Revocations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -275,6 +277,22 @@ class ReplicatedLogIT {
             .hasMessageContaining("s0 does not take this from spare");
         assertThatThrownBy(() -> honest.requestVote(preVoteOf("s1", own)).get())
             .hasMessageContaining("s0 does not take this from spare");
+      }
+    }
+  }
+
+  @Test
+  void aRevokedSchedulerLosesTheRaftPortEvenOnAnOpenConnection() throws Exception {
+    try (Cluster cluster = Cluster.started(root, 1)) {
+      Identity spare = Identity.scheduler(Cluster.SPARE);
+      Credentials stolen = Credentials.load(cluster.network.credentials(), spare);
+      Poll poll = Poll.getDefaultInstance();
+      try (var link = new PeerLink("s0", cluster.network.address(Cluster.SPARE, "s0"), stolen)) {
+        await().ignoreExceptions().until(() -> link.poll(poll).getCaughtUp());
+
+        cluster.journal("s0").revoked(new Revocations(Map.of(spare.toString(), Long.MAX_VALUE)));
+
+        assertThatThrownBy(() -> link.poll(poll)).hasMessageContaining("does not take this");
       }
     }
   }
