@@ -15,7 +15,8 @@ final class RevokeCommand extends SteeringCommand {
   @Parameters(
       index = "0",
       paramLabel = "IDENTITY",
-      description = "agent:HOST, operator:NAME, viewer:NAME, or scheduler:ID once it has been replaced.")
+      description =
+          "agent:HOST, operator:NAME, viewer:NAME, or scheduler:ID once it has been replaced.")
   String identity;
 
   @Override

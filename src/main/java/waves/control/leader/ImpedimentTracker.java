@@ -62,7 +62,9 @@ final class ImpedimentTracker {
       // What a hypervisor has shown is not hidden, since it holds under any files.
       declared.forEach((vm, obstacle) ->
           byVm.merge(
-              vm, new Impediment(obstacle, false), (shown, said) -> shown.onTrial() ? said : shown));
+              vm,
+              new Impediment(obstacle, false),
+              (shown, said) -> shown.onTrial() ? said : shown));
       snapshot = new Impediments(byVm, hosts.impediments());
     }
     return snapshot;

@@ -29,7 +29,8 @@ final class Commands {
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
-  private static final Pattern REVOCABLE = Pattern.compile("(agent|operator|scheduler|viewer):.{1,255}");
+  private static final Pattern REVOCABLE =
+      Pattern.compile("(agent|operator|scheduler|viewer):.{1,255}");
   private static final Set<Command.BodyCase> SETTINGS_ALONE =
       EnumSet.of(
           Command.BodyCase.SET_PAUSED,

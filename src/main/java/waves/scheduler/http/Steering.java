@@ -1,6 +1,5 @@
 package waves.scheduler.http;
 
-import waves.net.Identity;
 import com.google.common.collect.Maps;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -13,6 +12,7 @@ import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
+import waves.net.Identity;
 import waves.planner.Fit;
 import waves.report.Notice;
 import waves.scheduler.api.Ack;

@@ -1,10 +1,9 @@
 package waves.scheduler.raft;
 
-import waves.net.Revocations;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLSession;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -20,6 +19,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import waves.net.Identity;
+import waves.net.Revocations;
 import waves.scheduler.raft.wire.Poll;
 
 /**

@@ -1,11 +1,11 @@
 package waves.scheduler.raft;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,9 @@ public final class RatisLog implements ReplicatedLog {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
-            builder.addService(peers.service()).intercept(new Gate(id, guard, identity, revocations)));
+            builder
+                .addService(peers.service())
+                .intercept(new Gate(id, guard, identity, revocations)));
     var votes = new VoteRequests(raft, guard, peers, elections, identity, newcomers);
     Transport.provide(parameters, votes, peers, intake, identity);
     server =

@@ -1,12 +1,12 @@
 package waves.scheduler.raft;
 
-import waves.net.Identity;
-import waves.net.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import waves.net.Credentials;
+import waves.net.Identity;
 import waves.net.Revocations;
 import waves.scheduler.raft.wire.Poll;
 import waves.scheduler.raft.wire.Report;

@@ -150,7 +150,11 @@ record VmRows(
   VmStatus.@Nullable ColdMove coldMove(Tracked vm) {
     Impediment known = impediments.guests().get(vm.name());
     return known != null && vm.present() && (vm.due() || vm.host().hall().equals(fromHall))
-        ? new VmStatus.ColdMove(known.obstacle().reason(), known.obstacle().fix(), known.onTrial(), known.obstacle().equals(Impediments.declared(vm.listed())))
+        ? new VmStatus.ColdMove(
+            known.obstacle().reason(),
+            known.obstacle().fix(),
+            known.onTrial(),
+            known.obstacle().equals(Impediments.declared(vm.listed())))
         : null;
   }
 

@@ -1,6 +1,5 @@
 package waves.scheduler.raft;
 
-import waves.net.Revocations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -9,6 +8,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import waves.net.Revocations;
 
 /** A listener whose state is the list of its entries, with a long entry kept as its hash. */
 final class Journal implements LogListener {

@@ -1,7 +1,5 @@
 package waves.scheduler.raft;
 
-import java.util.Map;
-import waves.net.Revocations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +29,7 @@ import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.Revocations;
 import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Poll;
 
