@@ -1,10 +1,11 @@
 """Items that hold the cluster's own report of the night against what the hypervisors saw."""
+import re
 from datetime import datetime
 
 from .. import hall
 from ..history import Unknown
 from ..item import item, unless
-from .guests import throttles
+from .guests import EARLY_S, forge, throttles
 from .links import directions
 
 GIB = 2 ** 30
@@ -148,11 +149,24 @@ def forget_bytes(h):
     rows(h)[h.switchovers[0].vm].update(sent_gib="0")
 
 
-@item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"), forget_bytes)
+def forget_pause(h):
+    forge(h, "Stopped", "search-1", "a-1", h.zero - EARLY_S)
+    forge(h, "Running", "search-1", "a-1", h.zero - EARLY_S + 99)
+    records(h)[0][1]["search-1"].update(pause_ms="", unmeasured="a pause was not timed")
+
+
+def figure(row, column):
+    """Where a pause was not timed, the cell is empty and the row gives a lower bound."""
+    bound = re.search(r"at least (\d+) ms", row["unmeasured"]) if column == "pause_ms" else None
+    return float(row[column] or (bound[1] if bound else 0))
+
+
+@item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"), forget_bytes,
+      forget_pause)
 def report_costs(h):
     arrivals = [each for _, each in directions(h)]
     for night, vm, row in ((night, *entry) for night, told in records(h) for entry in told.items()):
         for column, (least, true, slack) in costs(h, arrivals, night, vm).items():
-            yield unless(least - max(slack, least / 10) <= float(row[column] or 0) <= true + max(slack, true / 10),
-                         lambda: f"{vm}'s {column} is {row[column] or 'empty'}, and was {true:.2f}, "
+            yield unless(least - max(slack, least / 10) <= figure(row, column) <= true + max(slack, true / 10),
+                         lambda: f"{vm}'s {column} is {figure(row, column)}, and was {true:.2f}, "
                                  f"of which {least:.2f} must be counted")

@@ -119,9 +119,7 @@ final class Guests {
                   }
                 });
           } catch (IOException e) {
-            if (stateOf(vm) != GuestState.ABSENT) {
-              throw e;
-            }
+            throw stateOf(vm) == GuestState.ABSENT ? new ForeignCopyException(vm + " is gone") : e;
           }
         });
   }

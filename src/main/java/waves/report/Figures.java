@@ -62,7 +62,9 @@ public final class Figures {
     }
     double medianS = Quantiles.median().compute(pausesS);
     String value = "%,.0f / %,.0f ms".formatted(1e3 * medianS, 1e3 * Collections.max(pausesS));
-    return Optional.of(new Figure("Pause, median / longest", value));
+    boolean all = vms.stream().allMatch(vm -> vm.pauseS() != null || vm.unmeasured().isEmpty());
+    return Optional.of(
+        new Figure("Pause, median / longest", all ? value : value + ", of those timed"));
   }
 
   static Figure sent(double sentBytes, double memoryBytes) {

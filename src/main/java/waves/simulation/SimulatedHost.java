@@ -325,8 +325,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
       if (stream != null) {
         stream.close();
       }
-      boolean absent = hypervisor.condition(attempt.getVm()) == GuestState.ABSENT;
-      carriedOut(attempt, !resume || absent ? Answer.DONE : resumed(attempt));
+      if (hypervisor.condition(attempt.getVm()) == GuestState.ABSENT) {
+        carriedOut(attempt, new Answer(Answer.Kind.FOREIGN, "the guest is gone"));
+      } else {
+        carriedOut(attempt, resume ? resumed(attempt) : Answer.DONE);
+      }
     });
   }
 

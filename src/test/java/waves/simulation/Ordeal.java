@@ -128,7 +128,7 @@ final class Ordeal {
         leftovers.isEmpty() ? follower.errors() : leftovers,
         evidence,
         meddler.hearsay.repeats(),
-        ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation(), evidence));
+        ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation()));
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */

@@ -72,6 +72,7 @@ final class Ordeals {
     for (LoggedCosts.Figure figure : result.costs()) {
       count(figure.what() + " in the log", 1);
       count(figure.what() + " in the log that are off", figure.off() ? 1 : 0);
+      count(figure.what() + " in the log that are bounds", figure.bound() ? 1 : 0);
       if (figure.off()) {
         System.out.println("seed " + seed + ", not a failure: " + figure);
       }

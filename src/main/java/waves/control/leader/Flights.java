@@ -205,10 +205,14 @@ final class Flights {
       boolean resumed = part.getOutcome() != Outcome.LANDED;
       double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
       boolean adopted = report.getIncarnation() != flight.attempt.getSourceIncarnation();
+      // Nobody saw when a stopped copy died, nor whether the guest ran at its destination
+      // meanwhile.
+      boolean died = part.getCopy() == GuestState.ABSENT;
       settle.addAttempts(
           flight.cost().toBuilder()
-              .setPauseS(resumed ? pauseS : 0)
-              .setPauseUnknown(adopted && resumed && !flight.pause.neverBegan(flight))
+              .setPauseS(resumed && !died ? pauseS : 0)
+              .setPauseUnknown(
+                  resumed && (adopted ? !flight.pause.neverBegan(flight) : died && pauseS > 0))
               .setCopyUndercounted(
                   adopted
                       && part.getOutcome() == Outcome.ABORTED
@@ -309,7 +313,8 @@ final class Flights {
       return; // A commit would hold up the other members' resumes. Its host will report again.
     }
     flight.destinationSettling = true;
-    double pauseS = resumed ? flight.pause.lengthS(flight, part, nowS) : 0;
+    double pauseS =
+        resumed && !part.getFoundRunning() ? flight.pause.lengthS(flight, part, nowS) : 0;
     settle.addAttempts(
         Cost.newBuilder()
             .setAttempt(flight.attempt())

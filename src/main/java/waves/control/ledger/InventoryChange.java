@@ -284,6 +284,7 @@ final class InventoryChange {
           .clearTurnedUp()
           .clearWindowsFromEpochMs()
           .clearLeftHost()
+          .clearFirstHost()
           .clearOriginalHost()
           .clearPublished()
           .clearPriority()

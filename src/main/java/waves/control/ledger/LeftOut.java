@@ -94,14 +94,17 @@ final class LeftOut {
   }
 
   /**
-   * Whether a VM that is gone would be treated otherwise if it ran again and had been forgotten.
+   * Whether a VM that is gone has costs to report, or would be treated otherwise if it ran again
+   * and had been forgotten.
    */
   private boolean outlastsItsHost(Tracked gone) {
     return ledger.format().atLeast(Format.V2)
         && (isSingledOut(gone.state())
             || !ledger.attempts().ofVm(gone.name()).isEmpty()
             || hasOwnRules(gone.listed())
-            || (gone.listed().coldMoveReason() != null && ledger.format().atLeast(Format.V3)));
+            || (ledger.format().atLeast(Format.V3)
+                && (gone.listed().coldMoveReason() != null
+                    || (sameHalls && gone.state().getAttempts() > 0))));
   }
 
   private boolean hasOwnRules(Vm vm) {

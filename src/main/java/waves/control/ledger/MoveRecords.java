@@ -142,6 +142,9 @@ final class MoveRecords {
       fleet.update(
           attempt.getVm(),
           state -> {
+            if (ledger.format().atLeast(Format.V3) && state.getSwitchedEpochMs() == 0) {
+              state.setFirstHost(state.getHome());
+            }
             state.setEarlierSwitchedEpochMs(state.getSwitchedEpochMs());
             state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
             if (ledger.format().atLeast(Format.V2)) {

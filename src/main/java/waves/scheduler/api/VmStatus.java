@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param wireBytes what that came to on the links
  * @param undercounted an attempt's last figures were lost, so bytes and throttle are lower bounds
  * @param pauseS its longest pause, as the schedulers saw it; null if one of them was not timed
+ * @param leastPauseS its longest pause was at least this long
  * @param finalCopyS how long its last final copy was to take, by what was left at the stop; in a
  *     group, the slowest member's
  * @param copy its attempt in flight
@@ -40,6 +41,7 @@ public record VmStatus(
     double throttleS,
     boolean undercounted,
     @Nullable Double pauseS,
+    double leastPauseS,
     @Nullable Double finalCopyS,
     double maxDowntimeS,
     double maxThrottle,

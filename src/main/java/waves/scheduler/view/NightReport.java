@@ -151,7 +151,7 @@ public final class NightReport {
 
   private VmRow row(VmStatus vm) {
     VmStatus.Copy copy = vm.copy();
-    boolean switched = vm.switchedEpochMs() != null;
+    boolean moved = vm.switchedEpochMs() != null || !vm.host().equals(vm.home());
     boolean arrived = VmRows.ARRIVED.text().equals(vm.reason());
     return new VmRow(
         vm.vm(),
@@ -160,7 +160,7 @@ public final class NightReport {
         vm.group(),
         vm.memoryBytes(),
         vm.home(),
-        copy != null ? copy.destination() : switched ? vm.host() : null,
+        copy != null ? copy.destination() : moved ? vm.host() : null,
         sinceOrNull(vm.startedEpochMs()),
         sinceOrNull(vm.switchedEpochMs()),
         vm.attempts(),
@@ -176,7 +176,10 @@ public final class NightReport {
   private static String unmeasured(VmStatus vm) {
     List<String> gaps = new ArrayList<>();
     if (vm.pauseS() == null) {
-      gaps.add("a pause was not timed");
+      long leastMs = Math.round(1e3 * vm.leastPauseS());
+      gaps.add(
+          "a pause was not timed"
+              + (leastMs > 0 ? ", so its longest was at least " + leastMs + " ms" : ""));
     }
     if (vm.undercounted()) {
       gaps.add("bytes and throttle are lower bounds");

@@ -6,6 +6,7 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Exclude;
@@ -16,6 +17,7 @@ import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.Snapshot;
+import waves.site.Evacuation;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -44,7 +46,12 @@ class RepairsTest {
     assertThat(f.hostOf("lone")).isEqualTo("b2");
     assertThat(ledger.fleet().get("lone").present()).isFalse();
     f.settle(unsettled, "b1");
-    f.evacuate(SITE.withVms(SITE.vms().subList(1, 3)).withHosts(SITE.hosts().subList(0, 3)));
+    Site fewer = SITE.withVms(SITE.vms().subList(1, 3)).withHosts(SITE.hosts().subList(0, 3));
+    f.evacuate(fewer);
+    assertThat(ledger.fleet().get("lone").state().getAttempts()).as("for the report").isEqualTo(2);
+    f.command(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    Evacuation out = SITE.evacuation();
+    f.evacuate(fewer.withEvacuation(new Evacuation(out.to(), out.from(), 3600.0, null)));
     assertThat(ledger.fleet().find("lone")).isNull();
   }
 

@@ -1,0 +1,96 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
+import waves.report.Report;
+import waves.report.VmRow;
+import waves.scheduler.view.StatusReader;
+import waves.site.Site;
+import waves.world.Fault;
+import waves.world.World;
+
+/** A VM's row in a cluster's report, against what happened to it. */
+class TrueReportTest {
+  @Test
+  void aResidentThatWasFetchedAndLeftAgainStillBeganWhereItDid() {
+    Drill drill = new Drill(Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.on("b0") : vm));
+    move(drill.evacuate().pass(30), true);
+    move(drill, false);
+
+    assertThat(drill.runs("vm0")).hasSize(3);
+    assertThat(row(drill).from()).isEqualTo("b0");
+  }
+
+  @Test
+  void aColdMoveHasItsDestination() {
+    World world = Drill.hall(2);
+    Drill drill = new Drill(world).evacuate();
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(25).simulation.halls.host("a0").hypervisor.delete("vm0");
+    drill.simulation.halls.host("b1").hypervisor.boot(world.site().vms().getFirst());
+
+    assertThat(row(drill.pass(45))).extracting(VmRow::from, VmRow::to).containsExactly("a0", "b1");
+  }
+
+  @Test
+  void aPauseThatWasNotTimedLeavesTheOthersAsABound() {
+    Drill drill = new Drill(Drill.hall(2)).evacuate().pass(30);
+    long timedMs = Math.round(1e3 * drill.ledger().fleet().get("vm0").state().getPauseS());
+    drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, "a0", 3));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    drill.until(() -> drill.runs("vm0").size() == 3).pass(1);
+    drill.fault(Fault.Action.KILL, "a0", 15).pass(40);
+
+    assertThat(row(drill).pauseS()).isNull();
+    assertThat(row(drill).unmeasured()).contains("at least " + timedMs + " ms");
+    assertThat(report(drill).figures())
+        .anySatisfy(figure -> assertThat(figure.value()).endsWith("ms, of those timed"));
+  }
+
+  @Test
+  void aGuestThatDiesStoppedHasNoTimedPause() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.KILL, move.getDestination(), 10));
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(1);
+    drill.simulation.injector.killCopies(drill.ledger().attempts().ofVm("vm0").getFirst());
+
+    assertThat(row(drill.pass(40)).pauseS()).isNull();
+  }
+
+  @Test
+  void aVmKeepsItsFiguresThoughFilesDropItWithItsHost() {
+    Site site = Drill.hall(2).site();
+    Drill drill = new Drill(Drill.hall(2)).evacuate().pass(30);
+    VmRow moved = row(drill);
+    String host = drill.runs("vm0").getLast();
+    drill.simulation.injector.cutPower(host);
+    drill.pass(15).ask(Command.newBuilder().setResolveHostOff(host));
+    Site rest =
+        site.withHosts(site.hosts().stream().filter(one -> !one.name().equals(host)).toList())
+            .withVms(List.of(site.vms().getLast()));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(rest)));
+
+    assertThat(row(drill))
+        .extracting(VmRow::vm, VmRow::state, VmRow::pauseS, VmRow::sentBytes)
+        .containsExactly("vm0", "gone", moved.pauseS(), moved.sentBytes());
+  }
+
+  private static void move(Drill drill, boolean back) {
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(back)));
+    drill.pass(30);
+  }
+
+  private static Report report(Drill drill) {
+    return drill.look(StatusReader::snapshot).report();
+  }
+
+  private static VmRow row(Drill drill) {
+    return report(drill).vms().stream().filter(vm -> vm.vm().equals("vm0")).findAny().orElseThrow();
+  }
+}
