@@ -5,7 +5,7 @@
 
 **Cause.** Speeds and octets were added up apart, so the capacity was both ports' and the load one's.
 
-**Fix.** `LinkPorts` gives no reading while a port with a speed has no count, or while fewer ports are busy than have
+**Fix.** `LinkPorts` gives no whole reading while a port with a speed has no count, or while fewer ports are busy than have
 been at this capacity. The link then gets half its last room, and a warning.
 
 **Test.** `CountersTest.aBusyPortWithNoCountOrAStuckOneLeavesItsLinkUnknown` and

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param spanS the time over which the rates are averaged; 0 in a {@link #pending} reading
  * @param ageS how long ago that time ended
  * @param errorShare the rates may be off by this share, as the length of the span is in doubt
+ * @param partial it lacks a port, so the link carried at least this
  */
 public record LinkReading(
     String link,
@@ -20,7 +21,28 @@ public record LinkReading(
     @Nullable Double migrationBytesPerS,
     double spanS,
     double ageS,
-    double errorShare) {
+    double errorShare,
+    boolean partial) {
+
+  /** Of all the link's ports. */
+  public LinkReading(
+      String link,
+      double capacityBytesPerS,
+      double totalBytesPerS,
+      @Nullable Double migrationBytesPerS,
+      double spanS,
+      double ageS,
+      double errorShare) {
+    this(
+        link,
+        capacityBytesPerS,
+        totalBytesPerS,
+        migrationBytesPerS,
+        spanS,
+        ageS,
+        errorShare,
+        false);
+  }
 
   /** Over a span whose length is known. */
   public LinkReading(
@@ -46,6 +68,13 @@ public record LinkReading(
   public LinkReading scaled(double factor) {
     Double migration = migrationBytesPerS == null ? null : factor * migrationBytesPerS;
     return new LinkReading(
-        link, capacityBytesPerS, factor * totalBytesPerS, migration, spanS, ageS, errorShare);
+        link,
+        capacityBytesPerS,
+        factor * totalBytesPerS,
+        migration,
+        spanS,
+        ageS,
+        errorShare,
+        partial);
   }
 }

@@ -25,7 +25,9 @@ public record LinkState(double capacityBytesPerS, double tenantBytesPerS, boolea
   public static LinkState of(LinkReading reading, double sinceS) {
     double others = Math.min(reading.totalBytesPerS(), reading.capacityBytesPerS());
     return new LinkState(
-        reading.capacityBytesPerS(), others, isStale(reading.spanS(), reading.ageS() + sinceS));
+        reading.capacityBytesPerS(),
+        others,
+        reading.partial() || isStale(reading.spanS(), reading.ageS() + sinceS));
   }
 
   /** Whether rates over such a span are too old to be trusted. */

@@ -61,6 +61,7 @@ final class ChatterMeter {
 
   private final Deque<Crossing> unseen = new ArrayDeque<>();
   private final CommonRise commonRise = new CommonRise();
+  private final TenantDrift drift = new TenantDrift();
   private LoadSteps steps = new LoadSteps();
   private OpenStep open = new OpenStep();
   private PairedStatsAccumulator predictedAndSeen = new PairedStatsAccumulator();
@@ -166,9 +167,12 @@ final class ChatterMeter {
       // A link that went down or came back took its tenants with it.
       double tenants = Math.max(0, before.bytesPerS - predictedSeenBytesPerS - unlistedBytesPerS);
       double tenantsStep = tenants * (sample.capacityBytesPerS / before.capacityBytesPerS - 1);
+      tenantsStep += drift.riseBytesPerS(sample.endS - before.endS);
       open.predictedBytesPerS += predictedStep;
       open.seenBytesPerS += sample.bytesPerS - before.bytesPerS - tenantsStep;
       open.commits += crossings;
+    } else if (before != null && crossings == 0) {
+      drift.quiet(sample.bytesPerS - before.bytesPerS, sample.endS - before.endS);
     }
     if (open.commits > 1 - ROUNDING) {
       learn(commonRise.bytesPerS(links, predictedSeen + unlistedBytesPerS));

@@ -11,6 +11,9 @@ final class LinkRoom {
   /** Counters that do not answer are waited for this long. */
   private static final double AWAITED_S = 2;
 
+  /** Migration may always have this share of a link, to find out whether its counters count. */
+  private static final double TRIAL_SHARE = 0.02;
+
   private final OtherTraffic others = new OtherTraffic();
   private final @Nullable LinkState inherited;
   private Link link;
@@ -45,6 +48,10 @@ final class LinkRoom {
       return;
     }
     awaitedUntilS = Double.NEGATIVE_INFINITY;
+    if (reading.partial()) {
+      others.countedInPart(reading, nowS);
+      return;
+    }
     double endS = nowS - reading.ageS();
     // A span in which the link came back misses some of the tenants that came back with it.
     boolean grown = load() != null && reading.capacityBytesPerS() > capacityBytesPerS;
@@ -69,6 +76,17 @@ final class LinkRoom {
     return isAwaited(nowS) ? 0 : room(state(0, nowS));
   }
 
+  /**
+   * What migration may use until counters that stand still have counted some of it: as much as if
+   * they were stuck. Infinite while they move.
+   */
+  double trialBytesPerS() {
+    return others.reservedBeforeStandstill() instanceof Double reserved
+        ? Math.max(
+            TRIAL_SHARE * capacityBytesPerS, room(new LinkState(capacityBytesPerS, reserved, true)))
+        : Double.POSITIVE_INFINITY;
+  }
+
   /** The link, with so much of its other load taken for chatter. */
   LinkState state(double chatterBytesPerS, double nowS) {
     return new LinkState(
@@ -85,7 +103,8 @@ final class LinkRoom {
 
   /** What is left to tenants and chatter. */
   double otherBytesPerS() {
-    return othersLoad(others.reservedBytesPerS());
+    return Math.clamp(
+        others.leastBytesPerS(), othersLoad(others.reservedBytesPerS()), capacityBytesPerS);
   }
 
   /** What they were seen to take at their recent peak, without any margin. */

@@ -55,6 +55,7 @@ final class OtherTraffic {
   private final RecentPeak peak = new RecentPeak();
   private final RecentPeak reservation = new RecentPeak();
   private final RecentPeak granted = new RecentPeak();
+  private RecentPeak least = new RecentPeak();
   private double roomBytesPerS;
   private double takenUpToS = Double.NEGATIVE_INFINITY;
   private @Nullable Standstill standstill;
@@ -74,6 +75,14 @@ final class OtherTraffic {
     return stuck || missing;
   }
 
+  /**
+   * What was left to others before the counters stood still, while they may be an idle link's or be
+   * stuck. Otherwise null.
+   */
+  @Nullable Double reservedBeforeStandstill() {
+    return standstill == null || stuck ? null : standstill.reserved;
+  }
+
   double peakBytesPerS() {
     return peak.value();
   }
@@ -83,12 +92,33 @@ final class OtherTraffic {
     return reservation.value();
   }
 
+  /** What they take on the ports that still count, while another does not. Otherwise 0. */
+  double leastBytesPerS() {
+    return least.value();
+  }
+
+  /** Such a reading can only ever lower the room. */
+  void countedInPart(LinkReading reading, double nowS) {
+    double endS = nowS - reading.ageS();
+    double reportedS = Math.min(endS, nowS - OwnTraffic.REPORTED_S);
+    double ownBytesPerS =
+        reading.migrationBytesPerS() instanceof Double counted
+            ? counted
+            : own.bytesPerS(reportedS - Math.max(reading.spanS(), LEAST_SPAN_S), reportedS);
+    least.add(endS, reading.totalBytesPerS() - ownBytesPerS, holdS(reading.spanS()));
+  }
+
+  private static double holdS(double spanS) {
+    return Math.max(PEAK_HOLD_S, 1.5 * spanS);
+  }
+
   void counted(LinkReading reading, double nowS) {
     double endS = nowS - reading.ageS();
     if (endS < takenUpToS + Math.min(reading.spanS() / 2, LEAST_SPAN_S)) {
       return;
     }
     takenUpToS = endS;
+    least = new RecentPeak();
     watchForStandstill(reading, endS);
     if (stuck) {
       return;
@@ -193,7 +223,7 @@ final class OtherTraffic {
     double fearedBytesPerS = longSpan ? latest.bytesPerS + rise : 0;
     earlierBytesPerS = load == null ? latest.bytesPerS : load.bytesPerS;
     load = latest;
-    double windowS = Math.max(PEAK_HOLD_S, 1.5 * (latest.toS - latest.fromS));
+    double windowS = holdS(latest.toS - latest.fromS);
     peak.add(latest.toS, latest.bytesPerS, windowS);
     reservation.add(latest.toS, Math.max(reservedBytesPerS, fearedBytesPerS), windowS);
   }

@@ -59,6 +59,12 @@ public final class Rooms {
     return link.roomBytesPerS(nowS);
   }
 
+  /** What may be leased of the room until counters that stand still are seen to count. */
+  public double trialBytesPerS(String name) {
+    LinkRoom link = links().get(name);
+    return link == null ? 0 : link.trialBytesPerS();
+  }
+
   /** How much more chatter the links can take before it costs migration any room. */
   public double slackBytesPerS() {
     double slack = 0;

@@ -31,6 +31,14 @@ public final class CounterHistory {
   /** And so is one that has changed once, this long after that. */
   private static final double SECOND_CHANGE_S = 65;
 
+  /** Where a counter of 32 bits starts again. */
+  private static final double WRAP_OCTETS = 0x1p32;
+
+  /** A part that rises by this many times its whole was not read at the same time. */
+  private static final double OUT_OF_STEP = 1.5;
+
+  private static final double OUT_OF_STEP_FOR_S = 120;
+
   /**
    * The counters at one time.
    *
@@ -59,13 +67,29 @@ public final class CounterHistory {
 
   private double changedAtS;
 
+  /** It has fallen, and has never been seen past 32 bits. */
+  private boolean wraps;
+
+  private double changeGapS;
+  private double outOfStepUntilS = Double.NEGATIVE_INFINITY;
+
   /** Ignores a sample that is not newer. A counter that fell was reset, and starts afresh. */
   public void add(Sample sample) {
     Sample last = samples.peekFirst();
     if (last != null && sample.atS <= last.atS) {
       return;
     }
-    if (last == null || sample.octets < last.octets || migrationFell(last, sample)) {
+    if (last != null && sample.octets != last.octets) {
+      changeGapS = sample.atS - changedAtS;
+      wraps =
+          (wraps || sample.octets < last.octets)
+              && Math.max(sample.octets, last.octets) < WRAP_OCTETS;
+    }
+    double migrationRise = last == null ? 0 : migrationRise(last, sample);
+    if (last != null && migrationRise > OUT_OF_STEP * Math.max(0, sample.octets - last.octets)) {
+      outOfStepUntilS = sample.atS + OUT_OF_STEP_FOR_S;
+    }
+    if (last == null || sample.octets < last.octets || migrationRise < 0) {
       samples.clear();
       changes.clear();
       period = null;
@@ -84,12 +108,14 @@ public final class CounterHistory {
     }
   }
 
-  /** Whether it has lately counted more than so much between two samples. */
+  /** Whether it counted more than so much in either of its last two changes. */
   boolean hasRisenBy(double octets) {
-    return changes.stream().anyMatch(change -> change.after.octets - change.before.octets > octets);
+    return changes.stream()
+        .limit(2)
+        .anyMatch(change -> change.after.octets - change.before.octets > octets);
   }
 
-  /** Whether it has been watched for long enough to say that it never has. */
+  /** Whether it has been watched for long enough to say that it did not. */
   boolean isOnStandby(double octets) {
     boolean watched =
         !changes.isEmpty()
@@ -97,13 +123,16 @@ public final class CounterHistory {
     return watched && !hasRisenBy(octets);
   }
 
-  /** The latest rates that are known well enough. */
+  /**
+   * The latest rates that are known well enough. A counter that may wrap unseen between two changes
+   * gives none, and migration's part is left out unless it is refreshed with the total.
+   */
   public Optional<LinkReading> reading(String link, double bitsPerS, double nowS) {
-    if (samples.size() < 2) {
+    if (samples.size() < 2 || (wraps && changeGapS * bitsPerS / 8 >= WRAP_OCTETS)) {
       return Optional.empty();
     }
-    var port = new Port(link, bitsPerS / 8, nowS);
     Sample last = samples.getFirst();
+    var port = new Port(link, bitsPerS / 8, last.atS > outOfStepUntilS, nowS);
     double stillS = last.atS - changedAtS;
     if (last.octets == (last.migrationOctets == null ? 0 : last.migrationOctets)) {
       return betweenPolls(port, last); // Nobody else has ever used the link.
@@ -148,17 +177,17 @@ public final class CounterHistory {
     return first.doubtS + last.doubtS + last.gapsS - first.gapsS;
   }
 
-  private static boolean migrationFell(Sample before, Sample after) {
-    return before.migrationOctets != null
-        && after.migrationOctets != null
-        && after.migrationOctets < before.migrationOctets;
+  private static double migrationRise(Sample before, Sample after) {
+    return before.migrationOctets == null || after.migrationOctets == null
+        ? 0
+        : after.migrationOctets - before.migrationOctets;
   }
 
   /** What a reading is asked for. */
-  private record Port(String link, double capacityBytesPerS, double nowS) {
+  private record Port(String link, double capacityBytesPerS, boolean inStep, double nowS) {
     LinkReading reading(Sample first, Sample last, double spanS, double endS, double errorShare) {
       Double migration =
-          first.migrationOctets == null || last.migrationOctets == null
+          !inStep || first.migrationOctets == null || last.migrationOctets == null
               ? null
               : (last.migrationOctets - first.migrationOctets) / spanS;
       double total = (last.octets - first.octets) / spanS;

@@ -28,7 +28,7 @@ import waves.site.BadInput;
  */
 public final class Endpoint {
   private static final long TIMEOUT_S = 2;
-  private static final long MAX_BYTES = 4 << 20;
+  static final long MAX_BYTES = 8 << 20;
   private static final Pattern CREDENTIALS =
       Pattern.compile("(?i)\uFEFF?\\s*(?:basic +(?<basic>.*:.*)|bearer +(?<bearer>[!-~]+) *)\\R*");
 

@@ -9,18 +9,21 @@ import waves.planner.LinkState;
 
 /**
  * Makes one link's reading of its ports'. Each port has its own history, since each switch
- * refreshes at its own times. While the load of any is unknown, so is the link's.
+ * refreshes at its own times. While the load of any is unknown, the others' is only a lower bound.
  */
 final class LinkPorts {
-  /** A port that never counts more at once than this much of the link's second is on standby. */
+  /**
+   * A port that has lately counted no more at once than this much of the link's second is on
+   * standby.
+   */
   private static final double STANDBY_SHARE = 1e-4;
 
   private final String link;
   private double knownBitsPerS;
   private List<Object> knownPorts = List.of();
 
-  /** The most ports that have been busy at once, since the link last changed. */
-  private int mostBusy;
+  /** The most ports that have been busy or on standby at once, since the link last changed. */
+  private int mostSound;
 
   LinkPorts(String link) {
     this.link = link;
@@ -42,7 +45,7 @@ final class LinkPorts {
   Optional<LinkReading> reading(
       List<Series<Double>> speeds, List<Series<CounterHistory>> counted, double nowS) {
     double bitsPerS = speeds.stream().mapToDouble(Series::value).sum();
-    if (speeds.isEmpty() || counted.isEmpty() || lacksAPort(speeds, counted)) {
+    if (speeds.isEmpty() || counted.isEmpty()) {
       return Optional.empty();
     }
     List<Series<CounterHistory>> up =
@@ -50,18 +53,26 @@ final class LinkPorts {
     double standbyOctets = STANDBY_SHARE * bitsPerS / 8;
     boolean someBusy = up.stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
     List<LinkReading> readings = new ArrayList<>();
+    int sound = 0;
     for (Series<CounterHistory> port : up) {
-      if (!someBusy || !port.value().isOnStandby(standbyOctets)) {
+      boolean standby = port.value().isOnStandby(standbyOctets);
+      if (someBusy && standby) {
+        sound++;
+      } else {
         Optional<LinkReading> reading = port.value().reading(link, bitsPerS, nowS);
         if (reading.isEmpty() || reading.get().isPending()) {
           return reading;
         }
         readings.add(reading.get());
+        sound += standby || reading.get().totalBytesPerS() > 0 ? 1 : 0;
       }
     }
-    return readings.isEmpty() || hasLostAPort(bitsPerS, counted, readings)
-        ? Optional.empty()
-        : Optional.of(sum(readings));
+    if (readings.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean counting = readings.stream().anyMatch(port -> port.totalBytesPerS() > 0);
+    boolean lost = hasLostAPort(bitsPerS, counted, sound);
+    return Optional.of(sum(readings, (lost && counting) || lacksAPort(speeds, counted)));
   }
 
   /** Whether a port that is up has no count. Labels that have nothing in common say nothing. */
@@ -78,21 +89,19 @@ final class LinkPorts {
   }
 
   /** Whether a busy port has vanished or got stuck, and the link is as fast as before. */
-  private boolean hasLostAPort(
-      double bitsPerS, List<Series<CounterHistory>> counted, List<LinkReading> readings) {
+  private boolean hasLostAPort(double bitsPerS, List<Series<CounterHistory>> counted, int sound) {
     List<Object> ports = counted.stream().<Object>map(Series::labels).toList();
     if (bitsPerS != knownBitsPerS || !knownPorts.containsAll(ports)) {
       knownBitsPerS = bitsPerS;
       knownPorts = ports;
-      mostBusy = 0;
+      mostSound = 0;
     }
-    int busy = (int) readings.stream().filter(port -> port.totalBytesPerS() > 0).count();
-    mostBusy = Math.max(mostBusy, busy);
-    return busy > 0 && busy < mostBusy;
+    mostSound = Math.max(mostSound, sound);
+    return sound < mostSound;
   }
 
   /** The ports' spans may end at different times. The sum's ends at their mean. */
-  private LinkReading sum(List<LinkReading> ports) {
+  private LinkReading sum(List<LinkReading> ports, boolean partial) {
     double total = 0;
     double migration = 0;
     double spanS = 0;
@@ -115,6 +124,7 @@ final class LinkPorts {
         Double.isNaN(migration) ? null : migration,
         spanS,
         ageS,
-        errorShare);
+        errorShare,
+        partial);
   }
 }

@@ -11,9 +11,11 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import waves.planner.LinkReading;
@@ -27,6 +29,13 @@ import waves.site.Json;
 public final class PrometheusCounters implements CounterSource {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final String RANGE = "[5m]";
+
+  /** Ports that are so many are scraped often, and this still shows a counter that is idle. */
+  private static final String SHORT_RANGE = "[75s]";
+
+  /** An answer for that range is this long if one for the whole may be too long. */
+  private static final long CROWDED_BYTES = Endpoint.MAX_BYTES / 8;
+
   private static final double MISSED_SCRAPES = 1.5;
 
   /**
@@ -44,6 +53,9 @@ public final class PrometheusCounters implements CounterSource {
   private final DoubleSupplier clockS;
   private final Map<String, LinkPorts> links = new HashMap<>();
 
+  /** The selectors that match too many samples for the whole range. */
+  private final Set<String> crowded = new HashSet<>();
+
   public PrometheusCounters(Endpoint server, Queries queries, DoubleSupplier clockS) {
     this.server = server;
     this.queries = queries;
@@ -53,10 +65,10 @@ public final class PrometheusCounters implements CounterSource {
   @Override
   public List<LinkReading> read(Duration waited) throws IOException, InterruptedException {
     double askedS = clockS.getAsDouble();
-    double serverS = number(query("time()").path(1));
-    ListMultimap<String, JsonNode> speeds = byLink(queries.bitsPerS());
-    ListMultimap<String, JsonNode> migration = byLink(queries.migrationOctets() + RANGE);
-    ListMultimap<String, JsonNode> octets = byLink(queries.octets() + RANGE);
+    double serverS = number(result(query("time()")).path(1));
+    ListMultimap<String, JsonNode> speeds = byLink(query(queries.bitsPerS()));
+    ListMultimap<String, JsonNode> migration = byLink(samples(queries.migrationOctets()));
+    ListMultimap<String, JsonNode> octets = byLink(samples(queries.octets()));
     if (octets.isEmpty() || Double.isNaN(serverS)) {
       throw new IOException(
           "%s has no samples with a label '%s' in the last five minutes"
@@ -148,18 +160,35 @@ public final class PrometheusCounters implements CounterSource {
     return value >= 0 && Double.isFinite(value) ? value : Double.NaN;
   }
 
-  private ListMultimap<String, JsonNode> byLink(String query)
-      throws IOException, InterruptedException {
+  private ListMultimap<String, JsonNode> byLink(String answer) throws IOException {
     ListMultimap<String, JsonNode> byLink = ArrayListMultimap.create();
-    for (JsonNode series : query(query)) {
+    for (JsonNode series : result(answer)) {
       byLink.put(series.path("metric").path(queries.linkLabel()).asText(), series);
     }
     byLink.removeAll("");
     return byLink;
   }
 
-  private JsonNode query(String query) throws IOException, InterruptedException {
-    String answer = server.get("/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
+  private String samples(String selector) throws IOException, InterruptedException {
+    if (!crowded.contains(selector)) {
+      try {
+        return query(selector + RANGE);
+      } catch (IOException tooLongPerhaps) {
+        crowded.add(selector);
+      }
+    }
+    String answer = query(selector + SHORT_RANGE);
+    if (answer.length() < CROWDED_BYTES) {
+      crowded.remove(selector);
+    }
+    return answer;
+  }
+
+  private String query(String query) throws IOException, InterruptedException {
+    return server.get("/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
+  }
+
+  private static JsonNode result(String answer) throws IOException {
     return Json.MAPPER.readTree(answer).path("data").path("result");
   }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.planner.Controls;
 import waves.planner.LinkReading;
 import waves.planner.dispatch.StillClusterView;
@@ -100,6 +101,49 @@ class RoomsTest {
       }
     }
     assertThat(rate).as("they count again").isGreaterThan(300 * MB);
+  }
+
+  @Test
+  void countersThatStandStillWhileNothingMovesAreTriedOnHalfTheRoomThatTheyLastShowed() {
+    count(4500, 0, 0);
+    assertThat(rooms.trialBytesPerS(LINK)).isInfinite();
+    for (int atS = 1; atS < 20; atS++) {
+      count(0, 0, atS);
+    }
+    assertThat(rooms.trialBytesPerS(LINK)).isEqualTo(250 * MB);
+    count(0, 250, 20);
+    assertThat(rooms.trialBytesPerS(LINK)).isInfinite();
+    assertThat(room(20)).isCloseTo(3500, within(0.01));
+  }
+
+  @Test
+  void aReadingThatLacksAPortCanOnlyLowerTheRoom() {
+    count(2000, 0, 0);
+    rooms.counted(new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, true), 5);
+    assertThat(room(5)).isEqualTo(1500);
+    rooms.counted(new LinkReading(LINK, CAPACITY, 4600 * MB, 100 * MB, 0.2, 0, 0, true), 6);
+    assertThat(room(6)).isEqualTo(250);
+    count(2000, 0, 7);
+    assertThat(room(7)).isEqualTo(3000);
+  }
+
+  /** Tenants take 90% of the link, and no counters say so. */
+  @Test
+  @KnownBug(value = "unmeasured-tenants-are-crowded", failsWith = "the room")
+  void tenantsThatNoCountersShowKeepTheirShare() {
+    room(0);
+    assertThat(room(5)).as("the room").isLessThanOrEqualTo(500);
+  }
+
+  /** Tenants rise from 20% to 80% at 20 s, and the link is down from 20 s to 28 s. */
+  @Test
+  @KnownBug(value = "outage-hides-surge-behind-cached-counters", failsWith = "the room")
+  void aSurgeIsSeenThoughAnOutageThinsItsFirstReading() {
+    for (int atS = 10; atS <= 30; atS += 10) {
+      double tenants = atS < 30 ? 1000 : 0.2 * 4000;
+      rooms.counted(new LinkReading(LINK, CAPACITY, tenants * MB, 0.0, 10, 0), atS);
+    }
+    assertThat(room(31)).as("the room").isLessThanOrEqualTo(1000);
   }
 
   @Test

@@ -96,6 +96,36 @@ class CounterHistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false", "0.1, true"})
+  void aCounterOf32BitsGivesNoRateIfItCanWrapUnseen(double periodS, boolean readable) {
+    double bytesPerS = 3.2e9;
+    for (int poll = 0; poll < 300; poll++) {
+      double atS = poll / 5.0;
+      double octets = bytesPerS * refreshedAtS(atS + periodS, periodS) % 0x1p32;
+      history.add(new Sample(atS, 0.001, 0, octets, null));
+      history.reading("link", 40e9, atS).ifPresent(reading -> readings.put(atS, reading));
+    }
+    assertThat(readings.tailMap(15.0).isEmpty()).isEqualTo(!readable);
+    assertThat(readings.tailMap(15.0).values())
+        .allSatisfy(
+            reading -> assertThat(reading.totalBytesPerS()).isGreaterThan(0.99 * bytesPerS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0.1", "0.1, 3", "3, 5", "5, 3", "3, 3"})
+  void migrationsPartCountsOnlyIfItIsRefreshedWithTheTotal(double totalS, double partS) {
+    for (int poll = 0; poll < 300; poll++) {
+      double atS = poll / 5.0;
+      double total = 1e6 + RATE * refreshedAtS(atS, totalS);
+      history.add(new Sample(atS, 0.001, 0, total, RATE / 2 * refreshedAtS(atS, partS)));
+      history.reading("link", 8000, atS).ifPresent(reading -> readings.put(atS, reading));
+    }
+    assertThat(readings.tailMap(15.0).values())
+        .isNotEmpty()
+        .allMatch(reading -> (reading.migrationBytesPerS() != null) == (totalS == partS));
+  }
+
   @Test
   void aCounterThatNeverChangesIsAnIdleLinksInTheEnd() {
     poll(0, 16, 0.2, _ -> 0);

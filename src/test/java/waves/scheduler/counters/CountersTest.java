@@ -106,9 +106,23 @@ class CountersTest {
       String page = port(1, sound) + port(2, broken ? octets : sound);
       List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
       if (broken && poll > 15) {
-        assertThat(readings).isEmpty();
+        assertThat(readings).singleElement().matches(LinkReading::partial);
       } else if (poll == 10 || poll == 39) {
         assertThat(readings.getFirst().totalBytesPerS()).isBetween(999.0, 1001.0);
+        assertThat(readings.getFirst().partial()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aBusyPortThatTurnsQuietIsNotLost() throws IOException {
+    for (int poll = 0; poll < 100; poll++) {
+      long quiet = 10_000_000L * Math.min(poll, 20) + 25_000L * poll;
+      String page = port(1, "" + 100_000_000L * poll) + port(2, "" + quiet);
+      List<LinkReading> readings =
+          exporter.readings(page.replace(" 4000\n", " 5e9\n"), 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 5) {
+        assertThat(readings).singleElement().matches(reading -> !reading.partial());
       }
     }
   }

@@ -61,6 +61,22 @@ class PrometheusCountersTest {
   }
 
   @Test
+  void aSwitchWithAThousandPortsScrapedEverySecondIsRead() throws Exception {
+    series.put("out[5m]", NORTH_OCTETS + unnamedPorts(300));
+    series.put("out[75s]", NORTH_OCTETS + unnamedPorts(75));
+    PrometheusCounters counters = counters(null);
+    assertThat(read(counters)).containsExactly(NORTH);
+    series.remove("out[5m]");
+    assertThat(read(counters)).as("it does not try the long answer again").containsExactly(NORTH);
+  }
+
+  private static String unnamedPorts(int samples) {
+    String sample = "[1799333613.123, \"123456789012345\"]";
+    String values = sample + ("," + sample).repeat(samples - 1);
+    return ",{%s, \"values\": [%s]}".formatted(labels(""), values).repeat(1000);
+  }
+
+  @Test
   void portsOfOneNameAddUp() throws Exception {
     series.put("speed", NORTH_SPEED + "," + NORTH_SPEED);
     series.put("out[5m]", NORTH_OCTETS + "," + NORTH_OCTETS);
@@ -81,7 +97,7 @@ class PrometheusCountersTest {
     String speed = NORTH_SPEED.replace(labels("north"), "%s");
     series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
     series.put("out[5m]", NORTH_OCTETS.replace(labels("north"), port(1)));
-    assertThat(read(counters(null))).isEmpty();
+    assertThat(read(counters(null))).singleElement().matches(LinkReading::partial);
   }
 
   private static String port(int index) {
