@@ -36,6 +36,14 @@ public final class RoundTrip {
     }
   }
 
+  /** As {@link #measured}, but after a rest it starts afresh: the path may have become longer. */
+  public void resumed(double tookS, double nowS) {
+    if (!isFresh(nowS) && tookS > 0 && tookS <= LONGEST_S) {
+      leastS = Double.POSITIVE_INFINITY;
+    }
+    measured(tookS, nowS);
+  }
+
   /** 0 until it has been measured. It stays while nothing more is. */
   public double seconds() {
     return Double.isFinite(leastS) ? Math.min(leastS, earlierLeastS) : 0;

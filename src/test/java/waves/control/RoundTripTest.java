@@ -14,6 +14,15 @@ class RoundTripTest {
   }
 
   @Test
+  void aLaneThatHasRestedDoesNotPassOffItsOldFigureAsFresh() {
+    roundTrip.resumed(0.001, 0);
+    roundTrip.resumed(0.05, 1);
+    assertThat(roundTrip.seconds()).isEqualTo(0.001);
+    roundTrip.resumed(0.05, 60);
+    assertThat(roundTrip.seconds()).isEqualTo(0.05);
+  }
+
+  @Test
   void ignoresQueuesAndStallsAndFollowsAPathThatChanges() {
     measure(0.01, 0, 1);
     assertThat(roundTrip.settledS()).isZero();

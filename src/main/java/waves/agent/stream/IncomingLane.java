@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.control.Timing;
 
 /** The destination's end of one connection: it takes frames and answers them, on a pump. */
 final class IncomingLane implements Pump.Client {
@@ -28,6 +29,7 @@ final class IncomingLane implements Pump.Client {
 
   private final IncomingStream stream;
   private final TlsChannel channel;
+  private final double acceptedAtS;
   private final Runnable onClose;
   private final TlsChannel.Reader reader = this::take;
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
@@ -37,8 +39,8 @@ final class IncomingLane implements Pump.Client {
   private long frameEnd;
   private long urgentUpTo;
   private double frameAtS = Double.NEGATIVE_INFINITY;
-  private double heardAtS = Double.POSITIVE_INFINITY;
-  private boolean heard;
+  private double heardAtS;
+  private boolean heard = true;
   private double frameGapS = LONGEST_GAP_S;
 
   /** The opening counts as a frame. */
@@ -50,7 +52,8 @@ final class IncomingLane implements Pump.Client {
   /** A connection that is opened ahead of its move has no lease to ping with. */
   private boolean used;
 
-  IncomingLane(IncomingStream stream, TlsChannel channel, Runnable onClose) {
+  IncomingLane(IncomingStream stream, TlsChannel channel, double acceptedAtS, Runnable onClose) {
+    this.acceptedAtS = acceptedAtS;
     this.stream = stream;
     this.channel = channel;
     this.onClose = onClose;
@@ -70,6 +73,14 @@ final class IncomingLane implements Pump.Client {
     onClose.run();
   }
 
+  /** After {@link #close}: waits until the kernel has dropped its bytes. */
+  void awaitSilence() {
+    Pump.Seat known = seat;
+    if (known != null) {
+      known.awaitReset();
+    }
+  }
+
   @Override
   public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     this.seat = seat;
@@ -86,11 +97,18 @@ final class IncomingLane implements Pump.Client {
     }
     requireHeard(seat);
     long taken = stream.reassembly.push(urgentUpTo);
-    boolean free = !channel.hasUnsent() || channel.flush();
-    while (free && compose(taken)) {
+    boolean free = !channel.hasUnsent() || flush();
+    // A source with a lease pings. With no frame, news waits, since it would go under no lease.
+    boolean leased = unanswered > 0 || stream.settings.nowS() - heardAtS < Timing.JUST_HEARD_S;
+    while (free && leased && compose(taken)) {
       channel.seal(reply);
-      free = channel.flush();
+      free = flush();
     }
+  }
+
+  private boolean flush() throws IOException {
+    stream.settings.freezes.requireNoneSince(acceptedAtS);
+    return channel.flush();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -84,7 +85,8 @@ public final class IncomingStream implements Closeable {
   }
 
   /** Serves a connection from now on, in place of any earlier one that opened alike. */
-  synchronized void adopt(Frames.Opening opening, TlsChannel channel, Runnable onEnd)
+  synchronized void adopt(
+      Frames.Opening opening, TlsChannel channel, double acceptedAtS, Runnable onEnd)
       throws IOException {
     if (closed) {
       throw new ProtocolException("the stream is closed");
@@ -92,12 +94,23 @@ public final class IncomingStream implements Closeable {
     if (lanes.size() >= MAX_LANES) {
       throw new ProtocolException("a stream is limited to " + MAX_LANES + " connections");
     }
-    var lane = new IncomingLane(this, channel, onEnd);
+    var lane = new IncomingLane(this, channel, acceptedAtS, onEnd);
     IncomingLane replaced = lanes.put(opening, lane);
     if (replaced != null) {
       replaced.close();
     }
     settings.pumps.seat(channel, lane);
+  }
+
+  /** Resets its connections on these links, and waits until the kernel has dropped their bytes. */
+  void reset(List<String> links) {
+    lanes.forEach((opening, lane) -> {
+      if (links.contains(opening.link())) {
+        lane.close();
+        lane.awaitSilence();
+        forget(lane);
+      }
+    });
   }
 
   void hurry() {

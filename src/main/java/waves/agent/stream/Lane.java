@@ -72,7 +72,7 @@ final class Lane {
   void answered(double sentAtS) {
     double nowS = stream.settings.nowS();
     double beforeS = pacer.roundTrip().seconds();
-    pacer.roundTrip().measured(nowS - sentAtS, nowS);
+    pacer.roundTrip().resumed(nowS - sentAtS, nowS);
     if (pacer.roundTrip().seconds() != beforeS) {
       fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes());
     }

@@ -1,5 +1,6 @@
 package waves.agent.stream;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketException;
@@ -24,6 +25,9 @@ final class LaneConnection implements Pump.Client {
   /** Then the replies are read, and the pump's other lanes have their turn. */
   private static final int MOST_FRAMES_A_TURN = 8;
 
+  /** Retransmissions go unpaid for no longer than this, while answers come. */
+  private static final double KERNEL_READ_EVERY_S = 0.005;
+
   /** The TCP handshake's two packets, and the reset at the end. */
   private static final int BARE_PACKETS = 3;
 
@@ -39,6 +43,12 @@ final class LaneConnection implements Pump.Client {
   private final ByteBuffer ack = ByteBuffer.allocate(Frames.ACK_BYTES);
   private final Unanswered unanswered;
   private volatile Pump.@Nullable Seat seat;
+
+  /** Null on a path that has no packets to lose. */
+  private @Nullable KernelSocket kernel;
+
+  private double kernelReadAtS = Double.NEGATIVE_INFINITY;
+  private long retransmittedBytes;
 
   /** What sealed bytes cost beyond their frame, as a TLS key update does. */
   private double owedBytes;
@@ -67,6 +77,9 @@ final class LaneConnection implements Pump.Client {
       TlsChannel.Gate gate = bytes -> locked(() -> pay(lane.cost.ofWrite(bytes)));
       locked(() -> pay(lane.cost.ofPackets(BARE_PACKETS)));
       channel.connect(stream.settings.localAddress(), lane.route.address());
+      if (Route.isReal(lane.route.address(), lane.cost.scale())) {
+        kernel = channel.kernelSocket();
+      }
       channel.handshake(gate);
       channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index).toBytes());
       locked(() -> {
@@ -165,6 +178,7 @@ final class LaneConnection implements Pump.Client {
     if (readable || stream.settings.nowS() >= unanswered.sinceS() + DEAD_S) {
       channel.read(reader);
     }
+    chargeRetransmissions();
     for (int frames = 0; frames < MOST_FRAMES_A_TURN; frames++) {
       if (!channel.hasUnsent()) {
         ByteBuffer[] frame = nextFrame(seat, tick && frames == 0);
@@ -196,6 +210,19 @@ final class LaneConnection implements Pump.Client {
       }
     } finally {
       stream.lock.unlock();
+    }
+  }
+
+  /** The kernel sends them unasked, so they are paid for afterwards, out of the frames to come. */
+  private void chargeRetransmissions() throws IOException {
+    double nowS = stream.settings.nowS();
+    if (kernel != null && nowS >= kernelReadAtS + KERNEL_READ_EVERY_S) {
+      kernelReadAtS = nowS;
+      long moreBytes = kernel.sent().retransmittedBytes() - retransmittedBytes;
+      if (moreBytes > 0) {
+        retransmittedBytes += moreBytes;
+        locked(() -> pacer.owe(lane.cost.ofWrite(Ints.saturatedCast(moreBytes))));
+      }
     }
   }
 

@@ -34,6 +34,7 @@ final class Pacer {
   private double spentBytes;
   private double forgoneForAnswersBytes;
   private double settledBytes;
+  private double debtBytes;
 
   /** It gains nothing while an earlier lane on its link may still owe. */
   Pacer(double owedUntilS, int scale) {
@@ -121,7 +122,9 @@ final class Pacer {
     } else if (!live(nowS) || bytes > headroom()) {
       return Double.POSITIVE_INFINITY;
     }
-    return bytes > tokens ? filledAtS - nowS + (bytes - tokens) / lease.bytesPerS() : RETRY_S;
+    return bytes > tokens
+        ? filledAtS - nowS + (debtBytes + bytes - tokens) / lease.bytesPerS()
+        : RETRY_S;
   }
 
   void spend(double bytes) {
@@ -130,6 +133,11 @@ final class Pacer {
     }
     tokens -= bytes;
     spentBytes += bytes;
+  }
+
+  /** These bytes have gone with no tokens. Nothing more does until they are paid for. */
+  void owe(double bytes) {
+    debtBytes += bytes;
   }
 
   /** All that its leases have given, whether or not the bucket had room for it. */
@@ -183,6 +191,11 @@ final class Pacer {
       givenBytes += liveS * lease.bytesPerS();
     }
     filledAtS = Math.max(filledAtS, nowS);
+    double repaidBytes = Math.min(debtBytes, tokens);
+    debtBytes -= repaidBytes;
+    tokens -= repaidBytes;
+    spentBytes += repaidBytes;
+    settledBytes += repaidBytes;
     double burstBytes = trusted && live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
     double lateBytes = unansweredBytes() - travellingBytes();
     double marginBytes = marginBytes();

@@ -39,6 +39,7 @@ public final class StreamServer implements Closeable {
   private final SSLContext context;
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
+  private final Set<SocketChannel> greeting = ConcurrentHashMap.newKeySet();
   private final Map<StreamId, IncomingStream> expected = new HashMap<>();
 
   public StreamServer(StreamSettings settings, Address address) throws IOException {
@@ -46,6 +47,9 @@ public final class StreamServer implements Closeable {
     context = settings.credentials().context(peer -> peer.role() == Role.AGENT);
     try {
       listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
+      if (Route.isReal(address, settings.scale())) {
+        new KernelSocket(listener.getLocalAddress(), null).setTrafficClass(TlsChannel.LOWER_EFFORT);
+      }
     } catch (IOException e) {
       listener.close();
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
@@ -72,23 +76,34 @@ public final class StreamServer implements Closeable {
         new IncomingStream(
             settings, Identity.agent(sourceHost), hypervisor, codecs, onFailure, () -> forget(id));
     expected.put(id, stream);
+    settings.freezes.watch(true);
     notifyAll();
     return stream;
+  }
+
+  /**
+   * Resets the connections of these links, and those that have yet to name theirs, so that the
+   * kernel drops the replies that it holds.
+   */
+  public void reset(List<String> links) {
+    greeting.forEach(SecureSocket::closeQuietly);
+    streams().forEach(stream -> stream.reset(links));
   }
 
   @Override
   public void close() {
     SecureSocket.closeQuietly(listener);
-    List<IncomingStream> streams;
-    synchronized (this) {
-      streams = List.copyOf(expected.values());
-    }
-    streams.forEach(IncomingStream::close);
+    streams().forEach(IncomingStream::close);
     open.forEach(SecureSocket::closeQuietly);
+  }
+
+  private synchronized List<IncomingStream> streams() {
+    return List.copyOf(expected.values());
   }
 
   private synchronized void forget(StreamId id) {
     expected.remove(id);
+    settings.freezes.watch(!expected.isEmpty());
   }
 
   private void accept() {
@@ -97,7 +112,9 @@ public final class StreamServer implements Closeable {
         SocketChannel tcp = listener.accept();
         if (open.size() < MAX_CONNECTIONS) {
           open.add(tcp);
-          StreamThreads.named("lane-greeter").start(() -> greet(tcp));
+          greeting.add(tcp);
+          double atS = settings.nowS();
+          StreamThreads.named("lane-greeter").start(() -> greet(tcp, atS));
         } else {
           LOG.warn("refused a lane: {} are open", MAX_CONNECTIONS);
           tcp.close();
@@ -112,21 +129,23 @@ public final class StreamServer implements Closeable {
   }
 
   /** A handshake takes milliseconds of processor time, which a pump's other lanes cannot spare. */
-  private void greet(SocketChannel tcp) {
+  private void greet(SocketChannel tcp, double acceptedAtS) {
     var from = tcp.socket().getRemoteSocketAddress();
     try {
       var channel = new TlsChannel(tcp, context, settings.credentials()::revoked, false);
-      Identity peer = channel.handshake(_ -> {});
+      Identity peer = channel.handshake(_ -> settings.freezes.requireNoneSince(acceptedAtS));
       Frames.Opening opening = Frames.Opening.read(channel.receive());
       IncomingStream stream = await(opening.stream());
       if (!stream.source.equals(peer)) {
         throw new ProtocolException(peer + " is not the source of " + opening.stream());
       }
-      stream.adopt(opening, channel, () -> open.remove(tcp));
+      stream.adopt(opening, channel, acceptedAtS, () -> open.remove(tcp));
     } catch (IOException e) {
       LOG.info("dropped {}: {}", from, e.toString());
       SecureSocket.closeQuietly(tcp);
       open.remove(tcp);
+    } finally {
+      greeting.remove(tcp);
     }
   }
 

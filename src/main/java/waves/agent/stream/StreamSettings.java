@@ -9,6 +9,7 @@ import waves.net.Credentials;
 /** What all of an agent's streams share. */
 public final class StreamSettings {
   final Pumps pumps;
+  final Freezes freezes;
   final BufferLimit buffers = new BufferLimit(BufferLimit.AGENT_BYTES);
 
   private final CompressionStage compression;
@@ -35,6 +36,7 @@ public final class StreamSettings {
     this.clock = clock;
     // A lane of real bytes can keep a core busy. Scaled ones are that many times lighter.
     pumps = new Pumps(scale, clock);
+    freezes = new Freezes(clock);
     compression = new CompressionStage(scale);
   }
 

@@ -57,7 +57,7 @@ final class TlsChannel implements Closeable {
   private static final int RECORD_BYTES = 17 << 10;
 
   /** DSCP 1, lower effort (RFC 8622), in its place in the traffic class byte. */
-  private static final int LOWER_EFFORT = 1 << 2;
+  static final int LOWER_EFFORT = 1 << 2;
 
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
@@ -99,6 +99,11 @@ final class TlsChannel implements Closeable {
       tcp.bind(new InetSocketAddress(from, 0));
     }
     tcp.socket().connect(to.resolve(), CONNECT_TIMEOUT_MS);
+  }
+
+  /** Once it is connected. */
+  KernelSocket kernelSocket() throws IOException {
+    return new KernelSocket(tcp.getLocalAddress(), tcp.getRemoteAddress());
   }
 
   /** Returns whom the peer's certificate names. */

@@ -54,6 +54,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   private StreamSettings settings;
   private StreamServer server;
   private OutgoingStream outgoing;
+  private Lease lease = LEASE;
   private Tap one;
   private Tap two;
 
@@ -131,8 +132,17 @@ class CompressedStreamTest implements OutgoingStream.Listener {
         .isBetween(1.0, memory.length / 2.0);
   }
 
-  @Test
-  void countsAndBoundsTheMemoryThatADestinationHasNotTaken() throws IOException {
+  /**
+   * A stream may also hold the memory that two round trips carry, which compression multiplies by a
+   * hundred here. The lease is so slow that even the longest round trip keeps that under two
+   * windows.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void countsAndBoundsTheMemoryThatADestinationHasNotTaken(int delayMs) throws IOException {
+    lease = new Lease(25_000 * SCALE, LEASE.allowanceBytes(), POSITIVE_INFINITY);
+    one.delay(Duration.ofMillis(delayMs));
+    two.delay(Duration.ofMillis(delayMs));
     Pipe stuck = Pipe.open();
     try (var _ = stuck.source()) {
       MemoryChannel source = send(memory(30_000_000, 0.01), stuck.sink());
@@ -199,7 +209,7 @@ class CompressedStreamTest implements OutgoingStream.Listener {
 
   private MemoryChannel send(byte[] memory, WritableByteChannel to) {
     server.expect(ID, HOST.name(), to, Watched::new, this::failed);
-    outgoing.lease(Map.of(one.route("one", 0), LEASE, two.route("two", 0), LEASE));
+    outgoing.lease(Map.of(one.route("one", 0), lease, two.route("two", 0), lease));
     outgoing.compress(true);
     outgoing.expect((long) memory.length * SCALE);
     var source = new MemoryChannel(memory);

@@ -42,6 +42,17 @@ class PacerTest {
     assertThat(pacer.tokens(5)).isZero();
   }
 
+  @Test
+  void retransmissionsArePaidForBeforeAnythingMoreGoes() {
+    pacer.renew(new Lease(100, 1000, 10), 0);
+    pacer.owe(150);
+    assertThat(pacer.tokens(1)).isZero();
+    assertThat(pacer.waitS(50, 1)).isEqualTo(1);
+    assertThat(pacer.tokens(2)).isEqualTo(50);
+    assertThat(pacer.spentBytes()).isEqualTo(150);
+    assertThat(pacer.unansweredBytes()).isZero();
+  }
+
   /** The simulator's lanes count on this. */
   @ParameterizedTest
   @ValueSource(doubles = {0.005, 0.012, 0.028})

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import waves.net.Address;
 import waves.net.SecureSocket;
 
@@ -21,12 +23,19 @@ final class Tap implements Closeable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Boolean> flowing = CompletableFuture.completedFuture(true);
 
+  private volatile long delayNanos;
+
   Tap(int destinationPort) throws IOException {
     Thread.startVirtualThread(() -> accept(destinationPort));
   }
 
   Route route(String link, int mtu) {
     return new Route(link, new Address("127.0.0.1", server.getLocalPort()), mtu);
+  }
+
+  /** Each way. */
+  void delay(Duration by) {
+    delayNanos = by.toNanos();
   }
 
   void stall() {
@@ -71,6 +80,7 @@ final class Tap implements Closeable {
       for (int read = 0; read >= 0; read = from.getInputStream().read(buffer)) {
         count.addAndGet(read);
         flowing.join();
+        LockSupport.parkNanos(delayNanos);
         to.getOutputStream().write(buffer, 0, read);
       }
     } catch (IOException reset) {

@@ -1,0 +1,133 @@
+package waves.agent.stream;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteOrder;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Linux knows of a TCP socket and the JDK does not pass on. Use it only while that is open.
+ */
+final class KernelSocket {
+  /** Linux before 4.19 counts no bytes. */
+  record Sent(long bytes, long retransmittedBytes) {}
+
+  private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
+  private static final int IPPROTO_IP = 0;
+  private static final int IPPROTO_TCP = 6;
+  private static final int IPPROTO_IPV6 = 41;
+  private static final int IP_TOS = 1;
+  private static final int IPV6_TCLASS = 67;
+  private static final int TCP_INFO = 11;
+
+  // Offsets in struct tcp_info, which only ever grows at its end.
+  private static final int BYTES_SENT = 200;
+  private static final int BYTES_RETRANS = 208;
+  private static final int BUFFER_BYTES = 216;
+
+  private static final MethodHandle GETSOCKNAME = libc("getsockname", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle GETPEERNAME = libc("getpeername", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle GETSOCKOPT =
+      libc("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle SETSOCKOPT =
+      libc("setsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
+
+  private final MemorySegment buffer = Arena.ofAuto().allocate(BUFFER_BYTES, Long.BYTES);
+  private final MemorySegment length = Arena.ofAuto().allocate(JAVA_INT);
+  private int descriptor;
+
+  /**
+   * Finds it among the process's files, since the JDK keeps its descriptor to itself.
+   *
+   * @param peer null for one that listens
+   */
+  KernelSocket(SocketAddress local, @Nullable SocketAddress peer) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path file : files) {
+        descriptor = Integer.parseInt(file.getFileName().toString());
+        if (local.equals(name(GETSOCKNAME))
+            && Objects.equals(peer, name(GETPEERNAME))
+            && readInfo()) {
+          return;
+        }
+      }
+    }
+    throw new IOException("the socket at " + local + " is closed");
+  }
+
+  /** Since it was opened. Retransmitted bytes count in both figures. */
+  Sent sent() throws IOException {
+    if (!readInfo()) {
+      throw new IOException("cannot read a socket's TCP_INFO");
+    }
+    return new Sent(buffer.get(JAVA_LONG, BYTES_SENT), buffer.get(JAVA_LONG, BYTES_RETRANS));
+  }
+
+  /** A listener hands this on, so it marks a connection's packets from the SYN-ACK on. */
+  void setTrafficClass(int value) throws IOException {
+    buffer.set(JAVA_INT, 0, value);
+    // An IPv6 socket may carry either family, and an IPv4 one refuses the second option.
+    boolean set = call(SETSOCKOPT, descriptor, IPPROTO_IP, IP_TOS, buffer, Integer.BYTES);
+    if (!(call(SETSOCKOPT, descriptor, IPPROTO_IPV6, IPV6_TCLASS, buffer, Integer.BYTES) || set)) {
+      throw new IOException("cannot set a socket's traffic class");
+    }
+  }
+
+  private boolean readInfo() throws IOException {
+    clear();
+    return call(GETSOCKOPT, descriptor, IPPROTO_TCP, TCP_INFO, buffer, length);
+  }
+
+  private @Nullable SocketAddress name(MethodHandle function) throws IOException {
+    clear();
+    MemorySegment host =
+        switch (call(function, descriptor, buffer, length) ? buffer.get(JAVA_SHORT, 0) : 0) {
+          case AF_INET -> buffer.asSlice(4, 4);
+          case AF_INET6 -> buffer.asSlice(8, 16);
+          default -> null;
+        };
+    int port = Short.toUnsignedInt(buffer.get(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2));
+    return host == null
+        ? null
+        : new InetSocketAddress(InetAddress.getByAddress(host.toArray(JAVA_BYTE)), port);
+  }
+
+  private void clear() {
+    buffer.fill((byte) 0);
+    length.set(JAVA_INT, 0, BUFFER_BYTES);
+  }
+
+  private static boolean call(MethodHandle function, Object... arguments) throws IOException {
+    try {
+      return (int) function.invokeWithArguments(arguments) == 0;
+    } catch (Throwable e) {
+      throw new IOException("cannot call the C library", e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // The agent is started with native access.
+  private static MethodHandle libc(String name, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+  }
+}

@@ -1,0 +1,165 @@
+package waves.agent.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.AtomicDouble;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.compression.ZstdCodec;
+import waves.lab.relay.Cut;
+import waves.lab.relay.Relay;
+import waves.lab.relay.Wiring;
+import waves.net.Address;
+import waves.net.CertificateAuthority;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.Revocations;
+
+/** What a destination sends back over a link. Its clock stands still unless a test moves it. */
+class RepliesTest {
+  private static final StreamId ID = new StreamId("vm-1", 7);
+  private static final Duration SETTLED = Duration.ofMillis(300);
+
+  @TempDir Path folder;
+  private final AtomicLong landedBytes = new AtomicLong();
+  private final AtomicLong beats = new AtomicLong();
+  private final MemoryChannel hypervisor = new MemoryChannel(new byte[0]);
+  private final AtomicDouble nowS = new AtomicDouble();
+  private StreamServer server;
+  private IncomingStream incoming;
+  private Relay link;
+  private Address entrance;
+
+  @BeforeEach
+  void open() throws IOException {
+    CertificateAuthority.open(folder).issue(List.of(Identity.agent("a"), Identity.agent("b")));
+    var settings =
+        new StreamSettings(Credentials.load(folder, Identity.agent("b")), null, 1, this::clock);
+    server = new StreamServer(settings, new Address("127.0.0.1", 0));
+    incoming = server.expect(ID, "a", hypervisor, ZstdCodec::new, _ -> {});
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      entrance = new Address("127.0.0.1", free.getLocalPort());
+    }
+    var route =
+        new Wiring.Route(entrance, new Address("127.0.0.1", server.port()), "a", "b", false);
+    link =
+        new Relay(
+            new Wiring(List.of(route), Map.of(), Wiring.Distance.NONE),
+            (back, bytes, _) -> {
+              landedBytes.addAndGet(back ? bytes : 0);
+              return bytes;
+            });
+  }
+
+  @AfterEach
+  void close() {
+    server.close();
+    link.close();
+  }
+
+  @Test
+  void aReplyThatACutHoldsLandsWhenItHeals() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      holdAReply(source);
+      server.reset(List.of("south"));
+      link.cut(List.of());
+      assertThat(source.receive().get()).isEqualTo((byte) Frames.ACK);
+    }
+  }
+
+  @Test
+  void butNotOnceItsLinkHasBeenReset() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      holdAReply(source);
+      long landedBefore = landedBytes.get();
+      server.reset(List.of("north"));
+      await().during(SETTLED).until(() -> incoming.laneCount() == 0);
+      link.cut(List.of());
+      assertThatIOException().isThrownBy(source::receive);
+      assertThat(landedBytes).hasValue(landedBefore);
+    }
+  }
+
+  @Test
+  void aFrameThatWaitedThroughAFreezeIsNotAnswered() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      nowS.addAndGet(0.6);
+      sendAByte(source);
+      assertThatIOException().isThrownBy(source::receive);
+    }
+    pass(0.2);
+    dial("north").close();
+  }
+
+  @Test
+  void newsWaitsForASourceThatShowsItsLease() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      pass(0.3);
+      pass(0.3);
+      long landedBefore = landedBytes.get();
+      incoming.confirm();
+      await().during(SETTLED).until(() -> landedBytes.get() == landedBefore);
+
+      sendAByte(source);
+      assertThat(source.receive().get(Frames.ACK_BYTES)).isEqualTo((byte) Frames.CONFIRMED);
+    }
+  }
+
+  private double clock() {
+    double readS = nowS.get();
+    if (Thread.currentThread().getName().equals("freeze-watch")) {
+      beats.incrementAndGet();
+    }
+    return readS;
+  }
+
+  /** Lets time pass while the destination is awake. */
+  private void pass(double seconds) {
+    awaitBeat();
+    nowS.addAndGet(seconds);
+    awaitBeat();
+  }
+
+  private void awaitBeat() {
+    long before = beats.get();
+    await().until(() -> beats.get() > before + 1);
+  }
+
+  private void holdAReply(TlsChannel source) throws IOException {
+    link.cut(List.of(new Cut(Set.of("b"), Set.of("a"))));
+    await().during(SETTLED).until(() -> true);
+    sendAByte(source);
+    await().during(SETTLED).until(() -> hypervisor.keptBytes() == 1);
+  }
+
+  private static void sendAByte(TlsChannel source) throws IOException {
+    var frame = ByteBuffer.allocate(Frames.HEADER_BYTES + 1);
+    source.send(_ -> {}, frame.putLong(0, Frames.header(0, 1, false, false)));
+  }
+
+  /** A connection whose opening has been answered. */
+  private TlsChannel dial(String name) throws IOException {
+    var context = Credentials.load(folder, Identity.agent("a")).context(_ -> true);
+    var source = new TlsChannel(SocketChannel.open(), context, () -> Revocations.NONE, true);
+    source.connect(null, entrance);
+    source.handshake(_ -> {});
+    source.send(_ -> {}, new Frames.Opening(ID, name, 0).toBytes());
+    await().pollInSameThread().until(() -> source.receive().hasRemaining());
+    return source;
+  }
+}
