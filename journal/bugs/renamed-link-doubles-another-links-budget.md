@@ -10,5 +10,5 @@ lack, and two links or more are left to `*`, those have no address. `survey` and
 
 **Test.** `LinkAddressesTest`.
 
-**Cost.** Such a host takes no guest over those links until the names agree. An agent that advertises one address for
-several links, and no unknown name, is still believed.
+**Cost.** Such a host takes no guest over those links until the names agree. The rule now covers
+[any address that two links share](one-address-carries-several-budgets.md).

@@ -54,6 +54,10 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     Map<Route, Lease> leases = new LinkedHashMap<>();
     try {
       for (Lane lane : lanes) {
+        if (lane.getAddress().isEmpty()) {
+          throw new IllegalArgumentException(
+              "its agent must --advertise an address of its own for link " + lane.getLink());
+        }
         leases.put(
             Route.of(lane.getLink(), Address.parse(lane.getAddress()), lane.getMtu(), scale),
             new Lease(lane.getBytesPerS(), lane.getAllowanceBytes(), untilS));

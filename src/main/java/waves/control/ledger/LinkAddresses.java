@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.site.Link;
@@ -8,22 +9,29 @@ import waves.site.Link;
 /** Which of the addresses that an agent advertises leads over which link. */
 public final class LinkAddresses {
   private static final String OTHER_LINKS = "*";
+  private static final Pattern LOOPBACK = Pattern.compile("(127\\.[0-9.]+|localhost|\\[::1]):\\d+");
 
   private LinkAddresses() {}
 
   /**
-   * Null if it gave none. Where it names a link that the files lack, one of those that it does not
-   * name may be that link. Its address for the others then stands for none of them, since it would
-   * carry all their budgets.
+   * Null if it has none of its own. An address that stands for two links leads over neither, since
+   * either link might carry both budgets. An agent that has only a loopback address is reached over
+   * no link at all, so that will do for every one.
    */
   public static @Nullable String of(AgentState agent, String link, List<Link> links) {
-    if (agent.containsAddresses(link)) {
-      return agent.getAddressesOrThrow(link);
+    String address = given(agent, link);
+    if (address == null
+        || (agent.getAddressesCount() == 1 && LOOPBACK.matcher(address).matches())) {
+      return address;
     }
-    long named = links.stream().filter(each -> agent.containsAddresses(each.name())).count();
-    boolean namesUnknown = agent.getAddressesCount() - 1 > named;
-    return namesUnknown && links.size() - named > 1
-        ? null
-        : agent.getAddressesMap().get(OTHER_LINKS);
+    boolean shared =
+        links.stream()
+            .anyMatch(
+                other -> !other.name().equals(link) && address.equals(given(agent, other.name())));
+    return shared ? null : address;
+  }
+
+  private static @Nullable String given(AgentState agent, String link) {
+    return agent.getAddressesMap().getOrDefault(link, agent.getAddressesMap().get(OTHER_LINKS));
   }
 }
