@@ -2,20 +2,36 @@
 
 **Found by** a model-run check of the clients' record. The halls were cut apart for 14 s in mid-copy, and the budget was
 lowered meanwhile. As the cut healed, the destination's last answers arrived on a budget of 0. If the source's agent was
-also frozen, so did its whole queue: 83 MB on a budget of 12.5 MB/s.
+also frozen, so did its whole queue: 83 MB on a budget of 12.5 MB/s. The outside check's `lowered-budget` once saw such a
+reply, 3.12 s after the acknowledgement.
 
-**Cause.** Only a running source reset a stalled lane.
+**Cause.** A budget was acknowledged when it was logged, though only the host that sent a byte can drop it.
 
-**Fix, in part.** A destination resets a connection that has carried memory and is then silent for 2.5 s. Its kernel
-drops the answers that it holds, before a lowered budget is due. With no freeze, nothing lands any more.
+**Fix.** Leases still follow a budget at once, but its answer waits until it is in force (`LoweredBudgets`):
 
-**Test.** `StreamTest.aDestinationResetsAConnectionThatFallsSilentAndTheStreamGoesOnLater`.
+- The allowances that are still out on the link must fit in it.
+- Under 5% of the link, where replies matter too, each destination must then have reset the link's connections, and
+  said so.
 
-**Cost.** A move that rests for over 2.5 s makes a new handshake when it goes on, and its agent may log one
-`lane failed`. After a pause of 8 s, the first second carried 5.5 to 6.5 Gbps of 6.9.
+Until then `budget`, and files that lower a budget, get a 503 that names the hosts, and status warns. A repeat asks again,
+of any leader, since allowances are logged.
 
-**Still open: a source that is frozen and cut off.** Its kernel holds the queue, and nobody can reach it. The reset did
-not help in the lab, whose relay hands over all that it holds before it learns of the reset: 80 MB still landed. Real
-TCP should send one segment and be reset, but that was not measured. Refusing the lower budget would leave every other
-source on the higher one. What is left to try is to apply it at once, but answer that it is not yet in force while
-silent sources hold more than it allows. That needs a third kind of answer in the API.
+**What else was tried or weighed.**
+
+- A destination resets a connection that is silent for 2.5 s. That stays, but a frozen one cannot, and it missed
+  connections that had carried no memory. With a frozen source, 80 MB still landed in the lab.
+- Refusing the budget would leave every other source on the higher one.
+- `TCP_USER_TIMEOUT` would have a frozen source's kernel drop its queue, and the leader could then count on time. That
+  fails where a proxy or a WAN optimiser acknowledges bytes and holds them, as the lab's relay does.
+- A 202 would pass for success with `curl -f`. The API already says to repeat after a 503.
+
+**Tests.** `LinkLimitsTest.aBudgetIsNotAcknowledgedWhileASilentSourceMayLandMore` and
+`aBudgetOfNothingIsNotAcknowledgedWhileASilentDestinationMayHoldAReply`; `RepliesTest` holds a reply behind a cut. The
+simulator used to drop a dead agent's bytes 2.9 s after each new budget, to keep `budget` true. It no longer does.
+
+**Cost.** A budget that is smaller than what is on its way is answered after a report or two, and while such a host is
+silent, not until it is back or declared off. A small budget also resets handshakes on other links, which are dialled
+again after 0.2 s. Grants have a new field, which older agents ignore: their replies are not dropped.
+
+A destination that has settled a move keeps its connections for 0.4 s, and is not asked. If it freezes just then, with
+that link cut, one confirmation of 23 bytes can still land.

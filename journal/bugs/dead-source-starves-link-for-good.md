@@ -14,3 +14,8 @@ host and `resolve --host-off`. The allowance itself still never expires, since t
 
 **Cost.** If those bytes do land in a small room, they can pass it for part of a second. Stranded bytes of a whole
 second's room still shut the link, with the warning.
+
+**The rule of half the room, reviewed.** The rates always leave a whole second's room for stranded bytes, less the usual
+burst, so no second passes the room unless those bytes alone do, and nobody can recall them. Only the quarter second in
+which they land can be fuller. `LinkAccountTest.strandedBytesAndASecondOfTheRatesFitInTheRoomAndItsUsualBurst` tries
+every size against every room.

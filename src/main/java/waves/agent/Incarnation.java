@@ -214,6 +214,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public void resetIncoming(List<String> links) {
+    streams.reset(links);
+  }
+
+  @Override
   public void migrationCores(double cores) {
     settings.compression().cores().limit(cores);
   }

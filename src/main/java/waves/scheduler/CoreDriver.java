@@ -162,8 +162,16 @@ final class CoreDriver implements Backend, AutoCloseable {
   public CompletableFuture<Reply> command(Command command, Veto veto) {
     var reply = new CompletableFuture<Reply>();
     intakes.prepare(command, () -> loop.call(this::knownFleet), reply);
-    loop.post(() -> core.command(command, veto, reply::complete, clock.nowS()));
+    loop.post(() -> core.command(command, veto, given -> answer(reply, given), clock.nowS()));
     return reply;
+  }
+
+  private static void answer(CompletableFuture<Reply> waiting, Reply reply) {
+    if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
+      waiting.completeExceptionally(new NotInForce(reply.getMessage()));
+    } else {
+      waiting.complete(reply);
+    }
   }
 
   @Override

@@ -66,10 +66,6 @@ final class Halls {
     watcher.accept(step, attempt);
   }
 
-  void dropDeadAgentsSockets() {
-    hosts.values().stream().filter(host -> !host.node.alive()).forEach(SimulatedHost::dropSockets);
-  }
-
   void refreshStreams() {
     List.copyOf(streams).forEach(Stream::refresh);
   }

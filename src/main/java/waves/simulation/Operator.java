@@ -42,10 +42,6 @@ final class Operator {
   /** Racks are read at most this often for each read of every VM, as they cost about as much. */
   private static final int RACK_READS_A_HALL = 100;
 
-  /** Just before a lowered budget has to hold. */
-  private static final double NEW_BUDGET_S = 2.9;
-
-  private final Halls halls;
   private final Scene scene;
   private final Network network;
   private final Log log;
@@ -55,7 +51,6 @@ final class Operator {
   private int vmsReadSinceRacks;
 
   Operator(Halls halls, Log log) {
-    this.halls = halls;
     this.log = log;
     scene = halls.scene;
     network = halls.network;
@@ -81,9 +76,6 @@ final class Operator {
               for (Asks.Ask ask : Asks.of(command, scene.world::site)) {
                 scene.record(ask.at(sentS, scene.nowS(), outcome(reply), Scene.EPOCH_MS / 1e3));
               }
-              if (command.hasSetBudget()) {
-                scene.agenda.after(NEW_BUDGET_S, halls::dropDeadAgentsSockets);
-              }
               then.accept(reply);
             }
           }
@@ -96,7 +88,8 @@ final class Operator {
                 command,
                 Veto.NONE,
                 reply -> {
-                  if (reply.getResult() != Reply.Result.NOT_LEADER) {
+                  if (reply.getResult() != Reply.Result.NOT_LEADER
+                      && reply.getResult() != Reply.Result.NOT_IN_FORCE) {
                     carry(replica.node, node, () -> once.accept(reply));
                   }
                 },

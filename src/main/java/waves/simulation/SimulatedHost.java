@@ -66,7 +66,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
     dropSockets();
     HostEffects effects = halls.parts.agent(node.name, this);
     agent =
-        new HostAgent(node.name, scene.random.nextLong(), Map.of("*", node.name), false, effects);
+        new HostAgent(
+            node.name, scene.random.nextLong(), Map.of("*", "localhost:0"), false, effects);
     virtualSwitch.reset();
     tell(agent -> {
       agent.start(node.nowS());
@@ -76,8 +77,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   /**
    * Drops what the kernel held for a dead agent. A real one does so at the death, since lanes are
-   * set to reset. Here that takes until the leases count on it: the next agent's start, a new
-   * budget, or loss of power.
+   * set to reset. Here that takes until the leases count on it: the next agent's start, or loss of
+   * power.
    */
   void dropSockets() {
     for (Stream stream : List.copyOf(halls.streams)) {

@@ -1,12 +1,19 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.simulation.Drill.ofLargeGuests;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
+import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.scheduler.view.StatusReader;
 import waves.site.Units;
@@ -24,8 +31,19 @@ class LinkLimitsTest {
   }
 
   private static void budget(Drill drill, double gbps) {
-    var budget = SetBudget.newBuilder().setLink("link").setBytesPerS(gbps * Units.GBPS);
-    drill.ask(Command.newBuilder().setSetBudget(budget));
+    drill.ask(setBudget(gbps));
+  }
+
+  /** The answer is added when it comes. */
+  private static List<Reply> askBudget(Drill drill, double gbps) {
+    List<Reply> replies = new ArrayList<>();
+    drill.simulation.operator.ask(setBudget(gbps), reply -> replies.add(requireNonNull(reply)));
+    return replies;
+  }
+
+  private static Command.Builder setBudget(double gbps) {
+    return Command.newBuilder()
+        .setSetBudget(SetBudget.newBuilder().setLink("link").setBytesPerS(gbps * Units.GBPS));
   }
 
   @Test
@@ -51,6 +69,65 @@ class LinkLimitsTest {
     drill.simulation.injector.inject(
         new Fault(0, Fault.Action.CLOCK_DRIFT, source, 60, null, 0.05));
     assertThat(1.05 * carriedGbps(drill.pass(1), 10) / usualGbps).isBetween(0.98, 1.001);
+  }
+
+  @Test
+  void aBudgetIsNotAcknowledgedWhileASilentSourceMayLandMore() {
+    Drill drill = new Drill(ofLargeGuests(2), Policies.waves(Order.GRAPH), 0.02);
+    drill.evacuate().pass(5).fault(Fault.Action.CUT_HALLS, Fault.Kind.HALLS, 12).pass(0.2);
+    List<Reply> replies = askBudget(drill.fault(Fault.Action.PAUSE, "a0", 15), 0.1);
+
+    assertThat(carriedGbps(drill.pass(4), 5)).isLessThan(0.1);
+    drill.pass(5);
+    assertThat(replies).isEmpty();
+    assertThat(drill.look(StatusReader::snapshot).status().warnings())
+        .anyMatch(warning -> warning.contains("not yet in force: what a0 sent"));
+
+    drill.pass(4);
+    assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
+    budget(drill, 28);
+    drill.finish();
+  }
+
+  @Test
+  void aBudgetOfNothingIsNotAcknowledgedWhileASilentDestinationMayHoldAReply() {
+    Drill drill = new Drill(ofLargeGuests(1)).evacuate().pass(5);
+    String destination = drill.ledger().attempts().all().iterator().next().getDestination();
+    List<Reply> replies = askBudget(drill.fault(Fault.Action.PAUSE, destination, 8), 0);
+    drill.pass(7);
+    assertThat(replies).isEmpty();
+    drill.pass(3);
+    assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void aBudgetOfNothingIsAcknowledgedWithinASecondWhereAllAnswer() {
+    Drill drill = new Drill(ofLargeGuests(2)).evacuate().pass(5);
+    List<Reply> replies = askBudget(drill, 0);
+    drill.pass(1);
+    assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void aReturnIsNotHeldAgainstCountersOfTheWayOut() {
+    Drill drill = emptied(3);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    assertThat(carriedGbps(drill.pass(10), 5)).isGreaterThan(26);
+    assertThat(drill.look(StatusReader::snapshot).status().warnings()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "unmeasured-tenants-are-crowded", failsWith = "the way back")
+  void aMoveBackTakesNoMoreThanOnAnyLinkThatNothingMeasures() {
+    Drill drill = emptied(1);
+    budget(drill, 10);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(carriedGbps(drill.pass(10), 5)).as("the way back").isLessThanOrEqualTo(5);
+  }
+
+  private static Drill emptied(int vms) {
+    Drill drill = new Drill(ofLargeGuests(vms)).evacuate().pass(5);
+    return drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);
   }
 
   @Test

@@ -184,6 +184,7 @@ class LongPathTest {
     for (Link link : drill.ledger().fleet().site().crossings()) {
       drill.ask(Command.newBuilder().setSetBudget(SetBudget.newBuilder().setLink(link.name())));
     }
+    drill.lookAtRacks();
     assertThat(drill.finish().aborts()).as("it stalls, and goes on").isZero();
     assertThat(drill.events(Event.Flowing.class))
         .allMatch(flow -> flow.burstBytes() < 10 * Units.MB);

@@ -205,6 +205,10 @@ public final class HostAgent {
         migrationCores = grant.getMigrationCores();
         effects.migrationCores(migrationCores);
       }
+      if (grant.getResetLinksCount() > 0) {
+        effects.resetIncoming(grant.getResetLinksList());
+        self.reporter().reportNow(nowS);
+      }
       flows.granted(grant, nowS);
       for (Side side : sides.all()) {
         if (side instanceof Source source

@@ -66,6 +66,12 @@ public interface HostEffects {
    */
   double lease(Attempt attempt, List<Lane> lanes, double untilS);
 
+  /**
+   * Resets the incoming connections of these links, and those whose link is not known yet. By the
+   * time that it returns, no reply on them can arrive.
+   */
+  default void resetIncoming(List<String> links) {}
+
   /** Begins round one. */
   void startSending(Attempt attempt);
 

@@ -23,15 +23,18 @@ final class Granter {
   private final long term;
   private final Ledger ledger;
   private final Leases leases;
+  private final LoweredBudgets budgets;
   private final SchedulerEffects effects;
   private final Grant.Builder draft = Grant.newBuilder();
   private final ToAgent.Builder envelope = ToAgent.newBuilder();
   private long seq;
 
-  Granter(long term, Ledger ledger, Leases leases, SchedulerEffects effects) {
+  Granter(
+      long term, Ledger ledger, Leases leases, LoweredBudgets budgets, SchedulerEffects effects) {
     this.term = term;
     this.ledger = ledger;
     this.leases = leases;
+    this.budgets = budgets;
     this.effects = effects;
   }
 
@@ -60,6 +63,7 @@ final class Granter {
         }
       }
     }
+    budgets.state(session, grant);
     if (ledger.hasInventory()) {
       grant.setMigrationCores(ledger.fleet().migrationCores(session.host));
     }

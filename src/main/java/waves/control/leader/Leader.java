@@ -65,6 +65,7 @@ public final class Leader {
   /** How long such a command waits for a switchover that a fault has hit. */
   private static final double COMMAND_PATIENCE_S = 1;
 
+  private final long term;
   private final Ledger ledger;
   private final SchedulerEffects effects;
   private final SequencedSet<Session> toGrant = new LinkedHashSet<>();
@@ -76,6 +77,7 @@ public final class Leader {
   private final RackCheck rackCheck;
   private final Flights flights;
   private final Prover prover;
+  private final LoweredBudgets budgets;
   private final Granter granter;
   private final StopGate gate;
   private final RightOfWay rightOfWay;
@@ -105,6 +107,7 @@ public final class Leader {
       SchedulerEffects effects,
       Collection<String> connected,
       double nowS) {
+    this.term = term;
     this.ledger = ledger;
     this.effects = effects;
     outbox = new Outbox(term, effects);
@@ -114,7 +117,8 @@ public final class Leader {
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
-    granter = new Granter(term, ledger, leases, effects);
+    budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
+    granter = new Granter(term, ledger, leases, budgets, effects);
     gate = flights.gate();
     rightOfWay = flights.rightOfWay();
     switchovers =
@@ -260,6 +264,7 @@ public final class Leader {
     } else if (session.hear(report, nowS)) {
       clock.hear(session);
       prover.ask(session);
+      budgets.obeyed(session, report.getTerm() == term ? report.getGrantSeq() : 0);
       roundSoon(flights.hear(session, report, nowS));
       if (!session.sending.isEmpty() && session.leaseLeftS(nowS) < Timing.LEASE_S / 2) {
         prover.hurry(nowS);
@@ -299,11 +304,14 @@ public final class Leader {
             .setVeto(veto.reason())
             .setDoesNotFit(veto.doesNotFit())
             .setCancelsExcluded(command.hasCancel());
-    Outbox.Then answer =
-        (applied, _) -> {
+    Consumer<Reply> done =
+        reply -> {
           unanswered.remove(giveUp);
-          replyTo.accept(Objects.requireNonNull(applied.reply()));
+          replyTo.accept(reply);
         };
+    Outbox.Then answer =
+        (applied, atS) ->
+            budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
     resolutions.whenKnown(command, atS -> submit(entry, answer, atS), nowS);
   }
 
@@ -357,6 +365,7 @@ public final class Leader {
                   () -> rackCheck.doubts(request),
                   flights,
                   leases,
+                  budgets,
                   planner.dispatcher(),
                   atS);
           reads.run(() -> reader.accept(Optional.of(view)), atS);
@@ -445,6 +454,7 @@ public final class Leader {
     registry.tick(nowS);
     rackCheck.tick(nowS);
     resolutions.tick(nowS);
+    budgets.review(nowS);
     flights.remind(nowS);
     prover.tick(nowS);
   }

@@ -26,6 +26,7 @@ public final class LeaderView {
   private final Supplier<Map<String, String>> rackDoubts;
   private final Flights flights;
   private final Leases leases;
+  private final LoweredBudgets budgets;
   private final @Nullable Dispatcher dispatcher;
   private final double nowS;
 
@@ -69,6 +70,7 @@ public final class LeaderView {
       Supplier<Map<String, String>> rackDoubts,
       Flights flights,
       Leases leases,
+      LoweredBudgets budgets,
       @Nullable Dispatcher dispatcher,
       double nowS) {
     this.ledger = ledger;
@@ -76,6 +78,7 @@ public final class LeaderView {
     this.rackDoubts = rackDoubts;
     this.flights = flights;
     this.leases = leases;
+    this.budgets = budgets;
     this.dispatcher = dispatcher;
     this.nowS = nowS;
   }
@@ -202,6 +205,11 @@ public final class LeaderView {
   /** By host, the rate of those that carry less than the inventory says. */
   public Map<String, Double> slowHosts() {
     return leases.slowHosts().confirmed();
+  }
+
+  /** Says which lowered budgets silent hosts keep from being in force. */
+  public List<String> budgetsNotInForce() {
+    return budgets.warnings(nowS);
   }
 
   public List<LinkLeases> links() {

@@ -12,6 +12,7 @@ import java.util.function.ToDoubleFunction;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.WayBack;
 import waves.planner.Controls;
 import waves.site.Host;
 import waves.site.Link;
@@ -49,6 +50,9 @@ final class Leases {
   private final Untangler untangler;
   private final Window window;
   private final Receipts receipts;
+
+  /** The hall whose way out the links' counters cover. A return does not turn them round. */
+  private String countedHall = "";
 
   private double opensAtS;
   private double seenAtS;
@@ -144,6 +148,7 @@ final class Leases {
 
   void configure(Fleet fleet, Controls controls) {
     Site site = fleet.site();
+    countedHall = WayBack.hasBegun(fleet.all()) ? site.evacuation().to() : site.evacuation().from();
     for (LinkAccount account : accounts.values()) {
       account.budgetBytesPerS = 0;
       account.limitBytesPerS = 0;
@@ -196,7 +201,7 @@ final class Leases {
       gauges.add(rack.limitTo(site.limits().rackBudgetBytesPerS()));
     }
     flight.lease.countAgainst(gauges);
-    flight.lease.outbound = flight.source().hall().equals(site.evacuation().from());
+    flight.lease.outbound = flight.source().hall().equals(countedHall);
   }
 
   /** Sets each link's limit, and returns the rate that all moves may add up to. */
@@ -206,6 +211,9 @@ final class Leases {
     long usable = 0;
     for (LinkAccount account : crossings) {
       double room = roomBytesPerS.applyAsDouble(account.name);
+      if (room < HostRate.SHORT_SHARE * account.heldBytesPerS) {
+        slowHosts.excuse(account);
+      }
       reroute |= account.review(room, window.marginS(), tuning, nowS);
       usable += account.usableBytesPerS;
     }
@@ -393,7 +401,9 @@ final class Leases {
     if (next > lane.grantedBytesPerS && flight.sender.leaseLeftS(nowS) <= 0) {
       next = lane.grantedBytesPerS;
     }
-    long spare = Math.max(0, lane.account.spareBytesPerS());
+    LinkAccount link = lane.account;
+    long spare =
+        Math.max(0, Math.min(link.spareBytesPerS(), link.trialBytesPerS - link.heldBytesPerS));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }

@@ -51,6 +51,9 @@ final class LinkAccount extends Gauge {
   /** What the moves' rates may add up to. */
   long usableBytesPerS;
 
+  /** No rate is raised past this, while the counters that give the room have yet to be proved. */
+  long trialBytesPerS = Long.MAX_VALUE;
+
   /** What is set aside for lanes that are opening ahead of their move. */
   long diallingBytesPerS;
 
@@ -59,7 +62,7 @@ final class LinkAccount extends Gauge {
 
   double carriedBytes;
 
-  /** The part of that which left the hall being emptied. */
+  /** The part of that which went the way that the counters cover. */
   double outboundBytes;
 
   private boolean clogged;

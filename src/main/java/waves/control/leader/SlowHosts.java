@@ -62,6 +62,24 @@ final class SlowHosts {
     rateOf(flight.destination(), flight).note(span.leasedBytes(), span.forDestinationBytes(), nowS);
   }
 
+  /**
+   * Others have left a link less than is leased on it, so its streams may have fallen short through
+   * no fault of their hosts. Those that were not already found slow start afresh.
+   */
+  void excuse(LinkAccount link) {
+    for (Flight flight : flights) {
+      if (flight.lease.lane(link.name) instanceof LaneLease lane && lane.heldBytesPerS > 0) {
+        flight.throughput.interrupt(flight.measuredAtS());
+        for (String host : List.of(flight.sender.host, flight.receiver.host)) {
+          hosts.computeIfPresent(host, (_, rate) -> rate.isSlow() ? rate : null);
+        }
+      }
+    }
+    if (!hosts.keySet().containsAll(rates.keySet())) {
+      publish();
+    }
+  }
+
   private HostRate rateOf(Host host, Flight flight) {
     return hosts.computeIfAbsent(
         host.name(),
@@ -107,11 +125,14 @@ final class SlowHosts {
       }
     }
     if (changed) {
-      Map<String, Double> next =
-          new TreeMap<>(Maps.transformValues(hosts, HostRate::limitBytesPerS));
-      next.values().removeIf(bytesPerS -> bytesPerS.isInfinite());
-      rates = Collections.unmodifiableMap(next);
+      publish();
     }
+  }
+
+  private void publish() {
+    Map<String, Double> next = new TreeMap<>(Maps.transformValues(hosts, HostRate::limitBytesPerS));
+    next.values().removeIf(bytesPerS -> bytesPerS.isInfinite());
+    rates = Collections.unmodifiableMap(next);
   }
 
   /** Whether most busy hosts seem slow, as when they share a path or a machine that is. */

@@ -43,6 +43,9 @@ public final class Transport implements AutoCloseable {
   /** Asks a follower to name the leader, and not to fetch the answer from it. */
   public static final String DIRECT_HEADER = "Waves-Direct";
 
+  /** Marks a 503 whose command is committed, but sets a budget that is not yet in force. */
+  public static final String NOT_IN_FORCE_HEADER = "Waves-Not-In-Force";
+
   private static final long HEDGE_MS = 300;
   private static final long BETWEEN_ROUNDS_MS = 100;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -82,6 +85,7 @@ public final class Transport implements AutoCloseable {
     Set<Integer> failed = new HashSet<>();
     long giveUpAt = System.nanoTime() + patience.toNanos();
     int next = lastLeader;
+    String notInForce = null;
     try {
       for (int refusals = 0; System.nanoTime() - giveUpAt < 0; ) {
         int to = next;
@@ -107,6 +111,9 @@ public final class Transport implements AutoCloseable {
         } else {
           Problem problem = problem(answer.response());
           troubles.put(id, problem.error());
+          if (answer.response().headers().firstValue(NOT_IN_FORCE_HEADER).isPresent()) {
+            notInForce = problem.error();
+          }
           int hinted =
               indexOf(
                   problem.leader(),
@@ -125,6 +132,9 @@ public final class Transport implements AutoCloseable {
       throw interrupted();
     } finally {
       open.values().forEach(call -> call.cancel(true));
+    }
+    if (notInForce != null) {
+      throw new IOException(notInForce);
     }
     var message = new StringBuilder("No leader answered within " + patience.toSeconds() + " s.");
     troubles.forEach((id, trouble) -> message.append("\n  ").append(id + ": " + trouble));

@@ -114,6 +114,12 @@ public final class ApiServer implements AutoCloseable {
     config.routes.exception(
         Refusal.class, (e, context) -> refuse(context, e.status(), e.getMessage(), null));
     config.routes.exception(
+        Backend.NotInForce.class,
+        (e, context) -> {
+          context.header(Transport.NOT_IN_FORCE_HEADER, "true");
+          refuse(context, HttpStatus.SERVICE_UNAVAILABLE, e.getMessage(), null);
+        });
+    config.routes.exception(
         BadInput.class,
         (e, context) -> refuse(context, HttpStatus.BAD_REQUEST, e.getMessage(), null));
     config.routes.exception(

@@ -22,7 +22,17 @@ import waves.scheduler.view.StatusSnapshot;
  * or is empty because this scheduler does not lead.
  */
 public interface Backend {
-  /** Completes once the command is committed, or this scheduler is known not to lead. */
+  /** A command is committed, but bytes may still land above a budget that it sets. */
+  final class NotInForce extends RuntimeException {
+    public NotInForce(String why) {
+      super(why, null, false, false);
+    }
+  }
+
+  /**
+   * Completes once the command is committed and its budgets are in force, or this scheduler is
+   * known not to lead. Fails with {@link NotInForce} after waiting a moment for those budgets.
+   */
   CompletableFuture<Reply> command(Command command, Veto veto);
 
   /** By each host's last listing, so not for an answer that calls a rack safe. */

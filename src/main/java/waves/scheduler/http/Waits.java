@@ -20,6 +20,7 @@ final class Waits {
     } catch (ExecutionException e) {
       throw switch (e.getCause()) {
         case Refusal refusal -> refusal;
+        case Backend.NotInForce pending -> pending;
         case NoSuchElementException unknown ->
             new Refusal(HttpStatus.NOT_FOUND, String.valueOf(unknown.getMessage()));
         case null, default -> new IllegalStateException(e);

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import waves.planner.Dispatcher;
 import waves.planner.Outlook;
 import waves.planner.Waits;
@@ -34,7 +35,7 @@ record LeaderFacts(
   }
 
   /** A copy, for any thread. */
-  static Outlook outlook(Dispatcher dispatcher, double nowS) {
+  static Outlook outlook(Dispatcher dispatcher, List<String> moreWarnings, double nowS) {
     Outlook live = dispatcher.outlook(nowS);
     return new Outlook(
         live.remainingS(),
@@ -43,7 +44,7 @@ record LeaderFacts(
         List.copyOf(live.links()),
         new HashMap<>(live.blocked()),
         new HashMap<>(live.unheard()),
-        List.copyOf(live.warnings()),
+        Stream.concat(moreWarnings.stream(), live.warnings().stream()).toList(),
         live.chatter());
   }
 }

@@ -79,6 +79,31 @@ class LeasesTest {
   }
 
   @Test
+  void noMoreIsLeasedThanALinkOnTrialMayHave() {
+    LaneLease lane = ask(1_000_000_000);
+    lane.account.trialBytesPerS = 200_000_000;
+    leases.grant(0);
+    assertThat(lane.grantedBytesPerS).isEqualTo(200_000_000);
+    lane.account.trialBytesPerS = Long.MAX_VALUE;
+    leases.flights().getFirst().lease.unfinished = true;
+    leases.grant(0);
+    assertThat(lane.grantedBytesPerS).isEqualTo(1_000_000_000);
+  }
+
+  @Test
+  void aShortfallIsNotHeldAgainstAHostOnceItProvesToBeASurgeOfTenants() {
+    ask(1_000_000_000);
+    leases.grant(0);
+    for (double atS = 0; atS < 0.5; atS += 0.25) {
+      leases.slowHosts().measured(leases.flights().getFirst(), new Throughput.Span(10, 0, 7), atS);
+      leases.review(_ -> 2e9, atS + 0.2);
+    }
+    assertThat(leases.slowHosts().rates()).containsOnlyKeys("b0");
+    leases.review(_ -> 3e8, 0.5);
+    assertThat(leases.slowHosts().rates()).isEmpty();
+  }
+
+  @Test
   void aMoveCountsAgainstItsHostsRackAsTheFilesNowHaveIt() {
     LaneLease first = ask(1_000_000_000);
     leases.grant(0);

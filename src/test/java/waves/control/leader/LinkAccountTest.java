@@ -32,6 +32,21 @@ class LinkAccountTest {
   }
 
   @Test
+  void strandedBytesAndASecondOfTheRatesFitInTheRoomAndItsUsualBurst() {
+    for (int room = 100; room <= 7000; room += 100) {
+      for (int stranded = 0; stranded <= 7000; stranded += 10) {
+        var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+        account.budgetBytesPerS = 7000;
+        account.strandedBytes = stranded;
+        account.review(room, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
+        assertThat((double) account.limitBytesPerS)
+            .as("beside %d bytes in a room of %d", stranded, room)
+            .isLessThanOrEqualTo(Math.max(0, room + Tuning.MOST_BURST_S * 7000 - stranded));
+      }
+    }
+  }
+
+  @Test
   void strandedBytesThatFitInASecondOfTheRoomLeaveSomeOfIt() {
     var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
     account.budgetBytesPerS = 700;
