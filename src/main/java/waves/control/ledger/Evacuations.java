@@ -47,18 +47,13 @@ final class Evacuations {
     String note = stock == null ? "" : stock.apply(hosts);
     List<Tracked> leaving = requests.onOrBoundFor(scope);
     Reply.Builder reply = requests.send(leaving).setMessage(note);
+    if (ledger.format().atLeast(Format.V3)) {
+      requests.liftCancels(scope);
+    }
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);
     renewStaging(request, adds, idle && adds);
-    ledger.changeSettings(settings -> {
-      if (request.getHostsCount() + request.getRacksCount() == 0) {
-        settings.setWholeHall(true);
-      } else {
-        Set<String> emptying = new TreeSet<>(settings.getEmptyingHostsList());
-        emptying.addAll(scope);
-        settings.clearEmptyingHosts().addAllEmptyingHosts(emptying);
-      }
-    });
+    Emptying.add(ledger, request, scope);
     return reply;
   }
 

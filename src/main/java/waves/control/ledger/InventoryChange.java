@@ -165,7 +165,7 @@ final class InventoryChange {
     Repairs.keepVmsOfAttempts(ledger);
     if (!sameHalls) {
       ledger.changeSettings(settings ->
-          settings.clearWholeHall().clearEmptyingHosts().setStagingAll(settings.getStagingAhead()));
+          Emptying.forget(settings).setStagingAll(settings.getStagingAhead()));
       ledger.setClock(
           opensRecord()
               ? ledger.clock().forOtherHalls(epochMs)
@@ -175,6 +175,7 @@ final class InventoryChange {
       ledger.history().clearUsage();
     }
     if (ledger.format().atLeast(Format.V3)) {
+      changed.addAll(Emptying.followRacks(ledger));
       hosts.takeIn(old.inventory().getHostsCount() == 0 ? List.of() : changed);
     } else if (!old.all().isEmpty()) {
       changed.forEach(vm -> hosts.requestIfLeaving(next.get(vm)));

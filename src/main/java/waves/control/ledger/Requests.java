@@ -36,11 +36,37 @@ final class Requests {
     return ledger.format().atLeast(Format.V3)
         && vm.pending()
         && vm.state().getGoalHall().equals(fleet.inventory().getFromHall())
-        && (scope.size() == fleet.racksToEmpty().size()
-            || scope.contains(vm.state().getHome())
+        && (cameFrom(scope, vm)
             || ledger.attempts().ofVm(vm.name()).stream()
                 .anyMatch(attempt ->
                     MoveRecords.undecided(attempt) && scope.contains(attempt.getDestination())));
+  }
+
+  private boolean cameFrom(Set<String> scope, Tracked vm) {
+    return scope.size() == ledger.fleet().racksToEmpty().size()
+        || scope.contains(vm.state().getHome());
+  }
+
+  /**
+   * After {@link #send}. The VMs that have left these hosts are to move again if they come back,
+   * whatever was cancelled before. A group's cancel stands while it holds a member in the hall.
+   */
+  void liftCancels(Set<String> scope) {
+    Fleet fleet = ledger.fleet();
+    for (Tracked vm : fleet.copyOfAll()) {
+      if (isUnderCancel(vm)
+          && (cameFrom(scope, vm)
+              || ledger.attempts().ofVm(vm.name()).stream()
+                  .anyMatch(attempt -> scope.contains(attempt.getSource())))
+          && withAllMates(List.of(vm)).stream()
+              .noneMatch(one -> isUnderCancel(one) && fleet.isBeingEmptied(one.host().name()))) {
+        fleet.update(vm.name(), state -> state.clearCancelled().clearCalledOff());
+      }
+    }
+  }
+
+  private static boolean isUnderCancel(Tracked vm) {
+    return vm.state().getCancelled() || vm.state().getCalledOff();
   }
 
   /**
@@ -149,7 +175,7 @@ final class Requests {
     }
     stopping.forEach(vm -> fleet.update(vm, Requests::cancel));
     if (request.getEverything()) {
-      ledger.changeSettings(settings -> settings.clearWholeHall().clearEmptyingHosts());
+      ledger.changeSettings(Emptying::forget);
     }
     return reply;
   }

@@ -52,6 +52,12 @@ final class DiskIdentity {
     change(_ -> kept.toBuilder().putGenerations(self, generation).build());
   }
 
+  /** For a disk with no entries, whose cluster has none left either. */
+  void leaveCluster() throws IOException {
+    met.clear();
+    open(true, generation());
+  }
+
   void renew(long generation) throws IOException {
     change(own -> own.toBuilder().putGenerations(self, generation).build());
   }
@@ -60,14 +66,15 @@ final class DiskIdentity {
    * Takes in what a peer knows, and says whether it is of this cluster.
    *
    * @param takesItsDisk whether its word on its own disk is taken too
+   * @param joins this disk has no entries and the peer's has, so it may become of the peer's cluster
    */
-  boolean meet(String peer, Lineage heard, boolean takesItsDisk, boolean blank) throws IOException {
+  boolean meet(String peer, Lineage heard, boolean takesItsDisk, boolean joins) throws IOException {
     List<String> except = takesItsDisk ? List.of(self) : List.of(self, peer);
     change(own -> {
       if (Lineages.areOfOneCluster(own, heard)) {
         return Lineages.merge(own, heard, except);
       }
-      return blank && !own.getSealed()
+      return joins && !own.getSealed()
           ? Lineages.merge(own.toBuilder().clearFounders().build(), heard, except)
           : own;
     });

@@ -24,6 +24,9 @@ final class Kinship {
   /** Peers of another cluster, and whether each is a sound member of it. */
   private final Map<String, Boolean> strangers = new ConcurrentHashMap<>();
 
+  /** Peers that last answered from a disk with no entries. */
+  private final Set<String> blank = ConcurrentHashMap.newKeySet();
+
   Kinship(
       String self,
       Path folder,
@@ -48,13 +51,20 @@ final class Kinship {
    * id's address, or the two would take it from each other for ever.
    */
   boolean takesPoll(String peer, Lineage heard, boolean addressAnswers) {
-    return meet(peer, heard, !addressAnswers);
+    return meet(peer, heard, !addressAnswers, false);
   }
 
   /** Whether a report counts. A replica stops once a sound majority is of another cluster. */
   boolean takesReport(String peer, Report report) {
     Lineage heard = report.getLineage();
-    boolean taken = meet(peer, heard, true);
+    boolean hasEntries = Positions.of(report.getLogEnd()).getIndex() >= 0;
+    if (hasEntries) {
+      blank.remove(peer);
+    } else {
+      blank.add(peer);
+    }
+    leaveIfAllAreBlank(heard);
+    boolean taken = meet(peer, heard, true, hasEntries);
     if (Lineages.areOfOneCluster(own(), heard)) {
       strangers.remove(peer);
     } else {
@@ -84,10 +94,12 @@ final class Kinship {
     return new TreeSet<>(strangers.keySet());
   }
 
-  private boolean meet(String peer, Lineage heard, boolean takesItsDisk) {
+  private boolean meet(String peer, Lineage heard, boolean takesItsDisk, boolean hasEntries) {
     try {
-      if (!guard.isOpen()
-          || !identity.meet(peer, heard, takesItsDisk, raft.logEnd().getIndex() < 0)) {
+      if (!guard.isOpen()) {
+        return false;
+      }
+      if (!identity.meet(peer, heard, takesItsDisk, hasEntries && isBlank())) {
         return false;
       }
       giveWayIfReplaced(heard);
@@ -97,6 +109,29 @@ final class Kinship {
       onFailure.accept(e);
       return false;
     }
+  }
+
+  /**
+   * A blank disk joins a cluster before it is sent any entry. If the rest are then emptied too,
+   * what they form is another cluster, and must not pass for that one.
+   */
+  private void leaveIfAllAreBlank(Lineage heard) {
+    try {
+      if (guard.isOpen()
+          && isBlank()
+          && own().getSealed()
+          && !Lineages.areOfOneCluster(own(), heard)
+          && guard.members().keySet().stream()
+              .allMatch(id -> id.equals(self) || blank.contains(id))) {
+        identity.leaveCluster();
+      }
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  private boolean isBlank() {
+    return raft.logEnd().getIndex() < 0;
   }
 
   /** This id has made promises on a later disk, so this one is old, whatever its mark says. */

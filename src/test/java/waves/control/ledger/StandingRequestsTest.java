@@ -53,6 +53,51 @@ class StandingRequestsTest {
     assertCancelled("lone");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hall", "a1", "a2"})
+  void aLaterEvacuateOfItsHostOutranksTheCancelOfAGuestThatHadLeft(String emptied) {
+    evacuate();
+    long attempt = log.admit("lone", "b1", false);
+    log.commit(attempt);
+    log.cancel();
+
+    assertAccepted(
+        log.evacuate(
+            emptied.equals("hall") ? Evacuate.newBuilder() : Evacuate.newBuilder().addHosts(emptied)));
+    revert(attempt);
+
+    assertThat(log.get("lone").due()).isEqualTo(!emptied.equals("a2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelThatAnEvacuateHasFollowedDoesNotReachANewMember(boolean wasGone) {
+    evacuate();
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    if (wasGone) {
+      log.list("b2");
+    }
+    log.cancel();
+    evacuate();
+
+    assertAccepted(log.survey(with(SITE, vm("db3", "a1", "db", ""))));
+
+    assertThat(log.get("db3").due()).isTrue();
+  }
+
+  @Test
+  void aRackThatIsToBeEmptyTakesInTheHostsThatLaterFilesPutThere() {
+    assertAccepted(log.survey(with(SITE, new Host("a2", "old", "other", 8 * GIB, 8, 3e9))));
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addRacks("rack")));
+    assertThat(log.get("spare").due()).isFalse();
+
+    assertAccepted(
+        log.survey(with(with(SITE, LedgerFixture.host("a3", "old")), vm("late", "a3", "", ""))));
+
+    assertThat(List.of("spare", "late")).allMatch(vm -> log.get(vm).due());
+  }
+
   @Test
   void aCancelHoldsForAGuestThatHasMovedAndIsStartedInTheHallAgain() {
     evacuate();

@@ -43,6 +43,36 @@ class IdentityIT {
   }
 
   @Test
+  void disksThatAreEmptiedOneByOneFormAnotherCluster() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(10);
+      cluster.awaitAgreement();
+      await().until(() -> lineage(cluster, "s2").getSealed());
+      List<Long> old = lineage(cluster, "s2").getFoundersList();
+      cluster.stop("s0", "s1");
+      cluster.network.wipe("s0");
+      cluster.network.wipe("s1");
+      cluster.start("s0");
+      await().until(() -> lineage(cluster, "s0").getFoundersList().equals(old));
+      cluster.stop("s2");
+      cluster.network.wipe("s2");
+      cluster.acknowledged.clear();
+
+      cluster.start(List.of("s1", "s2"));
+      cluster.write(10);
+      cluster.awaitAgreement();
+
+      for (String id : cluster.ids) {
+        assertThat(lineage(cluster, id).getFoundersList()).doesNotContainAnyElementsOf(old);
+      }
+    }
+  }
+
+  private static Lineage lineage(Cluster cluster, String id) throws IOException {
+    return Lineage.parseFrom(Files.readAllBytes(cluster.network.files(id, "identity").getFirst()));
+  }
+
+  @Test
   void foldersWithNoIdentityGainOneAndThenOneWithoutIsRefused() throws IOException {
     try (Cluster cluster = Cluster.started(root, 3)) {
       cluster.write(10);
@@ -57,8 +87,7 @@ class IdentityIT {
       cluster.write(10);
       cluster.awaitAgreement();
       for (String id : cluster.ids) {
-        Path file = cluster.network.files(id, "identity").getFirst();
-        await().until(() -> Lineage.parseFrom(Files.readAllBytes(file)).getSealed());
+        await().until(() -> lineage(cluster, id).getSealed());
       }
       cluster.stop("s0");
       cluster.network.rewind("s0");
