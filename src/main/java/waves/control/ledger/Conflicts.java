@@ -36,7 +36,8 @@ final class Conflicts {
   }
 
   /** A group moves as one, so no member that is to move may have a mate that was told otherwise. */
-  static void ofGroups(Fleet old, Fleet next) throws Refusal {
+  static void ofGroups(Ledger ledger, Fleet next) throws Refusal {
+    Fleet old = ledger.fleet();
     Set<String> joined = new TreeSet<>();
     int place = 0;
     for (Vm vm : next.site().vms()) {
@@ -55,6 +56,7 @@ final class Conflicts {
               .filter(vm -> old.find(vm) != null)
               .map(old::get)
               .toList();
+      requireNoneHeldBack(ledger, group, members);
       // One that is due has more to conflict with than one that is excluded or gone.
       Optional<Tracked> asked =
           members.stream().filter(Tracked::pending).min(comparing(vm -> vm.state().getExcluded()));
@@ -62,6 +64,21 @@ final class Conflicts {
         for (Tracked mate : members) {
           requireAlike(group, asked.get(), mate);
         }
+      }
+    }
+  }
+
+  /** The group would be excluded as one, and so stay split if the switchover were reverted. */
+  private static void requireNoneHeldBack(Ledger ledger, String group, List<Tracked> members)
+      throws Refusal {
+    Optional<Tracked> excluded = members.stream().filter(vm -> vm.state().getExcluded()).findFirst();
+    for (Tracked vm : members) {
+      if (excluded.isPresent()
+          && !vm.state().getExcluded()
+          && Requests.mayBeReverted(ledger, vm.name())) {
+        throw new Refusal(
+            "the files put %s, which is switching over, in group %s with %s, which is excluded; give them again once it runs"
+                .formatted(vm.name(), group, excluded.get().name()));
       }
     }
   }

@@ -41,7 +41,7 @@ final class InventoryChange {
       }
       if (ledger.format().atLeast(Format.V3) && sameHalls) {
         new SplitCheck(ledger, next, epochMs).ofFiles();
-        Conflicts.ofGroups(ledger.fleet(), next);
+        Conflicts.ofGroups(ledger, next);
       }
     }
   }
@@ -157,6 +157,9 @@ final class InventoryChange {
     if (carried < old.all().size()) {
       old.all().forEach(this::keepIfLeftOut);
     }
+    if (goesOn) {
+      changed.forEach(vm -> closeWayBackIfItMaySplit(old.find(vm), next.get(vm)));
+    }
     if (!opensRecord()) {
       old.splits().forEach(next::putSplit);
     }
@@ -191,6 +194,18 @@ final class InventoryChange {
       Newcomers.turnUp(next, vm.name(), known);
     } else if (!known.group().equals(vm.group())) {
       next.update(vm.name(), VmState.Builder::clearLeftHost);
+    }
+  }
+
+  /**
+   * A revert of a group's new member would split it, though no move of the group's did. The hosts
+   * that the others left may have been called safe.
+   */
+  private void closeWayBackIfItMaySplit(@Nullable Tracked known, Tracked vm) {
+    if (known != null
+        && !known.group().equals(vm.group())
+        && Requests.mayBeReverted(ledger, vm.name())) {
+      next.members(vm.group()).forEach(mate -> next.update(mate, VmState.Builder::clearLeftHost));
     }
   }
 

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.control.proto.Attempt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -57,12 +58,20 @@ final class Requests {
       if (isUnderCancel(vm)
           && (cameFrom(scope, vm)
               || ledger.attempts().ofVm(vm.name()).stream()
-                  .anyMatch(attempt -> scope.contains(attempt.getSource())))
+                  .anyMatch(attempt -> mayRevert(attempt) && scope.contains(attempt.getSource())))
           && withAllMates(List.of(vm)).stream()
               .noneMatch(one -> isUnderCancel(one) && fleet.isBeingEmptied(one.host().name()))) {
         fleet.update(vm.name(), state -> state.clearCancelled().clearCalledOff());
       }
     }
+  }
+
+  private static boolean mayRevert(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.COMMITTED;
+  }
+
+  static boolean mayBeReverted(Ledger ledger, String vm) {
+    return ledger.attempts().ofVm(vm).stream().anyMatch(Requests::mayRevert);
   }
 
   private static boolean isUnderCancel(Tracked vm) {
@@ -253,8 +262,7 @@ final class Requests {
   private boolean maySplitItsGroup(Tracked vm) {
     return ledger.format().atLeast(Format.V3)
         && ledger.fleet().members(vm.group()).size() > 1
-        && ledger.attempts().ofVm(vm.name()).stream()
-            .anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED);
+        && mayBeReverted(ledger, vm.name());
   }
 
   private static boolean excluded(Tracked vm) {

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -171,16 +172,33 @@ class ObedienceTest {
                   && asked.get(vm) instanceof String hall
                   && hall.equals(halls().getFirst()));
       boolean wholeHall = request.getHostsCount() + request.getRacksCount() == 0;
+      Fleet fleet = ledger.fleet();
+      List<Host> hall = List.copyOf(fleet.racksToEmpty().values());
+      List<String> emptied =
+          hall.stream()
+              .filter(host ->
+                  wholeHall
+                      || request.getHostsList().contains(host.name())
+                      || request.getRacksList().contains(host.rack()))
+              .map(Host::name)
+              .toList();
       Stream<Tracked> named =
-          ledger.fleet().all().stream()
+          fleet.all().stream()
               .filter(vm ->
                   request.getBack()
                       ? vm.state().hasOriginalHost()
-                      : vm.host().hall().equals(halls().getFirst())
-                          && (wholeHall
-                              || request.getHostsList().contains(vm.host().name())
-                              || request.getRacksList().contains(vm.host().rack())));
+                      : emptied.contains(vm.host().name()));
       ask(named.map(Tracked::name), halls().getLast());
+      // It is also the last word on the VMs that have left those hosts.
+      for (Tracked vm : request.getBack() ? List.<Tracked>of() : fleet.all()) {
+        if (!fleet.isBeingEmptied(vm.host().name())
+            && (emptied.size() == hall.size()
+                || emptied.contains(vm.state().getHome())
+                || ledger.attempts().ofVm(vm.name()).stream()
+                    .anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED && emptied.contains(attempt.getSource())))) {
+          cancelled.remove(vm.name());
+        }
+      }
     }
 
     private void ask(Stream<String> names, String hall) {

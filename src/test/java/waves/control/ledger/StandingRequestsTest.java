@@ -99,6 +99,33 @@ class StandingRequestsTest {
   }
 
   @Test
+  void aRevertOfANewMemberSendsNoGroupBackToTheHostsThatItHadLeft() {
+    evacuate();
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    long attempt = log.admit("spare", "b1", false);
+    log.commit(attempt);
+    assertAccepted(log.survey(with(SITE, vm("spare", "a2", "db", ""))));
+
+    revert(attempt);
+
+    assertThat(log.ledger.fleet().isSplit("db")).isTrue();
+    assertThat(Inbound.of(log.ledger).groupByHost()).isEmpty();
+  }
+
+  @Test
+  void filesGiveNoExcludedMateToAGuestThatMayBeReverted() {
+    evacuate();
+    log.cross("lone", "b1", false);
+    log.exclude("lone", true);
+    log.commit(log.admit("spare", "b1", false));
+
+    assertRefused(
+        log.survey(with(with(SITE, vm("lone", "a1", "pair", "")), vm("spare", "a2", "pair", ""))),
+        "spare, which is switching over");
+  }
+
+  @Test
   void aCancelHoldsForAGuestThatHasMovedAndIsStartedInTheHallAgain() {
     evacuate();
     log.cross("lone", "b1", false);
