@@ -71,7 +71,8 @@ final class Conflicts {
   /** The group would be excluded as one, and so stay split if the switchover were reverted. */
   private static void requireNoneHeldBack(Ledger ledger, String group, List<Tracked> members)
       throws Refusal {
-    Optional<Tracked> excluded = members.stream().filter(vm -> vm.state().getExcluded()).findFirst();
+    Optional<Tracked> excluded =
+        members.stream().filter(vm -> vm.state().getExcluded()).findFirst();
     for (Tracked vm : members) {
       if (excluded.isPresent()
           && !vm.state().getExcluded()

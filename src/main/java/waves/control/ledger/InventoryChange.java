@@ -167,8 +167,8 @@ final class InventoryChange {
     ledger.setFleet(next);
     Repairs.keepVmsOfAttempts(ledger);
     if (!sameHalls) {
-      ledger.changeSettings(settings ->
-          Emptying.forget(settings).setStagingAll(settings.getStagingAhead()));
+      ledger.changeSettings(
+          settings -> Emptying.forget(settings).setStagingAll(settings.getStagingAhead()));
       ledger.setClock(
           opensRecord()
               ? ledger.clock().forOtherHalls(epochMs)

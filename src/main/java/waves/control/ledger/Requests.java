@@ -1,11 +1,11 @@
 package waves.control.ledger;
 
-import waves.control.proto.Attempt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Exclude;
 import waves.control.proto.MoveVms;

@@ -66,7 +66,8 @@ final class DiskIdentity {
    * Takes in what a peer knows, and says whether it is of this cluster.
    *
    * @param takesItsDisk whether its word on its own disk is taken too
-   * @param joins this disk has no entries and the peer's has, so it may become of the peer's cluster
+   * @param joins this disk has no entries and the peer's has, so it may become of the peer's
+   *     cluster
    */
   boolean meet(String peer, Lineage heard, boolean takesItsDisk, boolean joins) throws IOException {
     List<String> except = takesItsDisk ? List.of(self) : List.of(self, peer);

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -19,6 +18,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
+import waves.site.Host;
 
 /**
  * Holds each acknowledged command against what then moves, while files regroup, drop and restore
@@ -195,7 +195,9 @@ class ObedienceTest {
             && (emptied.size() == hall.size()
                 || emptied.contains(vm.state().getHome())
                 || ledger.attempts().ofVm(vm.name()).stream()
-                    .anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED && emptied.contains(attempt.getSource())))) {
+                    .anyMatch(attempt ->
+                        attempt.getOutcome() == Outcome.COMMITTED
+                            && emptied.contains(attempt.getSource())))) {
           cancelled.remove(vm.name());
         }
       }

@@ -63,7 +63,9 @@ class StandingRequestsTest {
 
     assertAccepted(
         log.evacuate(
-            emptied.equals("hall") ? Evacuate.newBuilder() : Evacuate.newBuilder().addHosts(emptied)));
+            emptied.equals("hall")
+                ? Evacuate.newBuilder()
+                : Evacuate.newBuilder().addHosts(emptied)));
     revert(attempt);
 
     assertThat(log.get("lone").due()).isEqualTo(!emptied.equals("a2"));
