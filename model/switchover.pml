@@ -16,6 +16,10 @@
  * At any step the guest may be paused by its owner, or end and be booted on either host as a namesake.
  * The operator resolves a doubt only if the source's copy is still the latest, and else ends that copy.
  *
+ * With DEPUTY (waves.agent.Deputy), a stop puts out a ticket, which the source must take to be READY.
+ * The deputy may take it at any moment, since it cannot tell a dead agent from a slow one. It then
+ * attaches as a new agent would, looks at the copy, and resumes it, with any delay between those steps.
+ *
  * Checked: two copies never run; a copy runs only from the latest state, and never against its owner's
  * pause; no agent destroys the only copy of that state; and when all is quiet the guest runs on the
  * host that the log names.
@@ -37,6 +41,9 @@ typedef Attempt {
   byte streaming; bit confirmed;                  /* streaming is 2 once Perform has returned */
 #ifdef LIBVIRT
   bit performing;                                 /* Perform has yet to return */
+#endif
+#ifdef DEPUTY
+  bit ticket; byte deputy;                        /* one of the steps below */
 #endif
   bit saidReady;
   byte saidLost; byte saidDoubt; byte saidDone[2]  /* these name the incarnation that spoke */
@@ -76,6 +83,18 @@ bit qemuDied;
 #define WHOLE 2
 #else
 #define WHOLE 1
+#endif
+
+#define IDLE 0
+#define TOOK_TICKET 1
+#define ATTACHED 2
+#define LOOKED 3
+#if defined(DEPUTY) && !defined(READY_WITHOUT_TICKET)
+#define hasTicket A.ticket
+#define takeTicket A.ticket = 0
+#else
+#define hasTicket 1
+#define takeTicket skip
 #endif
 
 #define A attempt[a]
@@ -146,11 +165,15 @@ end:
 #ifdef LIBVIRT
        A.performing = 1;
 #endif
+#ifdef DEPUTY
+       A.ticket = 1;
+#endif
 #ifdef COMMIT_BEFORE_CONFIRMATION
        A.saidReady = 1
 #endif
      }
-  :: d_step { S.step == STOPPED && S.outcome == UNDECIDED && A.confirmed -> S.step = READY; A.saidReady = 1 }
+  :: d_step { S.step == STOPPED && S.outcome == UNDECIDED && A.confirmed && hasTicket ->
+       takeTicket; S.step = READY; A.saidReady = 1 }
   /* The pause limit nears, or the lease lapses. */
   :: d_step { S.outcome == UNDECIDED && (S.step == STOPPED
 #ifdef RESUME_ALONE_AFTER_READY
@@ -253,10 +276,24 @@ end:
   od
 }
 
+#ifdef DEPUTY
+inline cutOffDeputies(h) {
+#ifndef DEPUTY_NOT_CUT_OFF
+  for (i : 0 .. admitted - 1) {
+    if :: attempt[i].from == h && attempt[i].deputy >= ATTACHED -> attempt[i].deputy = IDLE :: else fi
+  };
+#endif
+  skip
+}
+#endif
+
 /* The record of a new incarnation aborts what is undecided, and hands over what is unsettled. */
 inline join(h) {
 #ifndef NO_CUT_OFF
   orphaned[h] = 0;
+#endif
+#ifdef DEPUTY
+  cutOffDeputies(h);
 #endif
   logged[h]++; agent[h] = logged[h]; off[h] = 0; declaredOff[h] = 0;
   for (i : 0 .. admitted - 1) {
@@ -316,6 +353,21 @@ inline crash(h) {
   skip
 }
 
+#ifdef DEPUTY
+proctype rescue(byte a) {
+  bit s = SOURCE;
+end:
+  do
+  :: d_step { A.ticket -> A.ticket = 0; A.deputy = TOOK_TICKET }
+  :: d_step { A.deputy == TOOK_TICKET ->
+       crash(here); faults--; orphaned[here] = 0; cutOffDeputies(here); A.deputy = ATTACHED }
+  :: d_step { A.deputy == ATTACHED && !inPerform -> A.deputy = (held(here, a + 1) -> LOOKED : IDLE) }
+  :: d_step { A.deputy == LOOKED ->
+       A.deputy = IDLE; if :: belongs[here] -> runGuest(here, belongs[here]) :: else fi }
+  od
+}
+#endif
+
 inline lose(h) { died = died || (latest[h] && !latest[1 - h]); vanish(h) }
 
 init {
@@ -323,7 +375,12 @@ init {
     copy[0] = RUNNING; latest[0] = 1;
     run machine(0); run machine(1);
     byte a;
-    for (a : 0 .. ATTEMPTS - 1) { run source(a); run destination(a); run ledger(a) }
+    for (a : 0 .. ATTEMPTS - 1) {
+      run source(a); run destination(a); run ledger(a);
+#ifdef DEPUTY
+      run rescue(a)
+#endif
+    }
   }
   do
   :: d_step { faults < FAULTS -> crash(0) }
