@@ -61,6 +61,14 @@ public final class Agent implements Closeable {
   public void run() throws IOException, InterruptedException {
     Map<String, String> addresses = addresses();
     LOG.info("started host={} addresses={}", config.host(), addresses);
+    try (var deputy =
+        new Deputy(tickets -> Rescue.command(tickets, config.driver(), config.hypervisor(), config.host()))) {
+      serve(addresses, deputy);
+    }
+  }
+
+  private void serve(Map<String, String> addresses, Deputy deputy)
+      throws IOException, InterruptedException {
     Incarnation.End end = Incarnation.End.START_OVER;
     while (end == Incarnation.End.START_OVER) {
       var lost = new CompletableFuture<Boolean>();
@@ -78,6 +86,7 @@ public final class Agent implements Closeable {
               hypervisor,
               loop,
               schedulers,
+              deputy,
               config.onResume())) {
         lost.thenRun(() -> incarnation.startOver("lost the hypervisor"));
         schedulers

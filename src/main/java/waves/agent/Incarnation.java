@@ -1,6 +1,7 @@
 package waves.agent;
 
 import java.io.Closeable;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final ProcessClock clock;
   private final Loop loop;
   private final Uplink schedulers;
+  private final Deputy deputy;
   private final Guests guests;
   private final Machinery machinery;
   private final StreamSettings settings;
@@ -69,6 +71,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       Hypervisor hypervisor,
       Loop loop,
       Uplink schedulers,
+      Deputy deputy,
       @Nullable ResumeProgram onResume) {
     this.host = host;
     this.onResume = onResume;
@@ -76,6 +79,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     this.settings = settings;
     this.streams = streams;
     this.loop = loop;
+    this.deputy = deputy;
     machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers);
     collector = new Collector(settings.compression().buffers());
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
@@ -92,12 +96,14 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.listen(this);
     core.start(clock.nowS());
     while (!superseded && clock.nowS() < endAtS()) {
-      loop.step(core, Math.min(endAtS(), collector.dueAtS()));
+      loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
+      deputy.beatIfDue(clock.nowS());
       if (core.joined()) {
         schedulers.setNeed(Need.of(core.holdsStoppedGuest(), !core.idle()));
       }
       collectIfDue(clock.nowS());
     }
+    deputy.dismissAll();
     return superseded ? End.SUPERSEDED : End.START_OVER;
   }
 
@@ -257,7 +263,17 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void stop(Attempt attempt) {
-    sending(attempt).stop();
+    try {
+      deputy.cover(attempt.getId(), attempt.getVm(), clock.nowS());
+      sending(attempt).stop();
+    } catch (IOException e) {
+      sending(attempt).failed(new IOException("the agent cannot brief its deputy: " + e, e));
+    }
+  }
+
+  @Override
+  public boolean dismissDeputy(Attempt attempt) {
+    return deputy.dismiss(attempt.getId());
   }
 
   @Override

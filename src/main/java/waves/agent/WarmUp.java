@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -95,11 +96,14 @@ final class WarmUp {
       Loop loop,
       StreamSettings settings,
       StreamServer streams,
-      DummyHypervisor hypervisor) {
+      DummyHypervisor hypervisor)
+      throws IOException {
+    var deputy = new Deputy(_ -> List.of("sleep", "0.1"));
     return Thread.startVirtualThread(() -> {
-      try (var incarnation =
+      try (deputy;
+          var incarnation =
           new Incarnation(
-              host, Map.of(), settings, streams, hypervisor, loop, new Leader(loop), null)) {
+              host, Map.of(), settings, streams, hypervisor, loop, new Leader(loop), deputy, null)) {
         incarnation.run();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

@@ -87,6 +87,14 @@ public interface HostEffects {
   void stop(Attempt attempt);
 
   /**
+   * From a {@link #stop} until this call, another process may resume the guest, if it takes the
+   * agent for dead or frozen. Returns true only if that has not happened, and now never will.
+   */
+  default boolean dismissDeputy(Attempt attempt) {
+    return true;
+  }
+
+  /**
    * Ends the attempt's stream, at either end, and drops what it holds. May be repeated.
    *
    * @return as {@link #lease} does

@@ -239,7 +239,13 @@ final class Source extends Side {
 
   void confirmed(double nowS) {
     wake(nowS);
-    if (step == Step.STOPPED && outcome == Outcome.UNDECIDED) {
+    if (step != Step.STOPPED || outcome != Outcome.UNDECIDED) {
+      return;
+    }
+    if (!effects.dismissDeputy(attempt)) {
+      overran = true;
+      failed("its agent stood still, so its deputy resumed the guest", nowS);
+    } else {
       step = Step.READY;
       readyAtS = nowS;
       countFinalCopy();
@@ -396,6 +402,7 @@ final class Source extends Side {
 
   private void released(double nowS) {
     released = true;
+    var _ = effects.dismissDeputy(attempt);
     meter.resumed(Math.min(resumedAtS, nowS), nowS);
     advance(nowS);
   }

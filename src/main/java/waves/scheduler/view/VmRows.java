@@ -361,7 +361,7 @@ record VmRows(
           hostOff(needed));
     }
     return new Reason(
-        "%s: the agent of %s does not answer. Start it, and it resumes the guest."
+        "%s, unless its deputy has resumed it: the agent of %s does not answer. Start it, and it resumes the guest."
             .formatted(since, needed));
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import waves.agent.DeadAgent;
 
 /**
  * What every driver must do. A subclass provides two hosts, with one guest running on the first.
@@ -159,6 +160,32 @@ public abstract class HypervisorContract {
     source.cancel(VM);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
     source.resume(VM, 1);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  final void aDeputyResumesAGuestWhoseAgentDiedInItsFinalCopy() throws Exception {
+    shakeHands(source, destination);
+    try (ReadableByteChannel stream = source.startSending(VM, 1)) {
+      assertThat(stream.read(ByteBuffer.allocate(1024))).isPositive();
+      source.stopAndFinish(VM);
+      source.close();
+    }
+    DeadAgent.leaves(uri(SOURCE), SOURCE, VM, 1);
+    source = attach(SOURCE, () -> {});
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  final void aDeputyResumesAGuestThatWasWhollySentButNoOtherAttemptsGuest() throws Exception {
+    copyWhole(source, destination);
+    source.close();
+    DeadAgent.leaves(uri(SOURCE), SOURCE, VM, 2);
+    try (Hypervisor looking = attach(SOURCE, () -> {})) {
+      assertThat(states(looking)).containsExactly(Guest.State.STOPPED);
+    }
+    DeadAgent.leaves(uri(SOURCE), SOURCE, VM, 1);
+    source = attach(SOURCE, () -> {});
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
   }
 

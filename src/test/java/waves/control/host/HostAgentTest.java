@@ -194,6 +194,14 @@ class HostAgentTest {
   }
 
   @Test
+  void aSourceWhoseDeputyMayHaveResumedTheGuestIsNeverReady() {
+    stopped();
+    did.deputyResumed = true;
+    agent.confirmed(ID, 1.1);
+    assertThat(step()).isEqualTo(Step.FAILED);
+  }
+
+  @Test
   void aReadySourceKeepsItsCopyStoppedUntilTheGuestHasLanded() {
     stopped();
     agent.confirmed(ID, 1.1);

@@ -13,6 +13,7 @@ final class Transcript implements HostEffects {
   private final List<String> lines = new ArrayList<>();
   Report report = Report.getDefaultInstance();
   int polls;
+  boolean deputyResumed;
   double owedUntilS = NOTHING_OWED;
 
   /** What has happened since the last call. */
@@ -111,6 +112,11 @@ final class Transcript implements HostEffects {
   @Override
   public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
     return owedUntilS;
+  }
+
+  @Override
+  public boolean dismissDeputy(Attempt attempt) {
+    return !deputyResumed;
   }
 
   @Override

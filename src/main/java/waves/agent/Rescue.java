@@ -1,0 +1,74 @@
+package waves.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.HypervisorDriver;
+
+/**
+ * The process that a {@link Deputy} starts. It takes the {@link Tickets} that are out, and resumes
+ * their guests. It attaches to the hypervisor as a new agent would, so the old agent can do no more,
+ * and the next one cuts this process off in turn. What it fails to do is left to that agent.
+ */
+public final class Rescue {
+  private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
+
+  private Rescue() {}
+
+  /** Names are passed in ASCII, which arrives whatever the locale. */
+  static List<String> command(Path tickets, HypervisorDriver driver, URI hypervisor, String host) {
+    return List.of(
+        AgentJvm.java(),
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:-UsePerfData",
+        "-Xmx64m",
+        "-cp",
+        System.getProperty("java.class.path"),
+        Rescue.class.getName(),
+        tickets.toString(),
+        driver.getClass().getName(),
+        URLEncoder.encode(hypervisor.toString(), UTF_8),
+        URLEncoder.encode(host, UTF_8));
+  }
+
+  public static void main(String[] args) throws IOException, ReflectiveOperationException {
+    Map<Long, String> stopped = new Tickets(Path.of(args[0])).takeAll();
+    if (!stopped.isEmpty()) {
+      HypervisorDriver driver =
+          Class.forName(args[1]).asSubclass(HypervisorDriver.class).getConstructor().newInstance();
+      URI uri = URI.create(URLDecoder.decode(args[2], UTF_8));
+      String host = URLDecoder.decode(args[3], UTF_8);
+      try (Hypervisor hypervisor = driver.attach(uri, host, () -> {});
+          ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        stopped.forEach((attempt, vm) -> threads.execute(() -> resume(hypervisor, vm, attempt)));
+      } catch (IOException e) {
+        LOG.warn("the deputy cannot reach the hypervisor cause=\"{}\"", e.toString());
+      }
+    }
+    System.exit(0);
+  }
+
+  private static void resume(Hypervisor hypervisor, String vm, long attempt) {
+    try {
+      if (hypervisor.owns(vm, attempt)) {
+        hypervisor.cancel(vm);
+        hypervisor.resume(vm, attempt);
+        LOG.warn("kept by the deputy of a dead or frozen agent vm={} attempt={}", vm, attempt);
+      }
+    } catch (IOException e) {
+      LOG.warn("not kept by the deputy vm={} attempt={} cause=\"{}\"", vm, attempt, e.toString());
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package waves.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeputyTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @TempDir Path taken;
+  private final List<Path> folders = new ArrayList<>();
+
+  /** Its rescue only moves the tickets away. */
+  private Deputy deputy() throws IOException {
+    return new Deputy(tickets -> {
+      folders.add(tickets);
+      return List.of("sh", "-c", "mv \"$0\"/* \"$1\"", tickets.toString(), taken.toString());
+    });
+  }
+
+  @Test
+  void anAgentThatStandsStillLosesItsTicketEachTime() throws Exception {
+    try (Deputy deputy = deputy()) {
+      for (long attempt : List.of(1L, 2L)) {
+        deputy.cover(attempt, "vm", 0);
+        Path moved = taken.resolve(Long.toString(attempt));
+        Path ticket = folders.getFirst().resolve(Long.toString(attempt));
+        await().atMost(PATIENCE).until(() -> Files.exists(moved) && Files.notExists(ticket));
+        assertThat(deputy.dismiss(attempt)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aTicketIsTakenOnce() throws Exception {
+    var tickets = new Tickets(taken);
+    tickets.put(1, "ready");
+    tickets.put(2, "größer");
+    assertThat(tickets.take(1)).isTrue();
+    assertThat(tickets.takeAll()).isEqualTo(Map.of(2L, "größer"));
+    assertThat(tickets.take(2)).isFalse();
+  }
+
+  @Test
+  void anAgentThatDiesWithNoTicketOutLeavesNothing() throws Exception {
+    deputy().close();
+    await().atMost(PATIENCE).until(() -> Files.notExists(folders.getFirst()));
+    assertThat(taken).isEmptyDirectory();
+  }
+
+  @Test
+  void aDeputyWhoseFolderWasClearedAwayIsReplaced() throws Exception {
+    try (Deputy deputy = deputy()) {
+      Files.delete(folders.getFirst());
+      deputy.cover(1, "vm", 0);
+    }
+    await().atMost(PATIENCE).until(() -> Files.notExists(folders.getLast()));
+    assertThat(taken.resolve("1")).hasContent("vm");
+  }
+}
