@@ -7,10 +7,12 @@ leader the guest was `waiting`, and its alert cleared.
 
 **Fix.** An abort logs when it found its guest stopped or told to stop, and status lists the guest until its source says
 otherwise. That also covers a source that dies before it reports the stop. If the leader is lost too before any abort is
-logged, or a command aborts the attempt, the next leader cannot know. It then lists the VM as on a silent host, and no
-longer says that it runs on.
+logged, the next one goes by the destination, which reports that it has the full state. A guest that was stopped and
+never fully sent is resumed by [its deputy](../deputy.md). A command's abort knows nothing of the stop, so the leader logs
+that just after it.
 
-**Test.** `TrueStatusTest.aGuestThatADeadSourceLeftStoppedIsStillListedByTheNextLeader`.
+**Tests.** `TrueStatusTest.aGuestThatADeadSourceLeftStoppedIsStillListedByTheNextLeader` and the two that follow
+it.
 
 **Cost.** Two fields in format 3. A guest whose order to stop was lost with its agent is listed as stopped though it
 runs.

@@ -3,7 +3,7 @@ import time
 
 from lab import CONTROL, TWO, fault, main, until, vm
 
-CASE, FOR_S = os.environ.get("CASE", "destination"), 25
+CASE, FOR_S = os.environ.get("CASE", "hypervisor"), 25
 # The fault, and the step of the switchover at which it strikes. The control has it strike in mid-copy.
 ACTION, TARGET, STEP = {
     "destination": ("cut-in", "agent:b-1", "received"),

@@ -91,7 +91,7 @@ public final class Agent implements Closeable {
         lost.thenRun(() -> incarnation.startOver("lost the hypervisor"));
         schedulers
             .anotherCluster()
-            .thenRun(() -> incarnation.startOver("the schedulers are a new cluster"));
+            .thenRun(() -> incarnation.startOverUnsettled("the schedulers are a new cluster"));
         feedFlows(loop);
         end = incarnation.run();
       }

@@ -124,7 +124,18 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   void startOver(String reason) {
     LOG.warn("{}", reason);
-    loop.post((_, nowS) -> lostAtS = nowS);
+    loop.post((_, nowS) -> lostAtS = Math.min(lostAtS, nowS));
+  }
+
+  /** As {@link #startOver}, for a log that will never settle what this incarnation has begun. */
+  void startOverUnsettled(String reason) {
+    startOver(reason);
+    loop.post((_, _) -> neverResumed.clear());
+  }
+
+  @Override
+  public void logWentBack() {
+    startOverUnsettled("the schedulers' log has gone back, as after a restore");
   }
 
   /**

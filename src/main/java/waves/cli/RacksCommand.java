@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
+import waves.control.ledger.PowerOff;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
@@ -33,6 +34,9 @@ final class RacksCommand extends ClientCommand {
   }
 
   private static String words(RackStatus rack) {
+    if (!rack.hostsTakenOnWord().isEmpty()) {
+      return "safe to power off, " + PowerOff.onWord(rack.hostsTakenOnWord());
+    }
     return rack.state() == HostStatus.State.EMPTY
         ? "safe to power off"
         : rack.state().name().toLowerCase(Locale.ROOT) + ": " + StatusText.names(rack.reasons());

@@ -27,6 +27,11 @@ final class ResolveCommand extends SteeringCommand {
   @Nullable String hostOff;
 
   @Option(
+      names = "--anyway",
+      description = "With --host-off: something else answers at the address of that host.")
+  boolean anyway;
+
+  @Option(
       names = "--gone",
       paramLabel = "VM",
       description = "This unknown VM does not run. If it does, its rack may be called safe.")
@@ -36,10 +41,12 @@ final class ResolveCommand extends SteeringCommand {
   void ask(Builder command, ApiClient client) {
     if (Stream.of(vm, hostOff, gone).filter(Objects::nonNull).count() != 1) {
       throw new BadInput("Give one of VM, --host-off HOST and --gone VM.");
+    } else if (anyway && hostOff == null) {
+      throw new BadInput("--anyway goes only with --host-off.");
     } else if (vm != null) {
       command.setResolveVm(vm);
     } else if (hostOff != null) {
-      command.setResolveHostOff(hostOff);
+      command.setResolveHostOff(hostOff).setAnyway(anyway);
     } else if (gone != null) {
       command.setResolveGone(gone);
     }

@@ -283,6 +283,11 @@ final class StatusText {
         racks.total(),
         status.fromHall(),
         racks.safe().isEmpty() ? "" : ": " + names(racks.safe()));
+    if (!racks.safeOnWord().isEmpty()) {
+      out.println(
+          "    Only on your word that a host is off, which no listing bears out: "
+              + names(racks.safeOnWord()));
+    }
     if (!racks.unknown().isEmpty()) {
       out.println("Racks UNKNOWN, for a silent host or an unknown VM: " + names(racks.unknown()));
     }

@@ -27,9 +27,10 @@ class CostRecordTest {
   @ParameterizedTest
   @EnumSource
   void thoughTheSchedulersFail(Fault.Step step) {
-    var drill = new Drill(Drill.hall(1));
-    drill.at(step, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 10));
-    check(drill.evacuate());
+    for (Drill drill : List.of(new Drill(Drill.hall(1)), Drill.withNoLastCall(Drill.hall(1)))) {
+      drill.at(step, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 10));
+      check(drill.evacuate());
+    }
   }
 
   @ParameterizedTest
@@ -61,7 +62,7 @@ class CostRecordTest {
   @ParameterizedTest
   @CsvSource({"a0, 0.5", "a0, 1500", "b0, 60"})
   void thoughAClockLeapsWhileTheGuestIsStoppedAndNobodyLeads(String host, double leapS) {
-    var drill = new Drill(Drill.hall(1));
+    var drill = Drill.withNoLastCall(Drill.hall(1));
     drill.at(Fault.Step.RECEIVED, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 3));
     drill.evacuate().untilSeen(Event.FaultBegan.class).pass(1);
     leap(drill, host, leapS);

@@ -79,6 +79,21 @@ class DoubtTest {
   }
 
   @Test
+  void aGuestIsNotGivenBackToASourceThatMayHaveLostPower() {
+    inDoubt();
+    Runnable sourceOn = drill.simulation.injector.cutPower("a0");
+    assertThat(resolve().getMessage()).contains("a0 does not answer");
+    drill.pass(10);
+    assertThat(resolve().getMessage()).contains("a0 does not answer");
+    assertThat(vm().state()).isEqualTo(IN_DOUBT);
+
+    sourceOn.run();
+    assertThat(drill.pass(5).runs(VM)).hasSize(2);
+    assertThat(vm().state()).isEqualTo(VmStatus.State.GONE);
+    assertThat(drill.judge().findings()).isEmpty();
+  }
+
+  @Test
   void anEarlierAttemptsDoubtResolvesNoLaterOne() {
     drill.simulation.injector.cutPower(inDoubt());
     drill.at(
@@ -264,7 +279,9 @@ class DoubtTest {
                         new Network.Partition(source, drill.schedulers()));
                   }
                   return passOn.get();
-                }));
+                }),
+            // Between nearer halls the source would ask the leader first, and resume the guest.
+            0.04);
     drill.evacuate().untilSeen(Event.Stopped.class);
     for (int spanS : List.of(2, 10, 30)) {
       drill.pass(spanS);

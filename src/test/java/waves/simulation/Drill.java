@@ -68,6 +68,11 @@ final class Drill {
     simulation = new Simulation(world, setup, schedule);
   }
 
+  /** Its halls are so far apart that a source is ready without asking the leader first. */
+  static Drill withNoLastCall(World world) {
+    return new Drill(world, Policies.waves(Order.GRAPH), 0.04);
+  }
+
   /** Guests of 4 GiB that write 20 MB/s. */
   static World hall(int vms) {
     return hall(vms, UnaryOperator.identity());

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Attempt;
@@ -79,6 +80,7 @@ class SafeRacksTest {
         .isEqualTo(
             new Status.Racks(
                 3,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of("r0", "r1", "r2"),
@@ -286,12 +288,42 @@ class SafeRacksTest {
     var request = Evacuate.newBuilder().setInventory(Inventories.encode(lacking));
     drill.simulation.begin(Command.newBuilder().setEvacuate(request));
     assertThat(rack(drill.pass(30), "r0").reasons()).singleElement().asString().contains("a1");
-    drill.fault(Fault.Action.KILL, "a1", 20).pass(15);
+    drill.fault(Fault.Action.KILL, "a1", 40).pass(15);
     assertThat(status(drill).racks().safe()).isEmpty();
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 10).pass(20);
+    assertThat(status(drill).racks().safe()).as("after a failover").isEmpty();
     assertThat(drill.ledger().events().safeRacks()).isEmpty();
     evacuate(drill, whole);
     assertThat(status(drill.pass(60)).racks().safe()).containsExactly("r0", "r1", "r2");
     assertThat(drill.ledger().events().safeRacks()).hasSize(3);
+  }
+
+  @Test
+  void aRackThatRestsOnTheOperatorsWordSaysSoAndIsUnsafeOnceItsAgentDisprovesIt() {
+    Drill drill = wronglyDeclaredOff();
+    assertThat(status(drill).racks().safeOnWord()).containsExactly("r0");
+    assertThat(rack(drill, "r0").hostsTakenOnWord()).containsExactly("a0");
+    assertThat(drill.ledger().events().safeRacks()).contains("r0");
+
+    drill.until(() -> !drill.ledger().agent("a0").getOff());
+    assertThat(status(drill).racks().safe()).doesNotContain("r0");
+    assertThat(drill.pass(2).ledger().events().safeRacks()).doesNotContain("r0");
+    assertThat(drill.ledger().fleet().get("vm0").present()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "live-host-is-taken-as-off", failsWith = "r0")
+  void aRackIsNotSafeOnAWrongWordThatNothingCanDisprove() {
+    assertThat(status(wronglyDeclaredOff()).racks().safe()).doesNotContain("r0");
+  }
+
+  /** Its guest runs on, and its agent is away for a minute. */
+  private static Drill wronglyDeclaredOff() {
+    Drill drill = new Drill(Drill.hall(2));
+    drill.survey(drill.simulation.scene.world.site());
+    drill.fault(Fault.Action.KILL, "a0", 60).pass(10);
+    drill.ask(Command.newBuilder().setResolveHostOff("a0"));
+    return drill.pass(5);
   }
 
   private static Drill emptied() {

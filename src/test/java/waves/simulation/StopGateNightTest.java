@@ -9,12 +9,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.World;
 
 /** Guests are left running while a switchover would overstay its pause. */
@@ -30,6 +32,31 @@ class StopGateNightTest {
     assertThat(summary.longestPauseMs()).isLessThan(100);
     assertThat(summary.throttleS()).isZero();
     assertThat(drill.events(Event.Sending.class)).hasSize(2);
+  }
+
+  @Test
+  void aLogThatIsQuickOnlyInBurstsStopsNoGuestUntilItIsMended() {
+    var drill = new Drill(Drill.hall(30)).evacuate();
+    stallEveryFewSeconds(drill, 3);
+    int before = drill.events(Event.Stopped.class).size();
+    stallEveryFewSeconds(drill, 4);
+    assertThat(drill.events(Event.Stopped.class)).hasSize(before);
+    assertThat(drill.judge().moved()).isEqualTo(30);
+  }
+
+  private static void stallEveryFewSeconds(Drill drill, int times) {
+    for (int i = 0; i < times; i++) {
+      drill.pass(4.5).simulation.log.commitS = 0.6;
+      drill.pass(0.5).simulation.log.commitS = Delays.COMMIT_S;
+    }
+  }
+
+  @Test
+  @KnownBug(value = "stall-after-the-stop-lengthens-a-pause", failsWith = "the longest pause")
+  void aGuestKeepsItsLimitThoughTheLogFirstStallsOnceItHasStopped() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.STOPPED, _ -> drill.simulation.log.commitS = 0.6);
+    assertThat(drill.evacuate().judge().longestPauseMs()).as("the longest pause").isLessThan(300);
   }
 
   @Test

@@ -41,6 +41,27 @@ class TrueStatusTest {
   }
 
   @Test
+  void aGuestIsListedAsStoppedThoughItsSourceAndTheLeaderAreLostTogether() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.RECEIVED,
+        _ -> drill.fault(Fault.Action.KILL, "a0", 300).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5));
+    drill.evacuate().untilSeen(Event.Stopped.class);
+    assertThat(status(drill.pass(10)).stopped()).hasSize(1);
+
+    drill.pass(60).fault(Fault.Action.KILL, Fault.Kind.LEADER, 300);
+    assertThat(status(drill.pass(5)).stopped()).hasSize(1);
+  }
+
+  @Test
+  void soIsOneWhoseMoveWasCancelledInThePause() {
+    Drill drill = sourceDiesInThePause(300);
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm0")));
+    drill.pass(5).fault(Fault.Action.KILL, Fault.Kind.LEADER, 300).pass(5);
+    assertThat(status(drill).stopped()).hasSize(1);
+  }
+
+  @Test
   void aPauseThatOutlastedItsSourceIsNotReportedAsAShortOne() {
     Drill drill = sourceDiesInThePause(10).pass(60);
 

@@ -39,6 +39,7 @@ public final class HostAgent {
   private final ResumePrograms programs;
   private final Map<String, String> samplers = new HashMap<>();
   private final FlowReporter flows = new FlowReporter();
+  private final LogWatch log = new LogWatch();
   private Join join;
   private double migrationCores = Double.NaN;
   private double joinAtS = Side.NEVER;
@@ -192,14 +193,21 @@ public final class HostAgent {
 
   private void granted(String scheduler, Grant grant, double nowS) {
     Member self = member;
-    if (self == null || grant.getIncarnation() < self.incarnation()) {
+    if (self == null) {
       return;
     }
     if (grant.getIncarnation() > self.incarnation()) {
       effects.superseded();
     } else if (GrantCheck.objection(grant) instanceof String why) {
       effects.refusedGrant(scheduler, why);
-    } else if (self.reporter().accept(scheduler, grant, nowS)) {
+    } else if (grant.getIncarnation() < self.incarnation()
+        || log.lacksMoves(grant)
+        || !self.reporter().accept(scheduler, grant, nowS)) {
+      if (log.staysBehind(nowS)) {
+        effects.logWentBack();
+      }
+    } else {
+      log.accepted(grant);
       self.census().granted(grant, nowS);
       if (grant.hasMigrationCores() && grant.getMigrationCores() != migrationCores) {
         migrationCores = grant.getMigrationCores();
@@ -339,8 +347,15 @@ public final class HostAgent {
 
   /** The destination holds the full state. */
   public void confirmed(long attempt, double nowS) {
-    if (sides.get(attempt) instanceof Source source) {
-      answer(attempt, _ -> source.confirmed(nowS), nowS);
+    if (member instanceof Member self && sides.get(attempt) instanceof Source source) {
+      answer(
+          attempt,
+          _ -> {
+            if (source.confirmed(nowS)) {
+              self.reporter().reportNow(nowS);
+            }
+          },
+          nowS);
     }
   }
 

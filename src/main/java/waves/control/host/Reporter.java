@@ -46,7 +46,7 @@ final class Reporter {
     if (!newTerm && (grant.getTerm() < inForce.getTerm() || grant.getSeq() <= inForce.getSeq())) {
       return false;
     }
-    if (newTerm) {
+    if (newTerm || grant.getCall()) {
       reportNow(nowS);
     }
     leader = scheduler;

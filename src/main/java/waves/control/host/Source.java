@@ -45,7 +45,9 @@ final class Source extends Side {
   private boolean released;
   private boolean overran;
   private double stoppedAtS = NEVER;
-  private double readyAtS = NEVER;
+  private boolean asksFirst;
+  private double confirmedAtS = NEVER;
+  private boolean ready;
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
   private double watchAtS = Double.NEGATIVE_INFINITY;
@@ -122,7 +124,10 @@ final class Source extends Side {
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();
       handsOn = order.getHandsOn();
+      asksFirst = order.getAsksFirst();
       effects.stop(attempt);
+    } else if (step == Step.STOPPED && confirmedAtS < NEVER && order.getMayBeReady()) {
+      becomeReady(nowS);
     } else if (step == Step.COPYING) {
       setThrottle(order.getThrottle(), nowS);
     }
@@ -237,17 +242,26 @@ final class Source extends Side {
     }
   }
 
-  void confirmed(double nowS) {
+  /** Returns whether it now waits for the leader's word, to be sure that there is one to ask. */
+  boolean confirmed(double nowS) {
     wake(nowS);
     if (step != Step.STOPPED || outcome != Outcome.UNDECIDED) {
-      return;
+      return false;
     }
+    confirmedAtS = Math.min(confirmedAtS, nowS);
+    if (!asksFirst) {
+      becomeReady(nowS);
+    }
+    return asksFirst;
+  }
+
+  private void becomeReady(double nowS) {
     if (!effects.dismissDeputy(attempt)) {
       overran = true;
       failed("its agent stood still, so its deputy resumed the guest", nowS);
     } else {
       step = Step.READY;
-      readyAtS = nowS;
+      ready = true;
       countFinalCopy();
       closeStream();
       watchAtS = nowS + WATCH_S;
@@ -428,7 +442,7 @@ final class Source extends Side {
 
   @Override
   boolean holdsStoppedGuest() {
-    return readyAtS < NEVER && outcome == Outcome.UNDECIDED;
+    return ready && outcome == Outcome.UNDECIDED;
   }
 
   @Override
@@ -507,8 +521,11 @@ final class Source extends Side {
     if (stoppedAtS < NEVER) {
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);
     }
-    if (readyAtS < NEVER) {
-      report.setReadyAfterS(readyAtS - stoppedAtS - report.getStopLagS());
+    if (confirmedAtS < NEVER) {
+      report.setConfirmed(asksFirst);
+    }
+    if (ready) {
+      report.setReadyAfterS(confirmedAtS - stoppedAtS - report.getStopLagS());
     }
     return report;
   }

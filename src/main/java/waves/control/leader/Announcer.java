@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -112,7 +113,12 @@ final class Announcer {
         left.remove();
       } else if (objection == null) {
         if (isBorneOut(rack, nowS)) {
-          findings.addEventsBuilder().setKind(Kind.RACK_SAFE).setHall(hall).setRack(rack);
+          findings
+              .addEventsBuilder()
+              .setKind(Kind.RACK_SAFE)
+              .setHall(hall)
+              .setRack(rack)
+              .setReason(caveat(rack));
         }
       } else if (objection.state() != PowerOff.State.UNKNOWN || nowS > electedAtS + PATIENCE_S) {
         findings
@@ -123,6 +129,15 @@ final class Announcer {
             .setReason(String.valueOf(objection.reason()));
       }
     }
+  }
+
+  private String caveat(String rack) {
+    List<String> off =
+        ledger.fleet().racksToEmpty().get(rack).stream()
+            .map(Host::name)
+            .filter(host -> ledger.agent(host).getOff())
+            .toList();
+    return off.isEmpty() ? "" : PowerOff.onWord(off);
   }
 
   /** Whether its hosts have just listed their guests. If not, they are asked to. */

@@ -40,6 +40,7 @@ final class Flight implements Move {
   final Reports reports;
   final MoveLease lease = new MoveLease();
   final Switchover switchover = new Switchover();
+  final LastCall lastCall = new LastCall();
   final Pause pause = new Pause();
   final Throughput throughput = new Throughput();
 
@@ -254,7 +255,7 @@ final class Flight implements Move {
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
         .setStopped(
-            reports.stopped() || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
+            reports.stopped() || reports.stoppedUnheard() || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
         .setReadyAfterS(pause.readyAfterS())
         .build();
   }

@@ -13,6 +13,7 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.proto.Abort;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
@@ -46,6 +47,7 @@ final class Flights {
   private final SchedulerEffects effects;
   private final StopGate gate;
   private final RightOfWay rightOfWay;
+  private final Set<Session> toGrant;
   private final Map<Long, Flight> all = new LinkedHashMap<>();
   private final List<Flight> undecided = new ArrayList<>();
   private final Settle.Builder settling = Settle.newBuilder();
@@ -62,6 +64,7 @@ final class Flights {
       SchedulerEffects effects) {
     gate = new StopGate(undecided, speed);
     rightOfWay = new RightOfWay(undecided, toGrant, gate, leases.tuning().sharedCores());
+    this.toGrant = toGrant;
     this.term = term;
     this.ledger = ledger;
     this.outbox = outbox;
@@ -110,6 +113,7 @@ final class Flights {
       leases.changed();
       if (before == Outcome.UNDECIDED) {
         registry.impediments.decided(flight, undecided, nowS);
+        logStop(flight);
         if (flight.throttled && attempt.getOutcome() == Outcome.ABORTED) {
           lastThrottled.add(attempt.getVm());
         }
@@ -127,6 +131,16 @@ final class Flights {
       registry.check(flight.receiver);
     }
     return before;
+  }
+
+  /** A command's abort cannot say that it found the guest stopped, so another record does. */
+  private void logStop(Flight flight) {
+    if (flight.attempt.getOutcome() == Outcome.ABORTED
+        && flight.attempt.getStoppedEpochMs() == 0
+        && flight.cost().getStopped()) {
+      Abort.Builder again = Abort.newBuilder().addAttempts(flight.cost());
+      outbox.submit(Entry.newBuilder().setAbort(again), (_, _) -> {});
+    }
   }
 
   private Flight open(Attempt attempt, double nowS) {
@@ -162,6 +176,9 @@ final class Flights {
         continue;
       }
       Stage before = flight.stage();
+      if (flight.undecided() && followCall(flight, session, report, part, nowS)) {
+        urgency = urgency.or(Urgency.FOLLOW_UP);
+      }
       urgency =
           urgency.or(
               flight.sender.host.equals(session.host)
@@ -175,6 +192,24 @@ final class Flights {
           Entry.newBuilder().setSettle(settle.build()), (_, _) -> registry.check(session));
     }
     return urgency;
+  }
+
+  /** Returns whether the {@link LastCall} has a step due. Each report repeats what may be lost. */
+  private boolean followCall(
+      Flight flight, Session session, Report report, AttemptReport part, double nowS) {
+    LastCall call = flight.lastCall;
+    if (!flight.sender.host.equals(session.host)) {
+      return report.getTerm() == term && call.hearDestination(report.getGrantSeq());
+    }
+    boolean asks = call.hearSource(part, nowS);
+    if (asks) {
+      toGrant.add(flight.sender);
+    }
+    if (call.awaitsDestination() && flight.receiver.connected) {
+      flight.receiver.calls.add(call);
+      toGrant.add(flight.receiver);
+    }
+    return asks || call.awaitsDestination();
   }
 
   private Urgency hearSource(

@@ -45,6 +45,7 @@ final class Granter {
             .setTerm(term)
             .setSeq(++seq)
             .setIncarnation(session.incarnation)
+            .setProgress(progress(session.host))
             .setRelist(session.asked)
             .setListingSeq(session.listing == null ? 0 : session.listing.getSeq());
     if (nowS >= leases.opensAtS() && session.proved.arrivedAtS() > Session.LONG_AGO) {
@@ -64,6 +65,11 @@ final class Granter {
       }
     }
     budgets.state(session, grant);
+    if (!session.calls.isEmpty()) {
+      grant.setCall(true);
+      session.calls.forEach(call -> call.called(seq));
+      session.calls.clear();
+    }
     if (ledger.hasInventory()) {
       grant.setMigrationCores(ledger.fleet().migrationCores(session.host));
     }
@@ -71,6 +77,10 @@ final class Granter {
       stateClocks(session, grant, nowS);
     }
     effects.send(session.host, envelope.setGrant(grant.build()).build());
+  }
+
+  private long progress(String host) {
+    return 2 * ledger.agent(host).getSettled() + ledger.attempts().awaiting(host).size();
   }
 
   private void stateClocks(Session session, Grant.Builder grant, double nowS) {
@@ -110,6 +120,7 @@ final class Granter {
         || last.getMaxThrottle() != flight.vm.maxThrottle()
         || last.getExpectsThrottle() != flight.expectsThrottle()
         || last.getNearBytes() != flight.markBytes()
+        || last.getMayBeReady() != flight.lastCall.hasBegun()
         || last.getStopForS() != stopForS) {
       Order.Builder order =
           Order.newBuilder()
@@ -121,6 +132,8 @@ final class Granter {
               .setExpectsThrottle(flight.expectsThrottle())
               .setNearBytes(flight.markBytes())
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
+              .setAsksFirst(stopForS > 0 && flight.lastCall.isOrdered())
+              .setMayBeReady(flight.lastCall.hasBegun())
               .setStopForS(stopForS);
       for (LaneLease lane : flight.lease.lanes) {
         if (lane.stated != null) {

@@ -157,8 +157,11 @@ public final class LeaderView {
     String source = flight.reports.source().getTrouble();
     String destination = flight.reports.destination().getTrouble();
     GuestState copy = flight.reports.source().getCopy();
-    if (flight.switchover.unansweredSinceS() < Flight.NEVER
-        && flight.sender.silentS(nowS) > 2 * Timing.REPORT_S) {
+    boolean unanswered =
+        flight.switchover.unansweredSinceS() < Flight.NEVER
+            && flight.sender.silentS(nowS) > 2 * Timing.REPORT_S;
+    boolean uncommitted = flight.undecided() || flight.attempt.getOutcome() == Outcome.ABORTED;
+    if (unanswered || (uncommitted && flight.reports.stoppedUnheard())) {
       return new Hindrance("", GuestState.UNKNOWN, true);
     } else if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
       return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy, false);

@@ -30,6 +30,7 @@ final class LogSpeed {
   private static final double USUAL_MARGIN = 1.25;
 
   private final Peak slowest = new Peak(MEMORY_S);
+  private final Stalls stalls = new Stalls();
   private double openSinceS = Flight.NEVER;
   private double lastS;
   private double quickestS;
@@ -48,6 +49,7 @@ final class LogSpeed {
     // Only a quicker commit shows that a slow spell is over, so the figure fades with commits
     // alone.
     lastS = slowest.at(nowS);
+    stalls.committed(openSinceS, nowS);
     floorS = Math.min(floorS, nowS - openSinceS);
     openSinceS = Flight.NEVER;
     if (nowS - quickestSinceS >= USUAL_S) {
@@ -64,10 +66,15 @@ final class LogSpeed {
     return Math.max(lastS, nowS - openSinceS);
   }
 
+  /** The same, or what it keeps stalling for if that is too long for this pause limit. */
+  double fearedS(double limitS, double nowS) {
+    return Math.max(commitS(nowS), stalls.habitS(HOPELESS_SHARE * limitS, nowS));
+  }
+
   /** With {@code calm}, its commits must also be alike, as they are when no core is short. */
   boolean isQuickEnoughFor(double limitS, boolean calm, double nowS) {
     double easyS = Math.min(EASY_SHARE * limitS, calm ? floorS + CALM_SHARE * limitS : limitS);
     double usualS = USUAL_MARGIN * Doubles.min(quickestS, earlierQuickestS, earliestQuickestS);
-    return commitS(nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS);
+    return fearedS(limitS, nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS);
   }
 }

@@ -13,16 +13,17 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.proto.AgentState;
-import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.site.Host;
 
 /**
  * Has hypervisors list their guests afresh before a rack is called safe, and says what then remains
- * in doubt. A host that the inventory lacks could stand in any rack. Failover forgets all this.
+ * in doubt. A host that the inventory lacks could stand in any rack. A failover forgets all
+ * this, but for which such hosts held a guest.
  */
 final class RackCheck {
   /** The longest that a read waits for a listing. */
@@ -130,7 +131,9 @@ final class RackCheck {
     String unheard = null;
     for (String host : outsiders) {
       Listing listing = registry.currentListing(host);
-      if (listing != null && holdsGuest(listing)) {
+      if (listing == null
+          ? ledger.agent(host).getOccupiedOutsider()
+          : Census.holdsGuest(listing)) {
         occupiedOutsiders.add(host);
       } else if (listing != null && isAccountedFor(host, number)) {
         occupiedOutsiders.remove(host);
@@ -149,10 +152,6 @@ final class RackCheck {
     return number == ANY_LISTING
         || ledger.agent(host).getOff()
         || (registry.find(host) instanceof Session session && session.hasListed(number));
-  }
-
-  private static boolean holdsGuest(Listing listing) {
-    return listing.getGuestsList().stream().anyMatch(one -> one.getState() != GuestState.ABSENT);
   }
 
   /** None if the log has a VM in the rack, which no listing could then make safe. */

@@ -83,6 +83,11 @@ final class Reports {
     return isStopped(sourceStep);
   }
 
+  /** Whether only its destination has said that the guest was stopped. */
+  boolean stoppedUnheard() {
+    return destination.getArrived() && !sourceHeard();
+  }
+
   boolean failed() {
     return sourceStep == Step.FAILED || destinationStep == Step.FAILED;
   }

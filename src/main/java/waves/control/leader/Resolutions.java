@@ -112,6 +112,10 @@ final class Resolutions {
     if (ledger.agent(source).getOff()) {
       return null;
     }
+    if (!registry.reachable(source) || !flight.sender.isThroughWith(flight.sender.relist)) {
+      return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
+          .formatted(source, vm);
+    }
     // The source's own report says what it holds, and its listing may be from before the stop.
     return ledger.fleet().site().hosts().stream()
         .map(Host::name)

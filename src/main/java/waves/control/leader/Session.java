@@ -31,6 +31,9 @@ final class Session {
   /** Those of its moves that run up a throttle or a pause, or have yet to have one checked. */
   final Set<Flight> metered = new LinkedHashSet<>();
 
+  /** The moves to this host for which its next grant asks it to report at once. */
+  final List<LastCall> calls = new ArrayList<>();
+
   /** Between this leader and the host. */
   final RoundTrip roundTrip = new RoundTrip();
 

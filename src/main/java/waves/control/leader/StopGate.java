@@ -35,7 +35,12 @@ final class StopGate {
   private static final double LANDING_MEMORY_S = 10;
   private static final double LANDING_MARGIN = 1.5;
 
-  private static final double KEPT_SLACK_SHARE = 0.3;
+  private static final double KEPT_SLACK_SHARE = 0.5;
+
+  /** Less is kept once an attempt has failed, so that a guest that needs the time still moves. */
+  private static final double RETRY_SLACK_SHARE = 0.3;
+
+  private static final double RESUME_SHARE = 0.05;
 
   /** The final copy always keeps this share of a pause limit. */
   private static final double LEAST_COPY_SHARE = 0.5;
@@ -119,6 +124,15 @@ final class StopGate {
     return log.commitS(nowS);
   }
 
+  double fearedCommitS(double limitS, double nowS) {
+    return log.fearedS(limitS, nowS);
+  }
+
+  /** The latest that a guest can be ready and keep its limit, if the log stays as it is. */
+  double lastChanceS(double limitS, double nowS) {
+    return (1 - RESUME_SHARE) * limitS - log.commitS(nowS);
+  }
+
   /** As {@link PauseBudget#giveUpS}, or sooner while commits or resumes are slow. */
   double giveUpS(double limitS, double nowS) {
     double landingS = Math.max(slowestLanding.at(nowS), log.commitS(nowS));
@@ -141,8 +155,8 @@ final class StopGate {
    * When to give up on a switchover that should be ready in this time. A host that is very late is
    * likely to resume its guest late too, so a share of the slack is kept for that and the commit.
    */
-  static double withSlackS(double limitS, double readyS) {
-    return limitS - KEPT_SLACK_SHARE * (limitS - readyS);
+  static double withSlackS(double limitS, double readyS, boolean retry) {
+    return limitS - (retry ? RETRY_SLACK_SHARE : KEPT_SLACK_SHARE) * (limitS - readyS);
   }
 
   /** As {@link PauseBudget#copyS}, or shorter in step with {@link #giveUpS}. */

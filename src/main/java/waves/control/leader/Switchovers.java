@@ -187,11 +187,19 @@ final class Switchovers {
   private double decideUnit(List<Flight> unit, boolean whole, double nowS) {
     double beganAtS = Flight.NEVER;
     double orderedS = Flight.NEVER;
+    // Only for a stop that an earlier leader ordered, whose time may be long over.
+    double answerDueAtS = Session.LONG_AGO;
     boolean allHeard = true;
     boolean ready = true;
     for (Flight flight : unit) {
       beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
-      ready &= flight.reports.sourceStep() == Step.READY && flight.receiver.connected;
+      ready &=
+          flight.reports.sourceStep() == Step.READY
+              && flight.receiver.connected
+              && !flight.lastCall.awaitsDestination();
+      if (flight.lastCall.awaitsDestination() && !flight.lastCall.isOrdered()) {
+        answerDueAtS = Math.max(answerDueAtS, flight.lastCall.beganAtS() + ROLL_CALL_S);
+      }
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
       allHeard &= flight.reports.sourceHeard();
     }
@@ -202,6 +210,7 @@ final class Switchovers {
     // An abort of a large group takes as long as its commit, so its order's time is never cut.
     boolean asOrdered = RightOfWay.isLarge(unit) && orderedS < Flight.NEVER;
     double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(unit, nowS)));
+    dueAtS = Math.max(dueAtS, answerDueAtS);
     if (!allHeard) {
       dueAtS = Math.max(dueAtS, rollCallEndsAtS);
     }
@@ -239,15 +248,24 @@ final class Switchovers {
     }
     // Most of a large group is ready early, and an abort then takes as long as a commit.
     double allowedS =
-        RightOfWay.isLarge(unit)
-            ? giveUpS
-            : Math.min(giveUpS, StopGate.withSlackS(limitS, copyS + travelS));
+        Math.min(
+            Math.min(giveUpS, gate.lastChanceS(limitS, nowS)),
+            RightOfWay.isLarge(unit)
+                ? limitS
+                : StopGate.withSlackS(limitS, copyS + travelS, hasFailedBefore(unit)));
     for (Flight flight : unit) {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
+      // A large group has no time to spare.
+      flight.lastCall.order(!RightOfWay.isLarge(unit) && LastCall.suits(flight, limitS));
       toGrant.add(flight.sender);
     }
     rightOfWay.stopping(unit, nowS);
     return nowS + allowedS;
+  }
+
+  private boolean hasFailedBefore(List<Flight> unit) {
+    return unit.stream()
+        .anyMatch(flight -> !ledger.fleet().get(flight.vm.name()).state().getLastFailure().isEmpty());
   }
 
   private double finalCopyS(Flight flight) {
@@ -274,7 +292,7 @@ final class Switchovers {
       abort(
           unit,
           "the schedulers take %.0f ms to commit, which is too long for its pause limit"
-              .formatted(1000 * gate.commitS(nowS)));
+              .formatted(1000 * gate.fearedCommitS(limitS(unit), nowS)));
     }
   }
 

@@ -30,10 +30,22 @@ public final class Census {
 
   /** The record that would bring the ledger into line, or null if none is needed or safe. */
   public static @Nullable Reconcile compare(Ledger ledger, String host, Listing listing) {
-    if (ledger.fleet().findHost(host) == null || !isCurrent(ledger, host, listing)) {
+    if (!isCurrent(ledger, host, listing)) {
       return null;
     }
-    Reconcile.Builder record = Reconcile.newBuilder();
+    Reconcile.Builder record =
+        Reconcile.newBuilder()
+            .setHost(host)
+            .setIncarnation(listing.getIncarnation())
+            .setFinished(listing.getFinished());
+    boolean outsider = ledger.fleet().findHost(host) == null;
+    boolean occupied = outsider && holdsGuest(listing);
+    if (occupied != ledger.agent(host).getOccupiedOutsider()) {
+      record.setOccupiedOutsider(occupied);
+    }
+    if (outsider) {
+      return record.hasOccupiedOutsider() ? record.build() : null;
+    }
     Set<String> unexplained = new HashSet<>();
     for (int i = 0; i < listing.getGuestsCount(); i++) {
       if (listing.getGuests(i).getState() != GuestState.ABSENT) {
@@ -70,14 +82,15 @@ public final class Census {
                 + record.getSeenCount()
                 + record.getProgramsCount()
             == 0
-        && !record.hasExcessBytes()) {
+        && !record.hasExcessBytes()
+        && !record.hasOccupiedOutsider()) {
       return null;
     }
-    return record
-        .setHost(host)
-        .setIncarnation(listing.getIncarnation())
-        .setFinished(listing.getFinished())
-        .build();
+    return record.build();
+  }
+
+  public static boolean holdsGuest(Listing listing) {
+    return listing.getGuestsList().stream().anyMatch(one -> one.getState() != GuestState.ABSENT);
   }
 
   /** The memory of the host's guests that the ledger will not count there, once it has these. */

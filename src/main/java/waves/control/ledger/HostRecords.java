@@ -40,6 +40,7 @@ final class HostRecords {
       AgentState.Builder next =
           AgentState.newBuilder()
               .setNonce(joined.getJoin().getNonce())
+              .setOccupiedOutsider(ledger.agent(host).getOccupiedOutsider())
               .setAssumesMtu(joined.getJoin().getAssumesMtu())
               .setHasResumeProgram(joined.getJoin().getHasResumeProgram())
               .putAllAddresses(joined.getJoin().getAddressesMap());
@@ -119,6 +120,13 @@ final class HostRecords {
 
   void reconcile(Reconcile record) {
     Fleet fleet = ledger.fleet();
+    AgentState agent = ledger.agent(record.getHost());
+    if (ledger.format().atLeast(Format.V3)
+        && record.hasOccupiedOutsider()
+        && agent.getIncarnation() > 0
+        && agent.getIncarnation() == record.getIncarnation()) {
+      ledger.putAgent(agent.toBuilder().setOccupiedOutsider(record.getOccupiedOutsider()).build());
+    }
     Host host = fleet.findHost(record.getHost());
     if (host == null) {
       return;

@@ -211,8 +211,19 @@ final class MoveRecords {
         }
         abort(next, abort.getReason());
         charge(attempt, whole);
+      } else if (attempt != null
+          && ledger.format().atLeast(Format.V3)
+          && cost.getStopped()
+          && lacksStop(attempt)) {
+        put(attempt.toBuilder().setStoppedEpochMs(epochMs));
       }
     }
+  }
+
+  private static boolean lacksStop(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.ABORTED
+        && !attempt.getSourceSettled()
+        && attempt.getStoppedEpochMs() == 0;
   }
 
   /** As a side effect of another record, which knows nothing of its cost. */

@@ -125,6 +125,12 @@ public record PowerOff(
     return new Verdict(reservation == null ? State.EMPTY : State.RESERVED, reservation);
   }
 
+  /** The caveat for a safe rack that has these hosts, which were declared off. */
+  public static String onWord(List<String> hosts) {
+    return "only on the operator's word that %s %s off"
+        .formatted(String.join(", ", hosts), hosts.size() == 1 ? "is" : "are");
+  }
+
   /** The hosts that it treats apart from the rest of their hall. */
   public Stream<String> named() {
     return Stream.of(settling, cordoned, inbound.groupByHost().keySet()).flatMap(Set::stream);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
@@ -147,6 +148,15 @@ final class MoveQueue {
     entry.blocked = entry.retries.blocked();
     String why = "it backs off before its next attempt; the last ended as " + reason;
     setAside(entry, why, entry.retries.untilS());
+  }
+
+  /** Once its whole unit has crossed, its failures must not count against a later move. */
+  void crossed(String vm, Predicate<Vm> isThere) {
+    QueueEntry entry = of(vm);
+    if (entry != null && entry.unit.vms().stream().allMatch(isThere)) {
+      entry.retries = Retries.NONE;
+      entry.failedOn = "";
+    }
   }
 
   boolean hasHomeless() {

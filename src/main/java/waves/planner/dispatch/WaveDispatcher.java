@@ -307,6 +307,9 @@ public final class WaveDispatcher implements Dispatcher {
       replanner.landed(vm);
       chatter.crossed(vm, nowS);
     }
+    if (ending == Ending.COMMITTED) {
+      queue.crossed(name, member -> cluster.goal(member.name()) == null);
+    }
     if (ending == Ending.REVERTED) {
       replanner.replan();
     } else if (ending == Ending.COMMITTED && migration != null) {

@@ -26,6 +26,14 @@ public record RackStatus(String rack, State state, List<HostStatus> hosts, List<
         .toList();
   }
 
+  /** For a safe rack, its hosts that no listing vouches for, but only the word that they are off. */
+  public List<String> hostsTakenOnWord() {
+    return hosts.stream()
+        .filter(host -> state == State.EMPTY && host.state() == State.OFF)
+        .map(HostStatus::host)
+        .toList();
+  }
+
   /** The rack that consists of these hosts. It is safe only if none of them has a reason. */
   public static RackStatus of(List<HostStatus> hosts) {
     List<String> reasons =

@@ -240,6 +240,7 @@ public record Status(
    * The racks of the hall that is being emptied.
    *
    * @param safe they hold no guest, and nothing that was already asked for can put one there
+   * @param safeOnWord those of them that are safe only if a host that was declared off really is
    * @param unknown none is known to hold a guest, but a host does not answer or a VM is unknown
    * @param reserved they are empty, but a move back may yet put a guest there
    * @param reservedFor the moves back for which they are kept
@@ -247,6 +248,7 @@ public record Status(
   public record Racks(
       int total,
       List<String> safe,
+      List<String> safeOnWord,
       List<String> unknown,
       List<String> reserved,
       List<String> reservedFor) {}

@@ -64,8 +64,11 @@ final class Steering {
 
   private Ack log(Command command) {
     Veto veto = Veto.NONE;
-    Command.Builder logged = command.toBuilder();
-    if (command.hasEvacuate()) {
+    Command.Builder logged = command.toBuilder().clearAnyway();
+    if (command.hasResolveHostOff() && !command.getAnyway()) {
+      String host = command.getResolveHostOff();
+      veto = new SignsOfLife().againstOff(host, leader.snapshot().addresses(host));
+    } else if (command.hasEvacuate()) {
       veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(command);
       logged.getEvacuateBuilder().clearAnyway();
       if (!veto.equals(Veto.NONE)) {

@@ -34,6 +34,10 @@ final class HostRows {
       return new Status.Racks(
           racks.size(),
           in(HostStatus.State.EMPTY).map(RackStatus::rack).toList(),
+          racks.stream()
+              .filter(rack -> !rack.hostsTakenOnWord().isEmpty())
+              .map(RackStatus::rack)
+              .toList(),
           in(HostStatus.State.UNKNOWN).map(RackStatus::rack).toList(),
           in(HostStatus.State.RESERVED).map(RackStatus::rack).toList(),
           reservedFor);

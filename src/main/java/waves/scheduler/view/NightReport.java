@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.PowerOff;
 import waves.report.BurnDown;
 import waves.report.Figures;
 import waves.report.LinkUse;
@@ -256,7 +257,9 @@ public final class NightReport {
             .filter(host -> host.state() == HostStatus.State.UNKNOWN && host.guests() == null)
             .map(HostStatus::host)
             .toList(),
-        rack.reasons());
+        rack.hostsTakenOnWord().isEmpty()
+            ? rack.reasons()
+            : List.of(PowerOff.onWord(rack.hostsTakenOnWord())));
   }
 
   private List<Copying> copies() {

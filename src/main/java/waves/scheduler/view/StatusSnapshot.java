@@ -100,6 +100,15 @@ public final class StatusSnapshot {
     return hosts.get().hosts();
   }
 
+  /** By link, where a host's agent last took streams. */
+  public Map<String, String> addresses(String host) {
+    return facts.hosts().stream()
+        .filter(one -> one.host().name().equals(host))
+        .map(one -> one.agent().getAddressesMap())
+        .findAny()
+        .orElse(Map.of());
+  }
+
   /** Those of the hall that is being emptied. */
   public List<RackStatus> racks() {
     return hosts.get().racks();

@@ -87,6 +87,25 @@ class HostAgentTest {
     agent.received("s", ToAgent.newBuilder().setGrant(grant).build(), nowS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 2, 6, true", "6, 1, 6, true", "6, 2, 4, true", "6, 2, 6, false"})
+  void anAgentStartsOverIfItsLeaderKeepsKnowingLessThanAnEarlierOne(
+      long term, long incarnation, long progress, boolean restored) {
+    welcome();
+    announce(5, INCARNATION, 6, 0);
+    for (double nowS = 1; nowS < 11; nowS += 0.5) {
+      announce(term, incarnation, progress, nowS);
+    }
+    assertThat(did.take()).isEmpty();
+    announce(term, incarnation, progress, 11);
+    assertThat(did.take().contains("start over")).isEqualTo(restored);
+  }
+
+  private void announce(long term, long incarnation, long progress, double nowS) {
+    var grant = Grant.newBuilder().setTerm(term).setSeq(++grantSeq).setIncarnation(incarnation);
+    agent.received("s", ToAgent.newBuilder().setGrant(grant.setProgress(progress)).build(), nowS);
+  }
+
   @Test
   void aNewLeaderIsToldAfreshThatAWaitingCopyHasNoLanes() {
     welcome();

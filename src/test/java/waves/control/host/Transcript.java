@@ -46,6 +46,11 @@ final class Transcript implements HostEffects {
   }
 
   @Override
+  public void logWentBack() {
+    lines.add("start over");
+  }
+
+  @Override
   public void startSending(Attempt attempt) {
     lines.add("send");
   }

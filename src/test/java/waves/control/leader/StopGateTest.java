@@ -47,8 +47,9 @@ class StopGateTest {
 
   @Test
   void aShortCopyIsGivenUpSoonerThanALongOne() {
-    assertThat(StopGate.withSlackS(0.3, 0.02)).isCloseTo(0.216, within(1e-9));
-    assertThat(StopGate.withSlackS(0.3, 0.17)).isGreaterThan(gate.giveUpS(0.3, 0));
+    assertThat(StopGate.withSlackS(0.3, 0.02, false)).isCloseTo(0.16, within(1e-9));
+    assertThat(StopGate.withSlackS(0.3, 0.02, true)).isCloseTo(0.216, within(1e-9));
+    assertThat(StopGate.withSlackS(0.3, 0.17, true)).isGreaterThan(gate.giveUpS(0.3, 0));
   }
 
   private void commit(double spanS, double atS) {

@@ -173,6 +173,7 @@ final class RandomEntries {
     record.addSeen(any(VMS));
     if (version >= Format.V3.version() && oneIn(4)) {
       record.setExcessBytes(random.nextInt(3) * GIB);
+      record.setOccupiedOutsider(record.getExcessBytes() == GIB);
     }
     if (oneIn(3)) {
       record.addGone(any(VMS));

@@ -1,0 +1,68 @@
+package waves.control.leader;
+
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Step;
+
+/**
+ * A check, once the full state has arrived, that both hosts still hear this leader. Until its source
+ * is ready a guest needs nobody to be resumed, and until the commit it does not need its
+ * destination. So the source is ready only on the leader's word, and the leader commits only once
+ * the destination has answered a call. Both take one round trip, side by side.
+ */
+final class LastCall {
+  /** The most of a pause limit that the round trip may take. Beyond that it is left out. */
+  private static final double MOST_SHARE = 0.05;
+
+  private boolean ordered;
+  private double beganAtS = Flight.NEVER;
+  private long firstSeq = Long.MAX_VALUE;
+  private boolean answered;
+
+  /** Whether the flight's pause has room for it, and its destination's agent knows of it. */
+  static boolean suits(Flight flight, double limitS) {
+    Distances far = flight.distances();
+    return flight.reports.destination().getAnswersCalls()
+        && Math.max(far.sourceS(), far.destinationS()) <= MOST_SHARE * limitS;
+  }
+
+  void order(boolean withStop) {
+    ordered = withStop;
+  }
+
+  boolean isOrdered() {
+    return ordered;
+  }
+
+  /** Returns whether the source is waiting for the leader's word. */
+  boolean hearSource(AttemptReport part, double nowS) {
+    if (part.getConfirmed()) {
+      beganAtS = Math.min(beganAtS, nowS);
+    }
+    return part.getConfirmed() && part.getStep() == Step.STOPPED;
+  }
+
+  /** When this leader first heard that the full state had arrived. */
+  double beganAtS() {
+    return beganAtS;
+  }
+
+  boolean hasBegun() {
+    return beganAtS < Flight.NEVER;
+  }
+
+  boolean awaitsDestination() {
+    return hasBegun() && !answered;
+  }
+
+  /** The grant of this number calls the destination. */
+  void called(long seq) {
+    firstSeq = Math.min(firstSeq, seq);
+  }
+
+  /** Takes the number of the last grant that the destination has had. Returns whether it is news. */
+  boolean hearDestination(long seq) {
+    boolean news = !answered && seq >= firstSeq;
+    answered |= news;
+    return news;
+  }
+}

@@ -1,0 +1,89 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import waves.KnownBug;
+import waves.audit.evidence.Event;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
+import waves.world.Fault;
+
+/** How long a guest stands still when a fault of 25 s strikes in its switchover. */
+class StoppedGuestsTest {
+  private static final double FAULT_S = 25;
+  private static final double LIMIT_S = 0.3;
+  private static final String PAUSE = "the first pause";
+
+  private final Drill drill = new Drill(Drill.hall(1));
+
+  private double pauseWith(Fault.Step step, Consumer<Attempt> fault) {
+    drill.at(step, fault).evacuate();
+    return firstPauseS();
+  }
+
+  private double firstPauseS() {
+    drill.until(() -> drill.runs("vm0").size() == 2);
+    double pauseS =
+        drill.events(Event.Running.class).getLast().atS()
+            - drill.events(Event.Stopped.class).getFirst().atS();
+    drill.finish();
+    return pauseS;
+  }
+
+  @Test
+  void aGuestIsNotCommittedToAHostThatNoLongerHearsTheLeader() {
+    assertThat(
+            pauseWith(
+                Fault.Step.RECEIVED,
+                attempt -> drill.fault(Fault.Action.CUT_IN, attempt.getDestination(), FAULT_S)))
+        .isLessThan(LIMIT_S);
+  }
+
+  @Test
+  void aSourceDoesNotGiveItsGuestUpToSchedulersThatHaveGone() {
+    assertThat(
+            pauseWith(
+                Fault.Step.RECEIVED,
+                _ -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, FAULT_S)))
+        .isLessThan(LIMIT_S);
+  }
+
+  @Test
+  @KnownBug(value = "guest-stopped-while-destination-or-majority-is-down", failsWith = PAUSE)
+  void aGuestRunsThoughItsDestinationIsCutOffDuringTheCommit() {
+    List<String> destination = new ArrayList<>();
+    drill.at(
+        Fault.Step.RECEIVED,
+        attempt -> {
+          destination.add(attempt.getDestination());
+          drill.simulation.log.commitS = 0.1;
+        });
+    drill.evacuate().until(() -> !destination.isEmpty()).pass(0.05);
+    drill.fault(Fault.Action.CUT_IN, destination.getFirst(), FAULT_S);
+    assertThat(firstPauseS()).as(PAUSE).isLessThan(LIMIT_S);
+  }
+
+
+  @Test
+  void theFailuresOfAMoveThatHasLandedDoNotDelayTheWayBack() {
+    drill.evacuate();
+    for (int i = 0; i < 8; i++) {
+      breakNextCopy("a0");
+    }
+    drill.until(() -> drill.runs("vm0").size() == 2);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    breakNextCopy(drill.runs("vm0").getLast());
+    assertThat(drill.pass(15).runs("vm0")).hasSize(3);
+  }
+
+  private void breakNextCopy(String source) {
+    int begun = drill.events(Event.Sending.class).size();
+    drill.until(() -> drill.events(Event.Sending.class).size() > begun);
+    drill.fault(Fault.Action.KILL, source, 1);
+  }
+}
