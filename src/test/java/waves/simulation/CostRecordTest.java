@@ -27,10 +27,14 @@ class CostRecordTest {
   @ParameterizedTest
   @EnumSource
   void thoughTheSchedulersFail(Fault.Step step) {
-    for (Drill drill : List.of(new Drill(Drill.hall(1)), Drill.withNoLastCall(Drill.hall(1)))) {
-      drill.at(step, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 10));
-      check(drill.evacuate());
-    }
+    var drill = new Drill(Drill.hall(1));
+    drill.at(step, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 10));
+    check(drill.evacuate());
+  }
+
+  @Test
+  void thoughTheyFailOnceTheSourceIsReady() {
+    check(Drill.losingSchedulersAtReady(Drill.hall(1), 10).evacuate());
   }
 
   @ParameterizedTest
@@ -62,8 +66,7 @@ class CostRecordTest {
   @ParameterizedTest
   @CsvSource({"a0, 0.5", "a0, 1500", "b0, 60"})
   void thoughAClockLeapsWhileTheGuestIsStoppedAndNobodyLeads(String host, double leapS) {
-    var drill = Drill.withNoLastCall(Drill.hall(1));
-    drill.at(Fault.Step.RECEIVED, _ -> drill.fault(Action.KILL, Kind.ALL_SCHEDULERS, 3));
+    var drill = Drill.losingSchedulersAtReady(Drill.hall(1), 3);
     drill.evacuate().untilSeen(Event.FaultBegan.class).pass(1);
     leap(drill, host, leapS);
     assertThat(check(drill).getPauseS()).isBetween(3.0, 6.0);

@@ -68,9 +68,21 @@ final class Drill {
     simulation = new Simulation(world, setup, schedule);
   }
 
-  /** Its halls are so far apart that a source is ready without asking the leader first. */
-  static Drill withNoLastCall(World world) {
-    return new Drill(world, Policies.waves(Order.GRAPH), 0.04);
+  /** Kills every scheduler for a time, just as the first source becomes ready. */
+  static Drill losingSchedulersAtReady(World world, double forS) {
+    List<Drill> armed = new ArrayList<>();
+    var drill =
+        new Drill(
+            world,
+            Spoilt.agents(_ ->
+                (method, _, passOn) -> {
+                  if (method.equals("dismissDeputy") && !armed.isEmpty()) {
+                    armed.removeFirst().fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, forS);
+                  }
+                  return passOn.get();
+                }));
+    armed.add(drill);
+    return drill;
   }
 
   /** Guests of 4 GiB that write 20 MB/s. */

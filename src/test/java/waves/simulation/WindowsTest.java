@@ -92,8 +92,7 @@ class WindowsTest {
 
   @Test
   void aGuestThatIsReadyWhenTheSchedulersFailStaysIfItsWindowClosesMeanwhile() {
-    Drill drill = Drill.withNoLastCall(Drill.hall(1, vm -> timed(vm, null, 10.0)));
-    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 7));
+    Drill drill = Drill.losingSchedulersAtReady(Drill.hall(1, vm -> timed(vm, null, 10.0)), 7);
     Summary summary = drill.evacuate().finish();
     assertThat(summary.moved()).isZero();
     assertThat(drill.ledger().fleet().get("vm0").state().getLastFailure())
