@@ -62,7 +62,8 @@ public final class Agent implements Closeable {
     Map<String, String> addresses = addresses();
     LOG.info("started host={} addresses={}", config.host(), addresses);
     try (var deputy =
-        new Deputy(tickets -> Rescue.command(tickets, config.driver(), config.hypervisor(), config.host()))) {
+        new Deputy(tickets ->
+            Rescue.command(tickets, config.driver(), config.hypervisor(), config.host()))) {
       serve(addresses, deputy);
     }
   }

@@ -19,8 +19,8 @@ import waves.net.SecureSocket;
 
 /**
  * Has a stopped guest resumed if this agent dies or freezes before the attempt is {@code READY}. A
- * shell waits beside the agent, and runs the {@link Rescue} if the agent's pipe closes, or is silent
- * for a second, while one of its {@link Tickets} is out. It is used on the agent's loop.
+ * shell waits beside the agent, and runs the {@link Rescue} if the agent's pipe closes, or is
+ * silent for a second, while one of its {@link Tickets} is out. It is used on the agent's loop.
  */
 final class Deputy implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Deputy.class);

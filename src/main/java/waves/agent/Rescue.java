@@ -18,8 +18,8 @@ import waves.agent.hypervisor.HypervisorDriver;
 
 /**
  * The process that a {@link Deputy} starts. It takes the {@link Tickets} that are out, and resumes
- * their guests. It attaches to the hypervisor as a new agent would, so the old agent can do no more,
- * and the next one cuts this process off in turn. What it fails to do is left to that agent.
+ * their guests. It attaches to the hypervisor as a new agent would, so the old agent can do no
+ * more, and the next one cuts this process off in turn. What it fails to do is left to that agent.
  */
 public final class Rescue {
   private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);

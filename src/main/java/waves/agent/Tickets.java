@@ -10,9 +10,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * One file for each guest that an agent has stopped and may still resume by itself. Only one process
- * can delete a file. If that is the agent, the attempt may become {@code READY}. If it is the {@link
- * Rescue}, the attempt never can, so no other host will run the guest.
+ * One file for each guest that an agent has stopped and may still resume by itself. Only one
+ * process can delete a file. If that is the agent, the attempt may become {@code READY}. If it is
+ * the {@link Rescue}, the attempt never can, so no other host will run the guest.
  */
 record Tickets(Path folder) {
   void put(long attempt, String vm) throws IOException {

@@ -102,8 +102,16 @@ final class WarmUp {
     return Thread.startVirtualThread(() -> {
       try (deputy;
           var incarnation =
-          new Incarnation(
-              host, Map.of(), settings, streams, hypervisor, loop, new Leader(loop), deputy, null)) {
+              new Incarnation(
+                  host,
+                  Map.of(),
+                  settings,
+                  streams,
+                  hypervisor,
+                  loop,
+                  new Leader(loop),
+                  deputy,
+                  null)) {
         incarnation.run();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

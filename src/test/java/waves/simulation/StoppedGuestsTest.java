@@ -68,7 +68,6 @@ class StoppedGuestsTest {
     assertThat(firstPauseS()).as(PAUSE).isLessThan(LIMIT_S);
   }
 
-
   @Test
   void theFailuresOfAMoveThatHasLandedDoNotDelayTheWayBack() {
     drill.evacuate();

@@ -45,7 +45,10 @@ class TrueStatusTest {
     Drill drill = new Drill(Drill.hall(1));
     drill.at(
         Fault.Step.RECEIVED,
-        _ -> drill.fault(Fault.Action.KILL, "a0", 300).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5));
+        _ ->
+            drill
+                .fault(Fault.Action.KILL, "a0", 300)
+                .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5));
     drill.evacuate().untilSeen(Event.Stopped.class);
     assertThat(status(drill.pass(10)).stopped()).hasSize(1);
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.ServiceLoader;
 
 /**
- * Reaches one kind of hypervisor. Drivers are listed in {@code META-INF/services}, and have a public
- * constructor with no arguments.
+ * Reaches one kind of hypervisor. Drivers are listed in {@code META-INF/services}, and have a
+ * public constructor with no arguments.
  */
 public interface HypervisorDriver {
   /** The URI scheme that selects this driver. */

@@ -171,7 +171,10 @@ final class Destination extends Side {
   @Override
   AttemptReport.Builder report(double nowS) {
     AttemptReport.Builder report =
-        super.report(nowS).setAnswersCalls(true).setFoundRunning(foundRunning).setDoneForS(Math.max(0, nowS - doneAtS));
+        super.report(nowS)
+            .setAnswersCalls(true)
+            .setFoundRunning(foundRunning)
+            .setDoneForS(Math.max(0, nowS - doneAtS));
     report.setArrived(arrivedAtS < NEVER);
     if (doneAtS < NEVER && arrivedAtS <= doneAtS) {
       report.setHeldForS(doneAtS - arrivedAtS);

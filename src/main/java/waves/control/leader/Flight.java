@@ -255,7 +255,9 @@ final class Flight implements Move {
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
         .setStopped(
-            reports.stopped() || reports.stoppedUnheard() || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
+            reports.stopped()
+                || reports.stoppedUnheard()
+                || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
         .setReadyAfterS(pause.readyAfterS())
         .build();
   }

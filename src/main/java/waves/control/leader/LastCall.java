@@ -4,8 +4,8 @@ import waves.control.proto.AttemptReport;
 import waves.control.proto.Step;
 
 /**
- * A check, once the full state has arrived, that both hosts still hear this leader. Until its source
- * is ready a guest needs nobody to be resumed, and until the commit it does not need its
+ * A check, once the full state has arrived, that both hosts still hear this leader. Until its
+ * source is ready a guest needs nobody to be resumed, and until the commit it does not need its
  * destination. So the source is ready only on the leader's word, and the leader commits only once
  * the destination has answered a call. Both take one round trip, side by side.
  */
@@ -59,7 +59,9 @@ final class LastCall {
     firstSeq = Math.min(firstSeq, seq);
   }
 
-  /** Takes the number of the last grant that the destination has had. Returns whether it is news. */
+  /**
+   * Takes the number of the last grant that the destination has had. Returns whether it is news.
+   */
   boolean hearDestination(long seq) {
     boolean news = !answered && seq >= firstSeq;
     answered |= news;

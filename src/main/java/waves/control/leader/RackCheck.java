@@ -22,8 +22,8 @@ import waves.site.Host;
 
 /**
  * Has hypervisors list their guests afresh before a rack is called safe, and says what then remains
- * in doubt. A host that the inventory lacks could stand in any rack. A failover forgets all
- * this, but for which such hosts held a guest.
+ * in doubt. A host that the inventory lacks could stand in any rack. A failover forgets all this,
+ * but for which such hosts held a guest.
  */
 final class RackCheck {
   /** The longest that a read waits for a listing. */
@@ -131,9 +131,7 @@ final class RackCheck {
     String unheard = null;
     for (String host : outsiders) {
       Listing listing = registry.currentListing(host);
-      if (listing == null
-          ? ledger.agent(host).getOccupiedOutsider()
-          : Census.holdsGuest(listing)) {
+      if (listing == null ? ledger.agent(host).getOccupiedOutsider() : Census.holdsGuest(listing)) {
         occupiedOutsiders.add(host);
       } else if (listing != null && isAccountedFor(host, number)) {
         occupiedOutsiders.remove(host);

@@ -265,7 +265,8 @@ final class Switchovers {
 
   private boolean hasFailedBefore(List<Flight> unit) {
     return unit.stream()
-        .anyMatch(flight -> !ledger.fleet().get(flight.vm.name()).state().getLastFailure().isEmpty());
+        .anyMatch(
+            flight -> !ledger.fleet().get(flight.vm.name()).state().getLastFailure().isEmpty());
   }
 
   private double finalCopyS(Flight flight) {

@@ -26,7 +26,9 @@ public record RackStatus(String rack, State state, List<HostStatus> hosts, List<
         .toList();
   }
 
-  /** For a safe rack, its hosts that no listing vouches for, but only the word that they are off. */
+  /**
+   * For a safe rack, its hosts that no listing vouches for, but only the word that they are off.
+   */
   public List<String> hostsTakenOnWord() {
     return hosts.stream()
         .filter(host -> state == State.EMPTY && host.state() == State.OFF)
