@@ -1,5 +1,6 @@
 package waves.planner;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -41,6 +42,11 @@ public interface Dispatcher {
 
   /** Also told of what others ended: the operator, an agent's restart, a late switchover. */
   void ended(String vm, Ending ending, String reason, double nowS);
+
+  /** Why a command that makes this change must be refused, if it must. */
+  default @Nullable String objection(Restriction change, double nowS) {
+    return null;
+  }
 
   /** Asked for each batch of status reads, so it should be cheap. */
   Outlook outlook(double nowS);

@@ -67,13 +67,13 @@ public interface Constraint {
     }
   }
 
-  /** No two VMs of a {@code spread_group} share a host, or by {@code spread_by} a rack. */
+  /** No two VMs of a {@code spread_group} share a host, or by either's {@code spread_by} a rack. */
   record Spread() implements Constraint {
     @Override
     public boolean parts(Vm vm, Host host, Placed other) {
       return !vm.spreadGroup().isEmpty()
           && vm.spreadGroup().equals(other.vm.spreadGroup())
-          && areNear(host, other.host, vm.rules().spreadByRack());
+          && areNear(host, other.host, vm.rules().spreadByRack() || other.vm.rules().spreadByRack());
     }
 
     @Override

@@ -1,5 +1,19 @@
 package waves.simulation;
 
+import waves.world.LinkLoad;
+import waves.world.Steps;
+import waves.world.World;
+import waves.site.VmRules;
+import waves.site.Limits;
+import waves.site.Link;
+import waves.control.proto.SplitState;
+import waves.control.proto.SetBudget;
+import waves.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.Map;
+import static waves.site.Units.GBPS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +39,11 @@ import waves.world.Fault;
 /** Whatever happens while a staged group is split, it is whole again in time. */
 class StagedGroupsTest {
   private static Drill split() {
-    var drill = new Drill(Drill.groupToStage()).evacuate();
+    return split(Drill.groupToStage());
+  }
+
+  private static Drill split(World world) {
+    var drill = new Drill(world).evacuate();
     return drill.until(() -> drill.ledger().fleet().isSplit("group"));
   }
 
@@ -111,6 +129,149 @@ class StagedGroupsTest {
     assertThat(drill.look(reader -> reader.vm("vm0")).fix()).isEqualTo("waves cordon --undo a3");
     cordon(drill, "a3", false);
     assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1, 5})
+  void noBudgetStrandsIt(double gbps) {
+    Drill drill = split();
+    assertThat(budget(drill, gbps).getMessage()).contains("group group is split", "waves pause");
+    assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void norDoTwoBudgetsThatAreSentAtOnce() {
+    World world = Drill.groupToStage();
+    List<Link> links =
+        Stream.of("link", "other").map(name -> new Link(name, "a", "b", 20 * GBPS, 0)).toList();
+    Drill drill = split(world.withSite(changed(world.site(), links, world.site().limits())));
+    drill.simulation.operator.ask(budget("other", 0), _ -> {});
+    drill.simulation.operator.ask(budget("link", 0), _ -> {});
+    assertThat(drill.pass(1).ledger().controls().budgets()).hasSize(1);
+  }
+
+  @Test
+  void aBudgetOnWhichItCanFinishIsTaken() {
+    Drill drill = split();
+    assertThat(budget(drill, 10).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void noLimitStrandsIt() {
+    World hall = Drill.hall(5, vm -> Drill.inGroup(vm).withLimits(0.3, 0.5));
+    Drill drill =
+        split(
+            Drill.writing(
+                hall.withSite(hall.site().withStaging()), 1700, "vm0", "vm1", "vm2", "vm3", "vm4"));
+    var none = SetVmLimits.newBuilder().setVm("vm0").setWithGroup(true).setMaxThrottle(0);
+    assertThat(drill.ask(Command.newBuilder().setSetVmLimits(none)).getMessage())
+        .contains("group group is split");
+    assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void noFilesSlowItOrPutARuleOnItsWayBack() {
+    Drill drill = split();
+    Site site = drill.simulation.scene.world.site();
+    List<Host> slow =
+        site.hosts().stream().map(host -> host.slowedTo(Map.of(host.name(), GBPS))).toList();
+    List<Host> oneRack =
+        site.hosts().stream()
+            .map(h -> new Host(h.name(), h.hall(), "r", h.memoryBytes(), 16, 25 * GBPS))
+            .toList();
+    for (Site files :
+        List.of(
+            changed(site, List.of(new Link("link", "a", "b", GBPS, 0)), site.limits()),
+            changed(site, site.links(), site.limits().withMaxSplit(1)),
+            site.withHosts(slow),
+            site.withVms(site.vms().stream().map(vm -> vm.withLimits(0.02, 0)).toList()),
+            site.withHosts(oneRack)
+                .withVms(site.vms().stream().map(StagedGroupsTest::spreadByRack).toList()))) {
+      assertThat(survey(drill, files).getMessage()).contains("group group is split");
+    }
+  }
+
+  @Test
+  void itIsNotSplitOnABudgetThatWasLoweredDuringItsCopy() {
+    World hall = Drill.hall(5, vm -> Drill.inGroup(vm).withLimits(0.3, 0));
+    World world =
+        Drill.writing(hall.withSite(hall.site().withStaging()), 900, "vm1", "vm2", "vm3", "vm4");
+    var drill = new Drill(world).evacuate();
+    drill.until(() -> drill.ledger().attempts().all().stream().anyMatch(Attempt::getStaged));
+    assertThat(budget(drill, 5).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.pass(60).ledger().fleet().vmsLeft()).isEqualTo(5);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("writes too fast");
+    budget(drill, 28);
+    assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void itDoesNotTurnIntoAWayThatIsClosed() {
+    Drill drill = split();
+    for (int i = 0; i <= 5; i++) {
+      drill.fault(Fault.Action.KILL, "a" + i, 580);
+    }
+    assertThat(drill.pass(570).ledger().fleet().splits()).noneMatch(SplitState::getRetreating);
+    assertThat(drill.pass(28).ledger().fleet().splits()).isEmpty();
+  }
+
+  @Test
+  void itTurnsBackInAPauseToo() {
+    Drill drill = split();
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.fault(Fault.Action.KILL, drill.events(Event.Sending.class).getLast().host(), 900);
+    assertThat(drill.pass(595).ledger().fleet().vmsLeft()).isEqualTo(5);
+    assertThat(drill.ledger().fleet().splits()).isEmpty();
+  }
+
+  @Test
+  void itIsWholeInTimeIfTheLinksHaveRoomForTheLastMinute() {
+    assertThat(splitThroughASurge(540).ledger().fleet().splits()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "staged-group-split-past-limit", failsWith = "groups that are split")
+  void itIsWholeInTimeThoughTenantsLeaveNoRoom() {
+    assertThat(splitThroughASurge(700).ledger().fleet().splits())
+        .as("groups that are split")
+        .isEmpty();
+  }
+
+  /** Tenants fill the link from the moment of the split. The drill ends with its limit. */
+  private static Drill splitThroughASurge(double forS) {
+    Drill calm = split();
+    double splitS = calm.simulation.scene.nowS() - calm.events(Event.Request.class).getFirst().atS();
+    World world = Drill.groupToStage();
+    var free = new LinkLoad(40 * GBPS, 0);
+    var load =
+        new Steps<>(
+            free,
+            List.of(
+                new Steps.Change<>(splitS, new LinkLoad(40 * GBPS, 40 * GBPS)),
+                new Steps.Change<>(splitS + forS, free)));
+    Drill drill =
+        split(new World(world.site(), world.guests(), Map.of("link", load), List.of(), List.of()));
+    assertThat(drill.pass(500).ledger().fleet().isSplit("group")).isTrue();
+    return drill.pass(100);
+  }
+
+  private static Vm spreadByRack(Vm vm) {
+    return new Vm(vm.name(), vm.host(), vm.memoryBytes(), 2, "", "group", "spread", 0.3, 0, null, null, List.of())
+        .withRules(VmRules.NONE.withPlacement(List.of(), true, ""));
+  }
+
+  private static Site changed(Site site, List<Link> links, Limits limits) {
+    return new Site(links, limits, site.evacuation(), site.hosts(), site.vms(), site.traffic());
+  }
+
+  private static Reply budget(Drill drill, double gbps) {
+    return drill.ask(budget("link", gbps));
+  }
+
+  private static Command.Builder budget(String link, double gbps) {
+    return Command.newBuilder()
+        .setSetBudget(SetBudget.newBuilder().setLink(link).setBytesPerS(gbps * GBPS));
   }
 
   private static Reply cordon(Drill drill, String host, boolean on) {

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.planner.Restriction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -317,6 +318,11 @@ public final class Leader {
 
   private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
     Outbox.Then answer = resolutions.check(entry, reply, nowS);
+    if (ledger.hasInventory()
+        && Restrictions.of(entry.getCommand(), ledger.fleet()) instanceof Restriction change
+        && planner.ask(dispatcher -> dispatcher.objection(change, nowS)) instanceof String why) {
+      entry.setVeto(why);
+    }
     if (!isHeavy(entry.getCommand())) {
       outbox.submit(entry, answer);
       return;

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.VmRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -85,7 +86,8 @@ public final class Admissions {
       Tracked mate = fleet.get(name);
       for (String place : places(ledger, mate)) {
         if (fleet.findHost(place) instanceof Host known) {
-          mates.add(new Placed(mate.vm(), known));
+          // Earlier formats went by the arriving VM's spread_by alone.
+          mates.add(new Placed(ledger.format().atLeast(Format.V3) ? mate.vm() : mate.vm().withRules(VmRules.NONE), known));
         }
       }
     }
@@ -151,11 +153,14 @@ public final class Admissions {
         && (!staged || fleet.isSplit(tracked.group()) || maySplit(ledger, tracked.group()));
   }
 
-  /** A group is split only with leave, and while no cordon closes its way back. */
+  /** A group is split only with leave and a budget, and while no cordon closes its way back. */
   private static boolean maySplit(Ledger ledger, String group) {
     Fleet fleet = ledger.fleet();
     Set<String> cordoned = ledger.controls().cordoned();
     return ledger.controls().allowsStaging(fleet.site(), group)
+        && (!ledger.format().atLeast(Format.V3)
+            || fleet.site().crossings().stream()
+                .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0))
         && (!ledger.format().atLeast(Format.V2)
             || fleet.members(group).stream()
                 .map(fleet::get)

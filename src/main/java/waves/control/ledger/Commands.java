@@ -218,6 +218,9 @@ final class Commands {
     if (!change.hasBytesPerS()) {
       ledger.changeSettings(s -> s.removeBudgets(link.name()));
     } else if (change.getBytesPerS() >= 0 && change.getBytesPerS() <= link.bytesPerS()) {
+      if (ledger.format().atLeast(Format.V3)) {
+        SplitCheck.requireBudget(ledger, link, change.getBytesPerS(), epochMs);
+      }
       ledger.changeSettings(s -> s.putBudgets(link.name(), change.getBytesPerS()));
     } else {
       throw new Refusal(

@@ -1,5 +1,12 @@
 package waves.control.ledger;
 
+import waves.control.proto.VmState;
+import waves.site.Constraint.Placed;
+import waves.site.Constraint;
+import waves.site.Limits;
+import waves.site.Link;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -34,6 +41,30 @@ final class SplitCheck {
     }
   }
 
+  /**
+   * The leader refuses a budget that is too low. This also holds for commands that it judged side
+   * by side.
+   */
+  static void requireBudget(Ledger ledger, Link changed, double bytesPerS, long epochMs)
+      throws Refusal {
+    Fleet fleet = ledger.fleet();
+    for (SplitState split : fleet.splits()) {
+      if (fleet.isCrossing(split.getGroup())
+          && epochMs < endsMs(fleet, split)
+          && bytesPerS == 0
+          && fleet.site().crossings().stream()
+              .filter(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
+              .toList()
+              .equals(List.of(changed))) {
+        throw refusal(split.getGroup(), "no link would have a budget left");
+      }
+    }
+  }
+
+  private static long endsMs(Fleet fleet, SplitState split) {
+    return split.getSinceEpochMs() + Math.round(1e3 * fleet.site().limits().maxSplitS());
+  }
+
   private static boolean hasCrossed(Fleet fleet, Tracked vm) {
     return fleet.inPlay(vm) && fleet.isAway(vm) && vm.hasLeftAHost();
   }
@@ -54,13 +85,58 @@ final class SplitCheck {
           check(split, old.get(vm));
         }
       }
+      if (epochMs < endsMs(old, split) && lowered(group) instanceof String what) {
+        throw refusal(group, "the files lower " + what + ", on which it was staged");
+      }
     }
+  }
+
+  /** Names a limit that decides how soon the group is whole, and that the files tighten. */
+  private @Nullable String lowered(String group) {
+    Limits was = old.site().limits();
+    Limits now = next.site().limits();
+    if (now.maxSplitS() < was.maxSplitS()) {
+      return "max_split_s";
+    } else if (budgetBytesPerS(next) < budgetBytesPerS(old)) {
+      return "the links' budgets";
+    } else if (now.streamBytesPerS() < was.streamBytesPerS()
+        || now.rackBudgetBytesPerS() < was.rackBudgetBytesPerS()) {
+      return "the rate of a stream or a rack";
+    }
+    for (String name : old.members(group)) {
+      Tracked member = old.get(name);
+      Vm vm = row(member);
+      if ((vm.maxThrottle() < member.listed().maxThrottle() && !member.state().hasMaxThrottle())
+          || (vm.maxDowntimeS() < member.listed().maxDowntimeS()
+              && !member.state().hasMaxDowntimeS())) {
+        return "the limits of " + name;
+      }
+      for (String host : List.of(member.host().name(), member.state().getLeftHost())) {
+        if (old.findHost(host) instanceof Host before
+            && next.findHost(host) instanceof Host after
+            && after.migrationBytesPerS() < before.migrationBytesPerS()) {
+          return "the rate of " + host;
+        }
+      }
+    }
+    return null;
+  }
+
+  private double budgetBytesPerS(Fleet files) {
+    return files.site().crossings().stream()
+        .mapToDouble(link -> ledger.controls().budgetBytesPerS(files.site(), link))
+        .sum();
+  }
+
+  /** The VM as the files would have it. */
+  private Vm row(Tracked known) {
+    return next.find(known.name()) instanceof Tracked listed ? listed.listed() : known.listed();
   }
 
   private void check(SplitState split, Tracked member) throws Refusal {
     String group = split.getGroup();
     Vm was = member.listed();
-    Vm vm = next.find(member.name()) instanceof Tracked listed ? listed.listed() : was;
+    Vm vm = row(member);
     if (!vm.affinityGroup().equals(group)) {
       throw refusal(group, "the files take " + vm.name() + " out of it");
     } else if (!staysOpen(split, member, vm) && staysOpen(split, member, was)) {
@@ -77,7 +153,30 @@ final class SplitCheck {
     String host = member.state().getLeftHost();
     if (!ledger.agent(host).getOff() && hasRoom(old, host) && !hasRoom(next, host)) {
       throw refusal(group, "the files leave " + host + " no room to take " + vm.name() + " back");
+    } else if (barred(next, member, host) instanceof Constraint rule
+        && barred(old, member, host) == null) {
+      throw refusal(
+          group,
+          "by the files %s could not turn back to %s without breaking %s"
+              .formatted(vm.name(), host, rule.words(vm)));
     }
+  }
+
+  /** The rule of these files, if any, that keeps the member off the host. */
+  private @Nullable Constraint barred(Fleet files, Tracked member, String name) {
+    Vm vm = requireNonNullElse(files.find(member.name()), member).listed();
+    List<Placed> mates = new ArrayList<>();
+    for (String mate : files.spreadMembers(vm.spreadGroup())) {
+      Tracked now = requireNonNullElse(old.find(mate), files.get(mate));
+      String place = old.isAway(now) ? now.state().getLeftHost() : now.host().name();
+      if (now.present() && files.findHost(place) instanceof Host host) {
+        mates.add(new Placed(files.get(mate).listed(), host));
+      }
+    }
+    VmState state = member.state();
+    return files.findHost(name) instanceof Host host
+        ? Constraint.broken(vm.withOwnHosts(state.getHome(), state.getOriginalHost()), host, mates)
+        : null;
   }
 
   /** Whether the row's window is open from now until the split has to end. */
@@ -86,8 +185,7 @@ final class SplitCheck {
     var window =
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());
-    long endsMs = split.getSinceEpochMs() + Math.round(1e3 * old.site().limits().maxSplitS());
-    return window.allowsCommit(epochMs) && window.allowsCommit(Math.max(epochMs, endsMs));
+    return window.allowsCommit(epochMs) && window.allowsCommit(Math.max(epochMs, endsMs(old, split)));
   }
 
   /** Whether the host, as these files have it, holds its VMs and those that it keeps room for. */

@@ -79,7 +79,8 @@ final class Bandwidth {
         () -> squeeze(members));
   }
 
-  private double squeeze(List<Member> members) {
+  /** How much of the room a whole group's own chatter would take while it was split. */
+  double squeeze(List<Member> members) {
     double rise = cut == null ? 0 : cut.riseWhileSplit(members.stream().map(Member::vm).toList());
     return Math.max(0, rise - slackBytesPerS.getAsDouble());
   }

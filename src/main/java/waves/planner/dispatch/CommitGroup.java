@@ -85,7 +85,7 @@ final class CommitGroup {
    * Takes in what the cluster says of it.
    *
    * @param apart its declared group is in both halls
-   * @param holding the operator lets only such groups move
+   * @param holding it may move only if that is so
    */
   void follow(boolean apart, boolean holding) {
     split = apart;

@@ -117,7 +117,7 @@ final class Explainer {
     }
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
-        String why = group.isPaused() ? held : full != null ? full : underWay(migration);
+        String why = group.isPaused() && holding ? held : full != null ? full : underWay(migration);
         byVm.put(migration.vm().name(), why);
       }
     }
@@ -139,6 +139,8 @@ final class Explainer {
       return "its attempt is being given up, as " + group.abandoned();
     } else if (migration.isStopping()) {
       return "it is switching over";
+    } else if (group.isPaused()) {
+      return "it waits until its whole group could cross within max_split_s";
     } else if (migration.isStalled()) {
       return "one of its hosts, or the path between them, has gone quiet";
     } else if (blocked != null) {

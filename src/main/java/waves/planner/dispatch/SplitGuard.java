@@ -1,5 +1,12 @@
 package waves.planner.dispatch;
 
+import waves.site.Site;
+import waves.site.Link;
+import waves.planner.Restriction;
+import java.util.function.ToDoubleFunction;
+import java.util.function.Predicate;
+import static waves.planner.dispatch.SplitWays.OVERDUE_S;
+import static java.util.function.UnaryOperator.identity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,16 +29,17 @@ import waves.site.Vm;
 
 /**
  * Watches the declared groups that are in both halls, and turns round one that will not make it. If
- * its way back closes and its way on opens, it is turned again.
+ * its way back closes and its way on opens, it is turned again. One that could no longer make it is
+ * not split in the first place.
  */
 final class SplitGuard {
-  /** A way back is allowed this many times its predicted time, and this share of the limit. */
-  private static final double BACK_MARGIN = 1.5;
+  /** A way is allowed this many times its predicted time, and the way back this share besides. */
+  private static final double MARGIN = 1.5;
 
   private static final double RESERVE_SHARE = 0.15;
 
-  /** A member that has not switched over this long after it should have is not counted on. */
-  private static final double OVERDUE_S = 2;
+  /** A group that could no longer cross in time keeps its copies this long, or through a dip. */
+  private static final double KEPT_S = 20;
 
   /** How often a group has turned back, from which split, and until when it rests. */
   private record Setback(int count, long sinceEpochMs, double untilS) {
@@ -58,25 +66,64 @@ final class SplitGuard {
   private final ClusterView cluster;
   private final CommitGroups groups;
   private final Sampler sampler;
+  private final Bandwidth bandwidth;
+
+  /** The whole groups that may not be split now, and when a dip last explained that. */
+  private final Map<String, Double> heldSinceS = new HashMap<>();
+
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Course> courses = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
 
-  SplitGuard(ClusterView cluster, CommitGroups groups, Sampler sampler) {
+  SplitGuard(ClusterView cluster, CommitGroups groups, Sampler sampler, Bandwidth bandwidth) {
+    this.bandwidth = bandwidth;
     this.sampler = sampler;
     this.cluster = cluster;
     this.groups = groups;
   }
 
   /** Notes which groups are split, and gives their moves first call on the links. */
-  void follow(boolean holding) {
+  void follow(boolean holding, double nowS) {
     split.clear();
     cluster.splits().forEach(each -> split.add(each.group()));
+    Map<String, Double> before = Map.copyOf(heldSinceS);
+    heldSinceS.clear();
+    for (Split each : toBeSplit(_ -> true)) {
+      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      if (!canCross(ways, bandwidth.room())) {
+        boolean dip = canCross(ways, bandwidth.usual());
+        heldSinceS.put(each.group(), dip ? nowS : before.getOrDefault(each.group(), nowS));
+      }
+    }
     for (CommitGroup group : groups.all()) {
       boolean apart = !split.isEmpty() && split.contains(group.first().vm().affinityGroup());
-      group.follow(apart, holding);
+      group.follow(apart, holding || (group.isStaged() && heldSinceS.containsKey(group.unit())));
     }
+  }
+
+  /** The whole groups that have such a staged move, as if it were committed now. */
+  private List<Split> toBeSplit(Predicate<CommitGroup> such) {
+    return groups.all().stream()
+        .filter(group -> group.isStaged() && group.abandoned() == null && such.test(group))
+        .map(CommitGroup::unit)
+        .filter(name -> !split.contains(name))
+        .distinct()
+        .map(name -> new Split(name, cluster.epochMs(), false))
+        .toList();
+  }
+
+  private boolean canCross(SplitWays ways, WireRate room) {
+    return ways.behind().isEmpty()
+        || MARGIN
+                * ways.onS(
+                    new WireRate(room.bytesPerS() - bandwidth.squeeze(ways.behind())), identity())
+            <= cluster.inventory().limits().maxSplitS();
+  }
+
+  /** Whether it has been held back from splitting for too long to keep its copy. */
+  boolean givesUp(CommitGroup group, double nowS) {
+    return group.isStaged() && nowS - heldSinceS.getOrDefault(group.unit(), nowS) > KEPT_S;
   }
 
   boolean isSplit(Unit unit) {
@@ -128,98 +175,70 @@ final class SplitGuard {
     return course.turns;
   }
 
-  /** "On" is the way that it faces now, and "back" the other. */
   private boolean mustTurn(Split each, int turns, WireRate room, double nowS) {
-    List<Vm> ahead = new ArrayList<>();
-    var on = new CrossingTime(cluster.costs(), room);
-    var back = new CrossingTime(cluster.costs(), room);
-    String hall = dueIn(each.group());
-    boolean stalled = false;
-    boolean welcome = true;
-    for (String name : cluster.members(each.group())) {
-      Vm vm = cluster.vm(name);
-      Migration migration = groups.of(name);
-      if (vm == null) {
-        continue;
-      }
-      if (cluster.goal(name) != null) {
-        stalled |= migration == null || isStalled(migration, nowS);
-        on.add(
-            migration == null ? member(vm, "") : migration.member(),
-            migration == null ? (double) vm.memoryBytes() : migration.left().bytes());
-      } else if (cluster.host(vm.host()).hall().equals(hall)) {
-        boolean outward = hall.equals(cluster.inventory().evacuation().to());
-        String home = cluster.cameFrom(name);
-        if ((outward && !each.retreating() && vm.host().equals(home))
-            || !cluster.reachable(vm.host())) {
-          return false; // It was there before the evacuation, or cannot leave.
-        }
-        ahead.add(vm);
-        boolean listed = outward && isListed(home);
-        welcome &=
-            !outward || (listed && cluster.reachable(home) && cluster.controls().takesVms(home));
-        back.add(member(vm, listed ? home : ""), (double) vm.memoryBytes());
-      }
-    }
+    var ways = new SplitWays(each, cluster, groups, sampler, nowS);
     double limitS = cluster.inventory().limits().maxSplitS();
     double leftS = leftS(each);
-    double backS = back.timeS();
-    double onS = on.timeS();
+    double backS = ways.backS(room, identity());
+    double onS = ways.onS(room, identity());
+    boolean stalled = ways.isStalled();
     if (!stalled) {
       stalledSinceS.remove(each.group());
     }
     double stalledS = stalled ? nowS - stalledSinceS.computeIfAbsent(each.group(), _ -> nowS) : 0;
     if (turns > 0) {
       // Each turn throws copies away, so it waits twice as long before the next.
-      ahead.stream()
-          .filter(_ -> stalledS > OVERDUE_S)
-          .forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
-      return stalledS > Math.scalb(Math.max(TURNING_S, backS + OVERDUE_S), turns - 1)
-          && !ahead.isEmpty()
-          && ahead.stream().allMatch(vm -> canLeave(vm, hall));
+      if (stalledS > OVERDUE_S) {
+        ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
+      }
+      return stalledS > Math.scalb(Math.max(TURNING_S, backS + OVERDUE_S), turns - 1);
     } else if (backS >= leftS) {
       // Too late to be whole in time. It waits as long as the way back would take, and no longer.
-      return welcome && stalledS > backS + OVERDUE_S;
+      return stalledS > backS + OVERDUE_S || (!stalled && onS > MARGIN * backS + TURNING_S);
     }
-    boolean lastChance = leftS < BACK_MARGIN * backS + RESERVE_SHARE * limitS;
-    return lastChance && (stalled || (BACK_MARGIN * onS > leftS && backS < onS));
+    boolean lastChance = leftS < MARGIN * backS + RESERVE_SHARE * limitS;
+    return lastChance && (stalled || (MARGIN * onS > leftS && backS < onS));
   }
 
-  /** Whether some host of the other hall could take the VM now. */
-  private boolean canLeave(Vm vm, String hall) {
-    Evacuation halls = cluster.inventory().evacuation();
-    String other = hall.equals(halls.to()) ? halls.from() : halls.to();
-    return PauseBudget.canKeep(vm.maxDowntimeS(), cluster.costs().roundTripS())
-        && cluster.inventory().hosts().stream()
-            .anyMatch(host -> host.hall().equals(other) && cluster.fits(vm.name(), host.name()));
-  }
-
-  /** Later files may leave out a host that a member has left. */
-  private boolean isListed(String host) {
-    return cluster.inventory().hosts().stream().anyMatch(one -> one.name().equals(host));
-  }
-
-  /** The hall that the group's remaining members are due in, or empty. */
-  private String dueIn(String name) {
-    for (String vm : cluster.members(name)) {
-      Goal goal = cluster.goal(vm);
-      if (goal != null) {
-        return goal.hall();
+  /**
+   * Why a change would keep a group that is split, or is about to be, from being whole in time;
+   * null if it would not. It is judged on the links' present room, and on their budgets alone in
+   * case that is only a dip.
+   */
+  @Nullable String objection(Restriction change, ToDoubleFunction<String> roomOfLink, double nowS) {
+    List<Split> crossing = new ArrayList<>(cluster.splits());
+    crossing.addAll(toBeSplit(CommitGroup::isStopping));
+    for (Split each : crossing) {
+      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      for (ToDoubleFunction<String> room : List.of(roomOfLink, _ -> Double.POSITIVE_INFINITY)) {
+        double afterS = wholeInS(each, ways, change, room);
+        if (leftS(each) > 0
+            && MARGIN * afterS + OVERDUE_S > leftS(each)
+            && afterS > wholeInS(each, ways, Restriction.NONE, room)) {
+          return ("group %s is split, and could then neither finish nor turn back in the %.0f s that"
+                  + " max_split_s leaves it; run `waves pause`, which stops every other move, and"
+                  + " ask again once the group is whole")
+              .formatted(each.group(), leftS(each));
+        }
       }
     }
-    return "";
+    return null;
   }
 
-  private static boolean isStalled(Migration migration, double nowS) {
-    Convergence convergence = migration.group().convergence();
-    boolean overdue = migration.schedule().overdueS(nowS) > OVERDUE_S;
-    return convergence.strikes() > 2
-        || (!migration.isStopping() && (overdue || !migration.isAble() || convergence.isParked()));
-  }
-
-  /** The destination is a host's name, or empty if it is not known. */
-  private Member member(Vm vm, String destination) {
-    Host to = destination.isEmpty() ? null : cluster.host(destination);
-    return sampler.of(vm).member(vm, cluster.host(vm.host()), to);
+  /** By the way that {@link #mustTurn} would take. */
+  private double wholeInS(
+      Split each, SplitWays ways, Restriction change, ToDoubleFunction<String> roomOfLink) {
+    Site site = cluster.inventory();
+    double bytesPerS = 0;
+    for (Link link : site.crossings()) {
+      double budget = cluster.controls().budgetBytesPerS(site, link);
+      budget = change.budgets().getOrDefault(link.name(), budget);
+      bytesPerS += Math.min(budget, roomOfLink.applyAsDouble(link.name()));
+    }
+    var room = new WireRate(bytesPerS);
+    double backS = each.retreating() ? Double.POSITIVE_INFINITY : ways.backS(room, change.limits());
+    return ways.isStalled() && Double.isFinite(backS)
+        ? backS
+        : Math.min(backS, ways.onS(room, change.limits()));
   }
 }

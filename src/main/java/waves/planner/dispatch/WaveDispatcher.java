@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import waves.planner.Restriction;
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +90,7 @@ public final class WaveDispatcher implements Dispatcher {
             () ->
                 groups.all().stream().flatMap(g -> g.members().stream()).map(m -> m.vm()).toList());
     windows = new Windows(cluster, queue);
-    splits = new SplitGuard(cluster, groups, sampler);
+    splits = new SplitGuard(cluster, groups, sampler, bandwidth);
     criticalPath = new CriticalPath(cluster, bandwidth, queue, sampler);
     rates = new RateScheduler(bandwidth, criticalPath);
     var quietSpells = new QuietSpells(cluster, sampler, queue, criticalPath, rooms);
@@ -190,7 +192,7 @@ public final class WaveDispatcher implements Dispatcher {
     boolean holding = cluster.controls().holds(cluster.epochMs());
     bandwidth.offer(room, cluster.costs(), nowS);
     bandwidth.budget(budget());
-    splits.follow(holding);
+    splits.follow(holding, nowS);
     if (chatter.review(groups.underWay(), nowS)) {
       replanner.replan();
     }
@@ -208,6 +210,8 @@ public final class WaveDispatcher implements Dispatcher {
         abandon(group, "its window closed", false, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);
+      } else if (group.abandoned() == null && splits.givesUp(group, nowS)) {
+        putBack(group, "its group could no longer cross within max_split_s", nowS);
       }
       abortIfAbandoned(group, directives);
     }
@@ -330,6 +334,11 @@ public final class WaveDispatcher implements Dispatcher {
         || cluster.goal(migration.vm().name()) == null) {
       abandon(group, reason, late, nowS);
     }
+  }
+
+  @Override
+  public @Nullable String objection(Restriction change, double nowS) {
+    return splits.objection(change, link -> rooms.roomBytesPerS(link, nowS), nowS);
   }
 
   @Override

@@ -1,0 +1,137 @@
+package waves.planner.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import waves.planner.ClusterView;
+import waves.planner.ClusterView.Split;
+import waves.planner.CrossingTime;
+import waves.planner.Goal;
+import waves.planner.JointConvergence.Member;
+import waves.planner.WireRate;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Vm;
+
+/**
+ * The two ways in which a split group can become whole. "On" is the way that it faces now, and
+ * "back" the other.
+ */
+final class SplitWays {
+  /** A member that has not switched over this long after it should have is not counted on. */
+  static final double OVERDUE_S = 2;
+
+  /** A member with what it has yet to send, if the group goes its way. */
+  private record Leg(Member member, double bytes) {}
+
+  private final ClusterView cluster;
+  private final Sampler sampler;
+  private final List<Leg> on = new ArrayList<>();
+  private final List<Leg> back = new ArrayList<>();
+  private boolean stalled;
+  private boolean backIsOpen = true;
+
+  SplitWays(Split split, ClusterView cluster, CommitGroups groups, Sampler sampler, double nowS) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    String hall = dueIn(split.group());
+    boolean outward = hall.equals(cluster.inventory().evacuation().to());
+    for (String name : cluster.members(split.group())) {
+      Vm vm = cluster.vm(name);
+      Migration migration = groups.of(name);
+      if (vm != null && cluster.goal(name) != null) {
+        stalled |= migration == null || isStalled(migration, nowS);
+        on.add(
+            migration == null
+                ? whole(vm, null)
+                : new Leg(migration.member(), migration.left().bytes()));
+      } else if (vm != null && cluster.host(vm.host()).hall().equals(hall)) {
+        String left = cluster.cameFrom(name);
+        Host home = outward ? listed(left) : null;
+        boolean found = outward && !split.retreating() && vm.host().equals(left);
+        boolean welcome =
+            home != null && cluster.reachable(left) && cluster.controls().takesVms(left);
+        backIsOpen &= !found && cluster.reachable(vm.host()) && (welcome || canLeave(vm, hall));
+        back.add(whole(vm, home));
+      }
+    }
+  }
+
+  /** Whether some member that has yet to follow is getting nowhere. */
+  boolean isStalled() {
+    return stalled;
+  }
+
+  private static boolean isStalled(Migration migration, double nowS) {
+    Convergence convergence = migration.group().convergence();
+    boolean overdue = migration.schedule().overdueS(nowS) > OVERDUE_S;
+    return convergence.strikes() > 2
+        || (!migration.isStopping() && (overdue || !migration.isAble() || convergence.isParked()));
+  }
+
+  /** The members that have yet to follow. */
+  List<Member> behind() {
+    return on.stream().map(Leg::member).toList();
+  }
+
+  /** Those that would have to move if it turned. */
+  List<Vm> ahead() {
+    return back.stream().map(leg -> leg.member.vm()).toList();
+  }
+
+  /** How long the way on takes on that room, with the VMs' limits so changed. */
+  double onS(WireRate room, UnaryOperator<Vm> change) {
+    return timeS(on, room, change);
+  }
+
+  /** The same for the way back. It is infinite while some member has no host to go to. */
+  double backS(WireRate room, UnaryOperator<Vm> change) {
+    return backIsOpen && !back.isEmpty() ? timeS(back, room, change) : Double.POSITIVE_INFINITY;
+  }
+
+  private double timeS(List<Leg> legs, WireRate room, UnaryOperator<Vm> change) {
+    if (room.bytesPerS() <= 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    var crossing = new CrossingTime(cluster.costs(), room);
+    for (Leg leg : legs) {
+      Member was = leg.member;
+      crossing.add(
+          new Member(change.apply(was.vm()), was.writes(), was.compression(), was.from(), was.to()),
+          leg.bytes);
+    }
+    return crossing.timeS();
+  }
+
+  /** Whether some host of the other hall could take the VM now. */
+  private boolean canLeave(Vm vm, String hall) {
+    Evacuation halls = cluster.inventory().evacuation();
+    String other = hall.equals(halls.to()) ? halls.from() : halls.to();
+    return cluster.inventory().hosts().stream()
+        .anyMatch(host -> host.hall().equals(other) && cluster.fits(vm.name(), host.name()));
+  }
+
+  /** Later files may leave out a host that a member has left. */
+  private @Nullable Host listed(String host) {
+    return cluster.inventory().hosts().stream().anyMatch(one -> one.name().equals(host))
+        ? cluster.host(host)
+        : null;
+  }
+
+  /** The hall that the group's remaining members are due in, or empty. */
+  private String dueIn(String name) {
+    for (String vm : cluster.members(name)) {
+      Goal goal = cluster.goal(vm);
+      if (goal != null) {
+        return goal.hall();
+      }
+    }
+    return "";
+  }
+
+  private Leg whole(Vm vm, @Nullable Host to) {
+    return new Leg(
+        sampler.of(vm).member(vm, cluster.host(vm.host()), to), (double) vm.memoryBytes());
+  }
+}
