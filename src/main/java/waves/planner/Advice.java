@@ -53,6 +53,11 @@ final class Advice {
     if (strict > 0) {
       binds.add("guests: %s held back by a pause limit that cannot be kept".formatted(vms(strict)));
     }
+    if (!chancy().isEmpty()) {
+      binds.add(
+          "guests: %s with a pause limit so short that switchovers are often given up, and may never succeed"
+              .formatted(vms(chancy().size())));
+    }
     int late = blocked(Cause.WINDOW).size();
     if (late > 0) {
       binds.add("windows: those of %s cannot be kept".formatted(vms(late)));
@@ -97,6 +102,11 @@ final class Advice {
                 .formatted(forecast.peakChatterBytesPerS() / Units.GBPS, 100 * chatterLoss()));
       }
     }
+    if (forecast.timeS() <= deadlineS && forecast.neededS() > deadlineS) {
+      binds.add(
+          "the deadline: a night like this can take %s longer than forecast"
+              .formatted(Times.words(Math.ceil(forecast.doubtS()))));
+    }
     for (String link : blind()) {
       binds.add("%s: with no fresh counters, it gets half its room".formatted(link));
     }
@@ -127,6 +137,12 @@ final class Advice {
         .distinct()
         .limit(MOST_GUESTS_NAMED)
         .forEach(remedies::add);
+    String longer =
+        "waves limits --max-downtime-ms %.0f"
+            .formatted(1000 * PauseBudget.easyLimitS(plan.backlog().roundTripS()));
+    chancy().stream()
+        .limit(MOST_GUESTS_NAMED)
+        .forEach(vm -> remedies.add("allow a longer pause: " + Shell.command(longer, vm.name())));
     if (Double.isInfinite(forecast.timeS())) {
       remedies.add(
           shut()
@@ -137,7 +153,7 @@ final class Advice {
       remedies.add(
           "chatter would fill the links and stop the evacuation: add %.0f Gbps of links, or quieten the VMs that talk most, or give them one affinity_group"
               .formatted(Math.ceil(forecast.peakChatterBytesPerS() / Units.GBPS)));
-    } else if (forecast.timeS() > deadlineS && !forecast.bounds().isEmpty()) {
+    } else if (forecast.neededS() > deadlineS && !forecast.bounds().isEmpty()) {
       time(remedies);
     }
     return remedies;
@@ -150,6 +166,15 @@ final class Advice {
         .filter(unit -> Double.isFinite(forecast.timeS()))
         .sorted(Comparator.comparingDouble(unit -> -unit.endS()))
         .limit(MOST_GUESTS_NAMED)
+        .toList();
+  }
+
+  /** The VMs that will be tried, though their pause limits leave too much to luck. */
+  List<Vm> chancy() {
+    double roundTripS = plan.backlog().roundTripS();
+    return plan.units().stream()
+        .flatMap(unit -> unit.vms().stream())
+        .filter(vm -> PauseBudget.isChancy(vm.maxDowntimeS(), roundTripS))
         .toList();
   }
 
@@ -218,12 +243,13 @@ final class Advice {
         && site.moving().stream().noneMatch(plan.backlog()::knowsCompression)) {
       remedies.add("measure how far the guests' memory compresses, with waves survey");
     }
-    remedies.add("allow %s in all".formatted(Times.words(Math.ceil(forecast.timeS() / 60) * 60)));
-    if (deadlineS <= 0) {
+    remedies.add("allow %s in all".formatted(Times.words(Math.ceil(forecast.neededS() / 60) * 60)));
+    double usableS = deadlineS - forecast.doubtS();
+    if (usableS <= 0) {
       return;
     }
     // Nothing is busy from the first second to the last, so each must beat the deadline by as much.
-    double busyS = deadlineS * forecast.bounds().getFirst().timeS() / forecast.timeS();
+    double busyS = usableS * forecast.bounds().getFirst().timeS() / forecast.timeS();
     List<String> all = new ArrayList<>();
     for (Bound bound : forecast.bounds()) {
       if (bound.timeS() > busyS) {

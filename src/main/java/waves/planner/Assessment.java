@@ -17,8 +17,9 @@ import waves.site.Vm;
  * links have no room.
  *
  * @param fits every VM can move, no group stays split too long, and the expected end is within the
- *     deadline
+ *     deadline by as much as the forecast may be off
  * @param atRisk it fits, but not at the far end of the range, or not with packet headers
+ * @param doubtS how much longer than any of these times it may take, though every input is right
  * @param timeWithHeadersS about what real agents would take, where a link names no MTU; else null
  * @param deadlineS from now; null where there is none
  * @param sentBytes of memory, resent pages included
@@ -39,6 +40,7 @@ public record Assessment(
     @Nullable Double timeS,
     @Nullable Double earliestS,
     @Nullable Double latestS,
+    double doubtS,
     @Nullable Double timeWithHeadersS,
     @Nullable Double deadlineS,
     int vms,
@@ -125,11 +127,12 @@ public record Assessment(
     Fit fit = Fit.of(plan, trunk);
     return new Assessment(
         fit.fits(),
-        fit.fits() && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) > deadlineS,
+        fit.fits() && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) + forecast.doubtS() > deadlineS,
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
         rounded(ranged.earliestS()),
         rounded(ranged.latestS()),
+        tenths(forecast.doubtS()),
         backlog.site().namesEveryMtu() ? null : rounded(withHeadersS),
         rounded(deadlineS),
         moving.size(),

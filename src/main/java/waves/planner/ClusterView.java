@@ -70,6 +70,11 @@ public interface ClusterView {
   /** Whether the VM has a goal, its host is reachable, and no earlier attempt is in the way. */
   boolean mayStart(String vm);
 
+  /** Whether something is known against moving the VM live, even if it is to be tried again. */
+  default boolean isImpeded(String vm) {
+    return false;
+  }
+
   /** Whether the host is reachable and open, and has room beside what attempts hold there. */
   boolean fits(String vm, String host);
 

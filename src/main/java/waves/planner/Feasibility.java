@@ -39,10 +39,8 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
       DoubleSupplier squeeze) {
     Limits limits = site.limits();
     for (Member member : members) {
-      if (!PauseBudget.canKeep(member.vm().maxDowntimeS())) {
-        return new Feasibility(false, false, tooBrief(member.vm()));
-      } else if (!PauseBudget.canKeep(member.vm().maxDowntimeS(), costs.roundTripS())) {
-        return new Feasibility(false, false, tooFar(member.vm(), costs.roundTripS()));
+      if (ofPause(member.vm(), costs.roundTripS()) instanceof Obstacle obstacle) {
+        return new Feasibility(false, false, obstacle);
       }
     }
     JointConvergence.Verdict joint = costs.judge(members, room);
@@ -91,6 +89,14 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
       }
     }
     return new Feasibility(true, throttled, null);
+  }
+
+  /** Why the VM's pause limit cannot be kept with the halls this far apart; null if it can. */
+  public static @Nullable Obstacle ofPause(Vm vm, double roundTripS) {
+    if (!PauseBudget.canKeep(vm.maxDowntimeS())) {
+      return tooBrief(vm);
+    }
+    return PauseBudget.canKeep(vm.maxDowntimeS(), roundTripS) ? null : tooFar(vm, roundTripS);
   }
 
   private static Obstacle tooBrief(Vm vm) {

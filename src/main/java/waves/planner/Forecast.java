@@ -11,6 +11,7 @@ import java.util.List;
  * @param wireBytes what the links carry for that
  * @param uncompressedBytes what more cores would spare them
  * @param chokedS how much of the time chatter leaves migration no room
+ * @param doubtS how much longer the night may take, though every input is right
  * @param bounds the longest first
  */
 public record Forecast(
@@ -22,8 +23,14 @@ public record Forecast(
     double chatterBytes,
     double peakChatterBytesPerS,
     double chokedS,
+    double doubtS,
     List<Bound> bounds,
     List<Spell> spells) {
+  /** The least deadline that the night can be counted on to keep. */
+  public double neededS() {
+    return timeS + doubtS;
+  }
+
 
   /**
    * From the spell before until this time: the share of the links' room in use, and the chatter.

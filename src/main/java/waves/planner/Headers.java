@@ -11,7 +11,7 @@ public final class Headers {
   public static boolean makeLate(Assessment plan) {
     Double timeS = plan.timeWithHeadersS();
     Double deadlineS = plan.deadlineS();
-    return plan.fits() && timeS != null && deadlineS != null && timeS > deadlineS;
+    return plan.fits() && timeS != null && deadlineS != null && timeS + plan.doubtS() > deadlineS;
   }
 
   /** One sentence on the headers that the plan leaves out, or null if it counts them all. */

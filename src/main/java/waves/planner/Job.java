@@ -84,6 +84,11 @@ final class Job {
 
   double closesS = Double.POSITIVE_INFINITY;
 
+  /** How much sooner it begins, since others need the same links or ports for their windows. */
+  double aheadS;
+
+  double maxSplitS;
+
   /** Its {@link #obstacle} is its window. */
   boolean late;
 
@@ -109,6 +114,12 @@ final class Job {
 
   // Rehearse.
   int copying;
+  double unsentBytes;
+  boolean waitedForWindow;
+
+  /** When it makes the commit that {@link #closesS} bounds. For a staged group that is the first. */
+  double dueS;
+
   double chatterBytesPerS;
 
   /** The chatter that it must converge under, besides that within its group. */
@@ -168,6 +179,7 @@ final class Job {
     SwitchWindow usable = usableWindow(backlog);
     opensS = usable.opensInS(backlog.beginsEpochMs());
     closesS = usable.closesInS(backlog.beginsEpochMs());
+    maxSplitS = backlog.site().limits().maxSplitS();
   }
 
   SwitchWindow usableWindow(Backlog backlog) {
@@ -190,6 +202,8 @@ final class Job {
     copy.priority = priority;
     copy.opensS = opensS;
     copy.closesS = closesS;
+    copy.aheadS = aheadS;
+    copy.maxSplitS = maxSplitS;
     for (PlannedMove move : moves) {
       var same = new PlannedMove(move.vm, move.from, move.goal, move.node);
       same.to = move.to;
@@ -219,7 +233,15 @@ final class Job {
    */
   double releaseS() {
     double spareS = Math.max(0, COPY_DOUBT * timeS - Math.max(0, closesS - opensS) / 2);
-    return Double.isInfinite(opensS) || staged ? opensS : opensS - timeS - spareS;
+    return Double.isInfinite(opensS) || staged ? opensS : opensS - timeS - spareS - aheadS;
+  }
+
+  /** Whether, in a rehearsal, its split leaves no time to make way for others until then. */
+  boolean isHurried(double untilS) {
+    double restS = timeS * unsentBytes / bytes;
+    return split
+        || (staged
+            && CrossingTime.hasNoTime(restS, maxSplitS - (untilS - Math.min(startS, untilS)), maxSplitS));
   }
 
   /** What its {@link #obstacle} is, if it has one. */

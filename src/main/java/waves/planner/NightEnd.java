@@ -25,8 +25,9 @@ public final class NightEnd {
    * Squeezes the idle time out of the last move's length of the night.
    *
    * @param streams how many moves fill the links
+   * @param stagedS when the last staged group ends, before which no long move could be begun sooner
    */
-  static NightEnd of(List<Spell> spells, List<Bound> bounds, double streams, double endS) {
+  static NightEnd of(List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double endS) {
     double fromS = endS;
     double leastS = 0;
     for (Bound bound : bounds) {
@@ -39,7 +40,8 @@ public final class NightEnd {
       idleS += Math.max(0, spell.untilS() - Math.max(sinceS, fromS)) * (1 - spell.usedShare());
       sinceS = spell.untilS();
     }
-    double savedS = streams > MOST_PARKED ? 0 : Math.min(idleS, endS - leastS);
+    boolean barred = stagedS > 0 && stagedS > fromS - (endS - fromS);
+    double savedS = streams > MOST_PARKED || barred ? 0 : Math.min(idleS, endS - leastS);
     return new NightEnd(fromS, savedS > 0 ? 1 - savedS / (endS - fromS) : 1);
   }
 

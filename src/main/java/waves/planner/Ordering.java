@@ -136,7 +136,7 @@ final class Ordering {
   }
 
   /** The latest end that leaves a part of its window in hand. */
-  private static double aimS(Job job) {
+  static double aimS(Job job) {
     return Double.isInfinite(job.closesS)
         ? job.closesS
         : job.closesS - WINDOW_IN_HAND * Math.max(0, job.closesS - Math.max(0, job.opensS));

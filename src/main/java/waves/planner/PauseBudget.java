@@ -14,6 +14,9 @@ public final class PauseBudget {
   /** No shorter pause limit leaves time for a final copy, the handover and the commit. */
   static final double LEAST_LIMIT_S = 0.015;
 
+  /** A limit of 20 ms leaves just over this. At 17 ms one switchover in five is given up. */
+  private static final double LEAST_SURE_COPY_S = 0.0049;
+
   /** The final copy to aim for: short enough that the rest of the pause is mostly the commit. */
   public static final double SHORT_COPY_S = 0.02;
 
@@ -57,6 +60,11 @@ public final class PauseBudget {
   /** The same, with the halls this far apart. */
   public static boolean canKeep(double limitS, double roundTripS) {
     return canKeep(limitS) && copyS(limitS, roundTripS) > 0;
+  }
+
+  /** Whether it can be kept, but leaves so little for the final copy that many tries fail. */
+  static boolean isChancy(double limitS, double roundTripS) {
+    return canKeep(limitS, roundTripS) && copyS(limitS, roundTripS) < LEAST_SURE_COPY_S;
   }
 
   /** How long after its stop a guest is given up on, leaving time to decide and to resume it. */

@@ -27,6 +27,9 @@ public final class Planner {
   private static final int MOST_PLACEMENTS = 3;
   private static final int LATE_ROUNDS = 6;
 
+  /** Copies that share a window are taken to need this many times their time, the least first. */
+  private static final double[] STRETCHES = {1.25, 1.6, 2.5};
+
   /** The range of a forecast takes rates that nobody measured to be this many times off. */
   static final double DOUBT = 4;
 
@@ -101,19 +104,41 @@ public final class Planner {
     List<Job> byEnd = all.stream().filter(not(homeless::containsKey)).toList();
     Rehearsal.playBackwards(byEnd, traffic, trunk, resources);
     List<Job> order = Ordering.sortedByStart(byEnd);
-    if (late(order).isEmpty()) {
+    if (keepsWindows(order)) {
       return order;
     }
     order = Ordering.earliestCloseFirst(order);
+    if (keepsWindows(order)) {
+      return order;
+    }
     // Each that is blocked leaves room for the others, so they are blocked a few at a time.
-    List<Job> late = late(order);
+    List<Job> late = late(order, STRETCHES[0]);
     for (int rounds = LATE_ROUNDS; !late.isEmpty(); rounds = Math.max(1, rounds - 1)) {
       late.stream()
           .limit(Math.ceilDiv(late.size(), rounds))
           .forEach(job -> block(job, WindowMisses.forecast(job)));
-      late = late(order);
+      late = late(order, STRETCHES[0]);
     }
     return order;
+  }
+
+  /** While some copy would end too near the close of its window, they are begun sooner. */
+  private boolean keepsWindows(List<Job> order) {
+    order.forEach(job -> job.aheadS = 0);
+    List<Job> late = late(order);
+    for (int i = 0; i < STRETCHES.length && order.stream().anyMatch(Planner::isTight); i++) {
+      late = late(order, STRETCHES[i]);
+    }
+    return late.isEmpty();
+  }
+
+  private static boolean isTight(Job job) {
+    return job.obstacle == null && job.waitedForWindow && !job.staged && job.endS > Ordering.aimS(job);
+  }
+
+  private List<Job> late(List<Job> order, double stretch) {
+    SharedWindows.stagger(order, trunk.workingBytesPerS(), stretch);
+    return late(order);
   }
 
   private List<Job> late(List<Job> order) {
@@ -121,7 +146,7 @@ public final class Planner {
         || Double.isInfinite(rehearse(order).timeS())) {
       return List.of();
     }
-    return order.stream().filter(job -> job.obstacle == null && job.endS > job.closesS).toList();
+    return order.stream().filter(job -> job.obstacle == null && job.dueS > job.closesS).toList();
   }
 
   private static void block(Job job, @Nullable Obstacle miss) {
@@ -253,7 +278,7 @@ public final class Planner {
     some.forEach(predictor(1, backlog.site())::predict);
     for (Job job : some) {
       job.fitWindow(backlog);
-      double neededS = job.inFlight ? 0 : job.timeS;
+      double neededS = job.inFlight || job.staged ? 0 : job.timeS;
       block(
           job, WindowMisses.hopeless(job.usableWindow(backlog), backlog.beginsEpochMs(), neededS));
     }
@@ -328,6 +353,7 @@ public final class Planner {
         job.endS,
         job.window,
         job.releaseS(),
+        job.aheadS > 0,
         job.timeS,
         job.follows.stream().map(leader -> leader.vms().getFirst().name()).toList());
   }

@@ -1,5 +1,6 @@
 package waves.planner;
 
+import java.util.Collection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,12 +35,23 @@ final class Rehearsal {
   /** A rate below this share is a rounding error. */
   private static final double NEGLIGIBLE = 1e-6;
 
+  /** A move that waits, ready, is given this many times its writes. */
+  private static final double HOLD_TIMES = 2;
+
+  // How much later a night may end. journal/bugs/hall-fits-and-ends-late.md has the measurements.
+  private static final double LEAST_DOUBT_S = 2;
+  private static final double FLOW_DOUBT = 0.02;
+  private static final double GROUP_DOUBT = 0.75;
+  private static final double LONE_DOUBT = 0.35;
+  private static final double RESEND_DOUBT = 0.25;
+
   /** One move. */
   private static final class Transfer {
     final Job job;
     final PlannedMove move;
     final Needs needs;
     final int turn;
+    boolean longest;
     double bytesPerS;
     double endS = Double.NaN;
 
@@ -88,7 +100,15 @@ final class Rehearsal {
   /** Those that wait for another job to end: a neighbour that leads, or the group being staged. */
   private final List<Transfer> held = new ArrayList<>();
 
+  /** Those that are ready before their windows open, and take the rate that keeps them so. */
+  private final PriorityQueue<Job> ready =
+      new PriorityQueue<>(Comparator.comparingDouble(job -> job.opensS));
+
   private @Nullable Job staging;
+
+  /** Those of its moves that have yet to have their turn. */
+  private final Deque<Transfer> members = new ArrayDeque<>();
+
   private boolean forwards;
 
   private final List<Transfer> hungry = new ArrayList<>();
@@ -144,10 +164,13 @@ final class Rehearsal {
     List<Bound> bounds = night.bounds(movable, bytes);
     double streamS =
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
-    NightEnd end = NightEnd.of(night.spells, bounds, streamS / night.nowS, night.nowS);
+    double stagedS =
+        movable.stream().filter(job -> job.staged).mapToDouble(job -> job.endS).max().orElse(0);
+    NightEnd end = NightEnd.of(night.spells, bounds, streamS / night.nowS, stagedS, night.nowS);
     double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
       job.startS = leadS + end.at(job.startS);
+      job.dueS = leadS + end.at(job.staged && !job.split ? job.dueS : job.endS);
       job.endS = Math.max(job.opensS, leadS + end.at(job.endS));
     }
     night.spells.replaceAll(spell -> end.of(spell).delayed(leadS));
@@ -164,6 +187,7 @@ final class Rehearsal {
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,
+        doubtS(movable, night.nowS),
         bounds,
         night.spells);
   }
@@ -186,16 +210,36 @@ final class Rehearsal {
     }
   }
 
+  /**
+   * The dispatcher chooses move by move, so a long unit that is overlapped here may come last in
+   * the night, with little beside it. No overlap can lose more than it has saved.
+   */
+  private static double doubtS(List<Job> jobs, double nightS) {
+    double serialS = jobs.stream().mapToDouble(job -> job.timeS).sum();
+    double busyS = Math.min(nightS, serialS);
+    double lastS =
+        jobs.stream()
+            .mapToDouble(job -> job.timeS * (job.moves.size() > 1 ? GROUP_DOUBT : LONE_DOUBT))
+            .max()
+            .orElse(0);
+    return Math.min(busyS, LEAST_DOUBT_S)
+        + FLOW_DOUBT * busyS
+        + Math.min(lastS, serialS - busyS + RESEND_DOUBT * busyS);
+  }
+
   private void enqueue(Job job) {
     job.startS = Double.POSITIVE_INFINITY;
     job.copying = job.moves.size();
+    job.unsentBytes = job.bytes;
+    job.waitedForWindow = forwards && job.aheadS > 0;
     List<PlannedMove> longestFirst = new ArrayList<>(job.moves);
     longestFirst.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     for (PlannedMove move : longestFirst) {
-      var stream = new Transfer(job, move, queue.size());
+      var stream = new Transfer(job, move, queue.size() + early.size());
+      stream.longest = move.equals(longestFirst.getFirst());
       carried.add(stream.needs, move.bytes);
       left.add(stream.needs, move.bytes);
-      queue.add(stream);
+      (job.waitedForWindow ? early : queue).add(stream);
     }
   }
 
@@ -218,11 +262,18 @@ final class Rehearsal {
     resources.all().stream()
         .filter(resource -> resource.kind() == Resource.Kind.RACK)
         .forEach(rack -> busiest.add(new Queued(leftS(rack), rack)));
-    feed();
-    while (!endings.isEmpty() || !early.isEmpty()) {
-      if (early.peek() instanceof Transfer first
-          && (endings.isEmpty() || first.job.releaseS() < endings.element().atS)) {
-        pass(first.job.releaseS() - nowS);
+    release();
+    while (!endings.isEmpty() || !early.isEmpty() || !ready.isEmpty()) {
+      double endS = endings.isEmpty() ? Double.POSITIVE_INFINITY : endings.element().atS;
+      double releaseS = early.isEmpty() ? Double.POSITIVE_INFINITY : early.element().job.releaseS();
+      if (ready.peek() instanceof Job first && first.opensS <= Math.min(endS, releaseS)) {
+        pass(first.opensS - nowS);
+        hold(ready.remove(), -1);
+        commit(first);
+        feed();
+        continue;
+      } else if (!early.isEmpty() && (endings.isEmpty() || releaseS < endS)) {
+        pass(Math.max(0, releaseS - nowS));
         release();
         continue;
       }
@@ -238,14 +289,16 @@ final class Rehearsal {
   /** Moves whose windows close later give way to those whose time has just come. */
   private void release() {
     double soonestS = Double.POSITIVE_INFINITY;
+    double neededS = 0;
     while (early.peek() instanceof Transfer due && due.job.releaseS() <= nowS + NEGLIGIBLE) {
       soonestS = Math.min(soonestS, due.job.closesS);
+      neededS += due.move.timeS();
       released.add(early.remove());
     }
     Set<Transfer> later = new LinkedHashSet<>(hungry);
     later.addAll(running);
     for (Transfer stream : later) {
-      if (stream.job.closesS > soonestS) {
+      if (stream.job.closesS > soonestS && !stream.job.isHurried(nowS + neededS)) {
         allocator.release(stream.needs, stream.bytesPerS);
         setRate(stream, 0);
         hungry.remove(stream);
@@ -282,15 +335,36 @@ final class Rehearsal {
     left.add(stream.needs, -stream.move.bytes);
     hungry.remove(stream);
     Job job = stream.job;
+    job.unsentBytes -= stream.move.bytes;
     double before = cut.bytesPerS();
     if (job.staged) {
       cut.flip(stream.move);
+      // Shorter moves may end sooner, but the night need not give them their turn as early.
+      job.dueS = stream.longest ? nowS : job.dueS;
     }
     if (--job.copying > 0) {
       return;
     }
-    job.endS = nowS;
     job.chatterBytesPerS = before;
+    if (forwards && nowS < job.opensS) {
+      hold(job, 1);
+      ready.add(job);
+    } else {
+      commit(job);
+    }
+  }
+
+  /** Takes the rate that keeps the job ready, or with a sign of -1 gives it back. */
+  private void hold(Job job, int sign) {
+    for (PlannedMove move : job.moves) {
+      double bytesPerS = Math.min(move.topBytesPerS, HOLD_TIMES * move.writesBytesPerS);
+      allocator.charge(move.ports.and(Resource.LINKS, 1), sign * bytesPerS);
+    }
+  }
+
+  private void commit(Job job) {
+    double before = job.staged ? job.chatterBytesPerS : cut.bytesPerS();
+    job.endS = nowS;
     if (!job.staged) {
       job.underBytesPerS = before;
       cut.flip(job);
@@ -369,27 +443,57 @@ final class Rehearsal {
       Job job = stream.job;
       boolean splits = job.staged && !job.split;
       if ((splits && staging != null && !job.equals(staging))
-          || (forwards && job.follows.stream().anyMatch(leader -> leader.copying > 0))) {
+          || (forwards && job.follows.stream().anyMatch(leader -> leader.copying > 0 || ready.contains(leader)))) {
         held.add(stream);
         continue;
       }
       if (job.staged && staging == null) {
         staging = job;
         job.underBytesPerS = cut.bytesPerS() + (splits ? cut.riseWithOthers(job.vms()) : 0);
+        makeWayFor(job);
       }
       return stream;
     }
     return null;
   }
 
+  private boolean goesBefore(Job job, Job staged) {
+    return Double.isFinite(job.closesS) && !staged.isHurried(nowS + job.timeS);
+  }
+
+  /** A staged group has first call on the links and ports, but for windows that it has time for. */
+  private void makeWayFor(Job staged) {
+    if (!forwards) {
+      return;
+    }
+    Set<Transfer> others = new LinkedHashSet<>(running);
+    others.addAll(hungry);
+    others.removeIf(
+        stream -> stream.job.staged || raw.contains(stream) || goesBefore(stream.job, staged));
+    for (Transfer stream : others) {
+      allocator.release(stream.needs, stream.bytesPerS);
+      setRate(stream, 0);
+      hungry.remove(stream);
+      released.add(stream);
+    }
+    for (Collection<Transfer> waiting : List.of(released, queue)) {
+      waiting.stream().filter(stream -> stream.job.equals(staged)).forEach(members::add);
+      waiting.removeIf(stream -> stream.job.equals(staged));
+    }
+    noteLinks();
+  }
+
   /** The next move whose window lets it begin. */
   private @Nullable Transfer nextDue() {
-    if (!released.isEmpty()) {
+    if (!members.isEmpty() && !(released.peek() instanceof Transfer due && goesBefore(due.job, members.element().job))) {
+      return members.remove();
+    } else if (!released.isEmpty()) {
       return released.remove();
     }
     while (forwards
         && queue.peek() instanceof Transfer first
         && first.job.releaseS() > nowS + NEGLIGIBLE) {
+      first.job.waitedForWindow = true;
       early.add(queue.remove());
     }
     return queue.poll();

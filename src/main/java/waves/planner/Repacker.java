@@ -1,5 +1,8 @@
 package waves.planner;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -15,6 +18,7 @@ import waves.site.Vm;
  */
 final class Repacker {
   private static final int MOST_TARGETS = 12;
+  private static final int MOST_ASKED = 200;
   private static final double LEAST_GAIN = 1e-9;
 
   private record Shift(Vm vm, HostCapacity from) {}
@@ -55,46 +59,56 @@ final class Repacker {
       if (closer) {
         return target;
       }
-      undo();
+      undo(0);
     }
     for (HostCapacity target : vm.spreadGroup().isEmpty() ? List.<HostCapacity>of() : hall) {
-      if (trialsLeft > 0
-          && target.hasRoom(vm)
-          && target.suits(vm)
-          && suits.test(vm, target.host)
-          && clearRivals(vm, target, hall)) {
+      if (clearRivals(vm, target, hall, new HashSet<>(Set.of(vm)))) {
         return target;
       }
     }
     return null;
   }
 
-  /** Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere. */
-  private boolean clearRivals(Vm vm, HostCapacity target, List<HostCapacity> hall) {
-    shifts.clear();
-    List<Vm> rivals = target.rivals(vm);
-    book.plan(vm, target); // So that no rival is sent next to it.
-    for (Vm rival : rivals) {
-      trialsLeft -= hall.size();
-      HostCapacity from = book.plannedOn(rival);
-      if (from != null) {
-        hall.stream()
-            .filter(
-                other -> !other.equals(from) && other.fits(rival) && suits.test(rival, other.host))
-            .findFirst()
-            .ifPresent(other -> shift(rival, from, other));
-      }
+  /**
+   * Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere. They
+   * may send others away in their turn, but none twice.
+   */
+  private boolean clearRivals(Vm vm, HostCapacity target, List<HostCapacity> hall, Set<Vm> asked) {
+    if (trialsLeft <= 0 || !target.hasRoom(vm) || !target.suits(vm) || !suits.test(vm, target.host)) {
+      return false;
     }
+    List<Vm> rivals = target.rivals(vm);
+    if (rivals.stream().anyMatch(rival -> book.plannedOn(rival) == null || asked.contains(rival))
+        || asked.size() > MOST_ASKED) {
+      return false;
+    }
+    int before = shifts.size();
+    asked.addAll(rivals);
+    book.plan(vm, target); // So that no rival is sent next to it.
+    rivals.forEach(rival -> sendAway(rival, hall, asked));
     book.drop(vm);
     if (target.fits(vm)) {
       return true;
     }
-    undo();
+    undo(before);
     return false;
   }
 
-  private void undo() {
-    while (!shifts.isEmpty()) {
+  private void sendAway(Vm rival, List<HostCapacity> hall, Set<Vm> asked) {
+    trialsLeft -= hall.size();
+    HostCapacity from = requireNonNull(book.drop(rival));
+    HostCapacity to =
+        hall.stream()
+            .filter(other -> other.fits(rival) && suits.test(rival, other.host))
+            .findFirst()
+            .or(() -> hall.stream().filter(other -> clearRivals(rival, other, hall, asked)).findFirst())
+            .orElse(from);
+    book.plan(rival, to);
+    shifts.push(new Shift(rival, from));
+  }
+
+  private void undo(int kept) {
+    while (shifts.size() > kept) {
       Shift shift = shifts.pop();
       book.drop(shift.vm());
       book.plan(shift.vm(), shift.from());

@@ -16,6 +16,7 @@ import waves.site.Vm;
  * @param bytes predicted on the wire, resent pages included
  * @param startS forecast, from the moment of the backlog
  * @param releaseS on the same clock, when its window lets it begin
+ * @param crowded it must begin then, since others need the same links or ports for their windows
  * @param timeS how long it takes with the links to itself
  * @param follows VMs that it waits for, since they could not cross under its chatter
  */
@@ -32,5 +33,6 @@ public record Unit(
     double endS,
     SwitchWindow window,
     double releaseS,
+    boolean crowded,
     double timeS,
     List<String> follows) {}

@@ -39,7 +39,7 @@ public final class WindowMisses {
     return missed(
         job.window,
         "needs "
-            + Times.words(Math.ceil(job.endS - job.closesS))
+            + Times.words(Math.ceil(job.dueS - job.closesS))
             + " more, behind the moves that come first");
   }
 

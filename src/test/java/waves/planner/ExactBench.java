@@ -107,8 +107,12 @@ final class ExactBench {
    * give.
    */
   static World hall(long seed) {
-    int size = SIZES[(int) (seed % SIZES.length)];
+    return hall(seed, SIZES[(int) (seed % SIZES.length)], Set.of());
+  }
+
+  static World hall(long seed, int size, Set<Trait> also) {
     Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    traits.addAll(also);
     traits.addAll(Recipe.drawn(size, seed).traits());
     if (seed % 7 < 2) {
       traits.add(Trait.WRITE_TAILS);

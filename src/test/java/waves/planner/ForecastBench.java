@@ -49,13 +49,17 @@ final class ForecastBench {
   }
 
   static Plan plan(World world) {
+    return Planner.plan(backlog(world), writes(world), links(world));
+  }
+
+  /** Windows in seconds count from an acknowledgement, which may be at any time but 0. */
+  static Backlog backlog(World world) {
     Map<String, Compression> compressions = new HashMap<>();
     for (Vm vm : world.site().vms()) {
       GuestMemory memory = world.memory(vm.name(), 0);
       compressions.put(vm.name(), new Compression(memory.packed(), memory.coreBytesPerS()));
     }
-    Backlog backlog = Backlog.of(world.site(), 0).withCompressions(compressions);
-    return Planner.plan(backlog, writes(world), links(world));
+    return Backlog.of(world.site(), 1).withCompressions(compressions);
   }
 
   static Map<String, Writes> writes(World world) {
@@ -71,7 +75,7 @@ final class ForecastBench {
     return writes;
   }
 
-  private static Map<String, LinkState> links(World world) {
+  static Map<String, LinkState> links(World world) {
     Map<String, LinkState> links = new HashMap<>();
     world
         .links()

@@ -1,5 +1,7 @@
 package waves.planner;
 
+import waves.site.Units;
+import waves.site.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -52,6 +54,20 @@ class HostChoiceTest {
       Collections.shuffle(hall.hosts, new Random(seed));
       assertThat(plan().destinations()).isEqualTo(Map.of("big", "b1", "small", "bb0"));
     }
+  }
+
+  /** Each VM suits two racks of a row, and the largest only the first, which all would like. */
+  @Test
+  void rivalsMakeWayForEachOtherAlongAChain() {
+    int count = 6;
+    for (int i = 0; i < count; i++) {
+      hall.hosts.add(
+          new Host("b" + i, "b", "r" + i, (i == 0 ? 512L : 256L - 32 * i) << 30, 64, 25 * Units.GBPS)
+              .withLabels(List.of("l" + i, "l" + (i + 1), "all")));
+      List<String> needs = List.of(i == 0 ? "all" : "l" + i);
+      add("vm" + i, i == 0 ? 300 : 8, "db", VmRules.NONE.withPlacement(needs, true, ""));
+    }
+    assertThat(plan().blocked()).isEmpty();
   }
 
   @Test

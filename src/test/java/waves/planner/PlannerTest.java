@@ -249,7 +249,7 @@ class PlannerTest {
     Assessment late = hall.assess();
     assertThat(late.fits()).isFalse();
     assertThat(late.binds()).singleElement().asString().startsWith("host a-slow");
-    assertThat(late.remedies()).last().asString().contains("give host a-slow 1.7 Gbps");
+    assertThat(late.remedies()).last().asString().contains("give host a-slow 1.8 Gbps");
   }
 
   @Test
@@ -335,8 +335,8 @@ class PlannerTest {
     IntStream.range(0, 400).forEach(i -> hall.add("vm" + i, "a" + i % 40, 8, ""));
     hall.withinS = 900;
     Assessment late = hall.assess();
-    assertThat(late.remedies().getLast()).contains("raise migration_share to 0.80");
-    assertThat(withBudget(hall, 0.8 * 40).fits()).isTrue();
+    assertThat(late.remedies().getLast()).contains("raise migration_share to 0.82");
+    assertThat(withBudget(hall, 0.82 * 40).fits()).isTrue();
   }
 
   @Test

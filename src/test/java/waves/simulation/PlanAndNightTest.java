@@ -189,6 +189,59 @@ class PlanAndNightTest {
     assertThat(drill.pass(60).runs("vm0")).hasSizeGreaterThan(1).endsWith("a0");
   }
 
+  @Test
+  void loneVmsThatShareABriefWindowAllKeepIt() {
+    World world = Drill.hall(12, vm -> timed(vm.withMemory(16L << 30), 200, 220));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(12);
+  }
+
+  @Test
+  void aStagedGroupWithTimeInHandMakesWayForAWindow() {
+    World hall =
+        Drill.hall(
+            11,
+            vm ->
+                vm.name().equals("vm10")
+                    ? timed(vm, 30, 45)
+                    : busy(Drill.inGroup(vm), 800, 0).withMemory(32L << 30));
+    World world = World.asGuessed(hall.site().withStaging());
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(11);
+  }
+
+  @Test
+  void soDoesAGroupThatIsCatchingUp() {
+    World hall =
+        Drill.hall(
+            4,
+            vm ->
+                vm.name().equals("vm3")
+                    ? timed(vm.on("a0"), 50, 60)
+                    : busy(Drill.inGroup(vm).on("a0"), 190, 0));
+    World world = World.asGuessed(ports(hall.site(), "a", 5));
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(4);
+  }
+
+  @Test
+  void aPauseLimitThatOnlyLuckKeepsDoesNotFit() {
+    Assessment plan = plan(Drill.hall(1, vm -> vm.withLimits(0.015, 0.99)));
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.remedies()).containsExactly("allow a longer pause: waves limits --max-downtime-ms 100 vm0");
+    assertThat(plan(Drill.hall(1, vm -> vm.withLimits(0.02, 0.99))).fits()).isTrue();
+  }
+
+  @Test
+  void aVmThatALongPathBlocksStaysBlockedWhileThePathIsMeasuredAgain() {
+    var drill = new Drill(Drill.ofLargeGuests(1).withSite(changed(Drill.ofLargeGuests(1).site(), vm -> vm.withLimits(0.1, 0.99))), Policies.waves(Order.GRAPH), 0.05);
+    drill.evacuate().pass(20);
+    for (int second = 0; second < 60; second++) {
+      assertThat(drill.pass(1).status().getFirst().standing()).isEqualTo(Event.Standing.BLOCKED);
+    }
+    assertThat(drill.events(Event.Sending.class)).hasSizeGreaterThan(1);
+  }
+
   private static World toStage(int members) {
     Site site = Drill.hall(members, vm -> busy(Drill.inGroup(vm), 800, 0)).site();
     return World.asGuessed(site.withStaging());

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.control.proto.SplitState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.scheduler.api.HostStatus.State.EMPTY;
 import static waves.scheduler.api.HostStatus.State.RESERVED;
@@ -137,13 +138,14 @@ class SafeRacksTest {
     drill.until(() -> drill.ledger().fleet().isSplit("group"));
     String last = drill.events(Event.Sending.class).getLast().host();
     drill.pass(2);
+    drill.fault(Fault.Action.KILL, last, 1500).pass(60);
+    assertThat(status(drill).racks().safe()).contains("r5");
+    drill.until(() -> drill.ledger().fleet().splits().stream().anyMatch(SplitState::getRetreating));
     for (String host : List.of("a0", "a1", "a2", "a3", "a4")) {
       if (!host.equals(last)) {
         drill.fault(Fault.Action.KILL, host, 900);
       }
     }
-    drill.fault(Fault.Action.KILL, last, 900).pass(60);
-    assertThat(status(drill).racks().safe()).contains("r5");
     assertThat(status(drill.pass(700)).splits()).singleElement().matches(Status.Split::retreating);
     assertThat(drill.finish().moved()).isEqualTo(5);
     assertThat(drill.events(Event.Receiving.class)).noneMatch(copy -> copy.host().equals("a5"));

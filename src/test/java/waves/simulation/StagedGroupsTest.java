@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.world.Defects;
 import waves.world.LinkLoad;
 import waves.world.Steps;
 import waves.world.World;
@@ -214,6 +215,17 @@ class StagedGroupsTest {
     }
     assertThat(drill.pass(570).ledger().fleet().splits()).noneMatch(SplitState::getRetreating);
     assertThat(drill.pass(28).ledger().fleet().splits()).isEmpty();
+  }
+
+  @Test
+  void norIntoOneThatIsClosedByAMemberWhichCannotMove() {
+    World hall = Drill.groupToStage();
+    var unloadable = new Defects.Defect(Defects.Kind.MISMATCHED, "vm4");
+    Drill drill = split(hall.withDefects(new Defects(Map.of(unloadable, Double.POSITIVE_INFINITY))));
+    drill.until(() -> drill.ledger().fleet().splits().stream().anyMatch(SplitState::getRetreating));
+    drill.fault(Fault.Action.KILL, "a0", 25).fault(Fault.Action.KILL, "a5", 25);
+    assertThat(drill.pass(24).ledger().fleet().splits()).allMatch(SplitState::getRetreating);
+    assertThat(drill.pass(60).ledger().fleet().vmsLeft()).isEqualTo(5);
   }
 
   @Test

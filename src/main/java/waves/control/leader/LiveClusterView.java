@@ -152,6 +152,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public boolean isImpeded(String vm) {
+    return registry.impediments.current().guests().containsKey(vm);
+  }
+
+  @Override
   public boolean fits(String vm, String host) {
     Tracked tracked = ledger.fleet().find(vm);
     Host destination = ledger.fleet().findHost(host);

@@ -20,6 +20,8 @@ final class CommitGroup {
 
   private boolean split;
   private boolean paused;
+  private boolean early;
+  private boolean hurried;
   private @Nullable String abandoned;
 
   /**
@@ -95,6 +97,24 @@ final class CommitGroup {
   /** Its declared group is split, or about to be: it has first call on the links. */
   boolean isUrgent() {
     return split || staged;
+  }
+
+  /** Its split has no more time to make way for others' windows. */
+  void hurry() {
+    hurried = true;
+  }
+
+  /** Notes whether its window has yet to open. */
+  void setEarly(boolean shut) {
+    early = shut;
+  }
+
+  boolean isEarly() {
+    return early;
+  }
+
+  boolean isHurried() {
+    return hurried;
   }
 
   boolean isSplit() {

@@ -25,6 +25,7 @@ final class Explainer {
   private final CommitGroups groups;
   private final Rooms rooms;
   private final ChatterGuard chatter;
+  private final LongPath path;
 
   Explainer(
       ClusterView cluster,
@@ -32,7 +33,9 @@ final class Explainer {
       MoveQueue queue,
       CommitGroups groups,
       Rooms rooms,
-      ChatterGuard chatter) {
+      ChatterGuard chatter,
+      LongPath path) {
+    this.path = path;
     this.chatter = chatter;
     this.cluster = cluster;
     this.replanner = replanner;
@@ -47,6 +50,8 @@ final class Explainer {
     if (replanner.isCurrent()) {
       blocked.putAll(queue.blocked());
       blocked.putAll(groups.blocked());
+        queue.aside().forEach(entry -> path.block(entry.unit.vms(), blocked));
+        groups.all().forEach(group -> path.block(group.members().stream().map(Migration::vm).toList(), blocked));
       blockMatesOfRetreats(blocked);
     }
     Obstacle stopped = replanner.isCurrent() ? chatter.obstacle(nowS) : null;

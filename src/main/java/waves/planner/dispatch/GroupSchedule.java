@@ -141,10 +141,15 @@ final class GroupSchedule {
     lay(nowS);
     toGoS = phase == Phase.CONVERGING ? slowestS : layout.timeS();
     pace(Math.min(hallBytesPerS, flowBytesPerS()), slowestS, nowS);
-    if (phase == Phase.CONVERGING && !group.convergence().finalCopy().isShort()) {
+    if (phase == Phase.CONVERGING && !group.convergence().finalCopy().isShort() && allHaveHadRate()) {
       shareByWhatIsLeft();
     }
     members.sort(MemberSchedule.IN_TURN);
+  }
+
+  /** One that is given rate must be held from then on, and slows all that have yet to catch up. */
+  private boolean allHaveHadRate() {
+    return members.stream().allMatch(member -> member.schedule().isServed());
   }
 
   /** What a member would have to send for each second that the commit is put off. */

@@ -153,7 +153,7 @@ final class Launcher {
     if (entry.pressed) {
       return groups.all().stream()
               .filter(
-                  group -> group.isActive() && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
+                  group -> group.isActive() && !group.first().awaitsWindow() && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
               .count()
           > streams;
     }

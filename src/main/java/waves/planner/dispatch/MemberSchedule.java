@@ -72,6 +72,11 @@ final class MemberSchedule {
     return catchingUp;
   }
 
+  /** Whether it has had rate to catch up. */
+  boolean isServed() {
+    return served;
+  }
+
   /** How long ago it should have been ready. Negative before then, or if it is not catching up. */
   double overdueS(double nowS) {
     return catchingUp ? nowS - awaitedUntilS : Double.NEGATIVE_INFINITY;

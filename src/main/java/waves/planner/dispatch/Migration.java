@@ -25,6 +25,9 @@ import waves.site.Vm;
  * and rates are on the wire; memory has its own types.
  */
 final class Migration {
+  /** What a move that waits for its window may have left, as a time at its top rate. */
+  private static final double CAUGHT_UP_S = 0.25;
+
   /** What a migration needs until a plan has found it a destination. It can be given no rate. */
   private static final Needs UNPLACED = Needs.stream(0);
 
@@ -279,6 +282,14 @@ final class Migration {
 
   boolean isReady() {
     return attempt != null && attempt.isReady();
+  }
+
+  /** Whether it commits alone, and has caught up before its window opens. */
+  boolean awaitsWindow() {
+    return group().isEarly()
+        && group().isLone()
+        && isPastRoundOne()
+        && leftBytes() < CAUGHT_UP_S * topBytesPerS();
   }
 
   boolean isIdling() {

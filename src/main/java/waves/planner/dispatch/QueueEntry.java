@@ -35,6 +35,9 @@ final class QueueEntry {
   /** Its window leaves it no time to wait for its turn. */
   boolean pressed;
 
+  /** The plan has it miss its window. It tries, but not at the cost of one that can be kept. */
+  boolean late;
+
   /** Its VMs are crossing one by one, and it stays in the queue for those that have to wait. */
   boolean staging;
 
@@ -74,9 +77,9 @@ final class QueueEntry {
   @Nullable List<DirtyRateEstimator> estimators;
   @Nullable List<QuietSpells.Tie> ties;
 
-  /** When its window closes, if it is pressed; else infinite. */
+  /** When its window closes, if it is pressed; else infinite. One that is late is due last. */
   double dueEpochMs() {
-    return pressed ? unit.window().closesEpochMs() : Double.POSITIVE_INFINITY;
+    return !pressed ? Double.POSITIVE_INFINITY : late ? Double.MAX_VALUE : unit.window().closesEpochMs();
   }
 
   QueueEntry(Unit unit) {

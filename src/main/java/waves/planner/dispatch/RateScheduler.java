@@ -48,16 +48,21 @@ final class RateScheduler {
   /** A move whose guest writes this share of all the links is finished once it is catching up. */
   private static final double DEAR_SHARE = 0.1;
 
+  /** So is one whose guest writes this share of what its own path carries. */
+  private static final double DEAR_LOAD = 0.3;
+
   /** Moves go raw once this share of the links has had no other use for this long. */
   private static final double SPARE_SHARE = 0.01;
 
   private static final double SPARE_S = 0.2;
 
+  private static final double NEVER = Double.POSITIVE_INFINITY;
+
   /** The kinds of group, in the order in which they are served. */
   private enum Priority {
     /** A group that is converging, or a move that has been found not to. */
     FINISHING,
-    /** Its window would be missed if it waited. */
+    /** Its window would be missed if it waited. Such moves go by when they close, before all. */
     DUE,
     /** Any delay to it would delay the end of the night. */
     CRITICAL,
@@ -68,15 +73,21 @@ final class RateScheduler {
   }
 
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
-  private record Place(CommitGroup group, Priority priority, double criticality, double rank)
+  private record Place(CommitGroup group, double dueEpochMs, Priority priority, double criticality, double rank)
       implements Comparable<Place> {
     private boolean isUrgent() {
       return group.isUrgent() && priority != Priority.PARKED;
     }
 
+    private boolean isHurried() {
+      return isUrgent() && (group.isHurried() || Double.isFinite(dueEpochMs));
+    }
+
     @Override
     public int compareTo(Place other) {
       return ComparisonChain.start()
+          .compareTrueFirst(isHurried(), other.isHurried())
+          .compare(dueEpochMs, other.dueEpochMs)
           .compareTrueFirst(isUrgent(), other.isUrgent())
           .compare(priority, other.priority)
           .compare(other.criticality, criticality)
@@ -94,7 +105,6 @@ final class RateScheduler {
 
   private double idleBytesPerS;
   private double endingBytesPerS;
-  private double soonestDueEpochMs;
   private boolean alert;
   private double spareSinceS = Double.POSITIVE_INFINITY;
 
@@ -145,12 +155,6 @@ final class RateScheduler {
     line.clear();
     ending.clear();
 
-    soonestDueEpochMs = Double.POSITIVE_INFINITY;
-    for (CommitGroup group : groups) {
-      if (group.isActive()) {
-        soonestDueEpochMs = Math.min(soonestDueEpochMs, criticalPath.dueEpochMs(group));
-      }
-    }
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     boolean first = true;
@@ -188,7 +192,7 @@ final class RateScheduler {
       line.add(place(group, nowS));
     } else {
       group.schedule().park(!group.isPaused() && group.abandoned() == null);
-      line.add(new Place(group, Priority.PARKED, 0, 0));
+      line.add(new Place(group, NEVER, Priority.PARKED, 0, 0));
     }
   }
 
@@ -202,10 +206,10 @@ final class RateScheduler {
     }
   }
 
-  /** Members that wait for a slow log need only stay ready, so new moves can have the rest. */
+  /** Members that wait for a slow log or their window need only stay ready, so new moves can have the rest. */
   private void ease(CommitGroup group) {
     for (Migration member : group.members()) {
-      if (member.isIdling() && mayPark-- > 0) {
+      if (member.awaitsWindow() || (member.isIdling() && mayPark-- > 0)) {
         double enough = 2 * member.holdBytesPerS() + LEAST_SHARE * member.topBytesPerS();
         member.schedule().want(Math.min(member.schedule().wantedBytesPerS(), enough));
       }
@@ -214,30 +218,26 @@ final class RateScheduler {
 
   private Place place(CommitGroup group, double nowS) {
     if (group.convergence().yields(nowS)) {
-      return new Place(group, Priority.PARKED, 1, 0);
+      return new Place(group, NEVER, Priority.PARKED, 1, 0);
     }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
     double dueEpochMs = criticalPath.dueEpochMs(group);
-    boolean dear = isDearToPark(group);
-    // A break costs bytes, but a missed window costs the move.
-    if (converging
-        || group.convergence().strikes() > 0
-        || (dear && dueEpochMs <= soonestDueEpochMs)) {
-      return new Place(group, Priority.FINISHING, 0, finishingSinceS.getOrDefault(group, nowS));
-    }
-    if (dear || Double.isFinite(dueEpochMs)) {
-      return new Place(group, Priority.DUE, 0, dueEpochMs);
+    if (converging || group.convergence().strikes() > 0 || isDearToPark(group)) {
+      double sinceS = finishingSinceS.getOrDefault(group, nowS);
+      return new Place(group, dueEpochMs, Priority.FINISHING, 0, sinceS);
+    } else if (Double.isFinite(dueEpochMs)) {
+      return new Place(group, dueEpochMs, Priority.DUE, 0, 0);
     }
     boolean begun = group.isBegun();
     double criticality = criticalPath.criticality(group);
     double price = criticalPath.rackPrice(group);
     if (!begun && !((criticality > 0 || price > 0) && mayPark-- > 0)) {
-      return new Place(group, Priority.NEW, criticality, 0);
+      return new Place(group, NEVER, Priority.NEW, criticality, 0);
     }
     double cost = price + (begun ? delayCost(group) : 0);
     double rank = -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2));
     return new Place(
-        group, criticality > 0 ? Priority.CRITICAL : Priority.UNDER_WAY, criticality, rank);
+        group, NEVER, criticality > 0 ? Priority.CRITICAL : Priority.UNDER_WAY, criticality, rank);
   }
 
   /** A second's break costs such a move many seconds, as it gains only slowly on its writes. */
@@ -245,7 +245,9 @@ final class RateScheduler {
     Migration member = group.first();
     return group.isLone()
         && member.isPastRoundOne()
-        && member.writesBytesPerS() > DEAR_SHARE * bandwidth.usual().bytesPerS();
+        && member.writesBytesPerS()
+            > Math.min(
+                DEAR_SHARE * bandwidth.usual().bytesPerS(), DEAR_LOAD * member.topBytesPerS());
   }
 
   /**

@@ -182,22 +182,27 @@ final class SplitGuard {
     double backS = ways.backS(room, identity());
     double onS = ways.onS(room, identity());
     boolean stalled = ways.isStalled();
+    boolean hurried = turns > 0 || CrossingTime.hasNoTime(onS, leftS, limitS);
+    groups.all().stream()
+        .filter(group -> group.unit().equals(each.group()) && hurried)
+        .forEach(CommitGroup::hurry);
     if (!stalled) {
       stalledSinceS.remove(each.group());
     }
     double stalledS = stalled ? nowS - stalledSinceS.computeIfAbsent(each.group(), _ -> nowS) : 0;
-    if (turns > 0) {
-      // Each turn throws copies away, so it waits twice as long before the next.
-      if (stalledS > OVERDUE_S) {
-        ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
-      }
-      return stalledS > Math.scalb(Math.max(TURNING_S, backS + OVERDUE_S), turns - 1);
-    } else if (backS >= leftS) {
-      // Too late to be whole in time. It waits as long as the way back would take, and no longer.
-      return stalledS > backS + OVERDUE_S || (!stalled && onS > MARGIN * backS + TURNING_S);
+    if (turns > 0 && stalledS > OVERDUE_S) {
+      ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
+    }
+    // Each turn throws copies away, so it waits twice as long before the next.
+    double patienceS = turns == 0 ? 0 : Math.scalb(TURNING_S, turns - 1);
+    boolean slow = turns == 0 && MARGIN * onS > leftS && backS < onS;
+    if (backS >= leftS) {
+      // Too late to be whole in time. It waits as long as the other way would take, and no longer.
+      return stalledS > Math.max(patienceS, Math.scalb(backS + OVERDUE_S, Math.max(0, turns - 1)))
+          || (slow && !stalled && onS > MARGIN * backS + TURNING_S);
     }
     boolean lastChance = leftS < MARGIN * backS + RESERVE_SHARE * limitS;
-    return lastChance && (stalled || (MARGIN * onS > leftS && backS < onS));
+    return lastChance && (slow || (stalled && stalledS >= patienceS));
   }
 
   /**

@@ -58,6 +58,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final MoveQueue queue = new MoveQueue();
   private final PlannedHostRates hostRates = new PlannedHostRates();
   private final CriticalPath criticalPath;
+  private final LongPath path = new LongPath();
 
   private final RateScheduler rates;
   private final CommitGroups groups;
@@ -108,7 +109,7 @@ public final class WaveDispatcher implements Dispatcher {
             chatter);
 
     replanner = new Replanner(cluster, sampler, rooms, chatter, queue, rearrange);
-    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter);
+    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, path);
   }
 
   @Override
@@ -193,6 +194,7 @@ public final class WaveDispatcher implements Dispatcher {
     bandwidth.offer(room, cluster.costs(), nowS);
     bandwidth.budget(budget());
     splits.follow(holding, nowS);
+    path.review(cluster.costs().roundTripS(), groups.all(), nowS);
     if (chatter.review(groups.underWay(), nowS)) {
       replanner.replan();
     }
@@ -202,6 +204,7 @@ public final class WaveDispatcher implements Dispatcher {
     int stuck = 0;
     for (CommitGroup group : List.copyOf(groups.all())) {
       group.members().forEach(Migration::learn);
+      group.setEarly(windows.isShut(group));
       Convergence.Failure failure = group.convergence().review(room, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {

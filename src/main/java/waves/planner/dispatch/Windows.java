@@ -1,5 +1,10 @@
 package waves.planner.dispatch;
 
+import java.util.HashSet;
+import waves.site.Vm;
+import waves.planner.Blocked;
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -28,6 +33,7 @@ final class Windows {
   /** No copy is given up for being early by less than this. */
   private static final double LEAST_FAR_S = 10;
 
+  private static final double ABOUT_TO_OPEN_S = 0.5;
   private static final double BLOCKED_LOOK_AGAIN_S = 60;
 
   private final ClusterView cluster;
@@ -35,6 +41,8 @@ final class Windows {
   private final PriorityQueue<QueueEntry> calm =
       new PriorityQueue<>(Comparator.comparingDouble(entry -> pressingS(entry.unit)));
 
+  private final Set<String> pressed = new HashSet<>();
+  private Set<String> late = Set.of();
   private long zeroEpochMs;
   private double lastEndS;
 
@@ -43,15 +51,30 @@ final class Windows {
     this.queue = queue;
   }
 
-  /** Follows a new plan, which the queue has just taken. */
+  /**
+   * Follows a new plan, which the queue has just taken. It does not know how far the moves under way
+   * have come, so it has no new word on whether they are late or pressed.
+   */
   void adopt(Plan plan, double nowS) {
+    late =
+        plan.blocked().stream()
+            .filter(blocked -> blocked.cause() == Blocked.Cause.WINDOW)
+            .map(Blocked::vm)
+            .filter(vm -> late.contains(vm) || !plan.backlog().inFlight().containsKey(vm))
+            .collect(toSet());
+    pressed.retainAll(plan.backlog().inFlight().keySet());
     zeroEpochMs = plan.backlog().beginsEpochMs();
     lastEndS = 0;
     calm.clear();
     for (Unit unit : plan.units()) {
       if (!unit.window().equals(SwitchWindow.ALWAYS)
           && queue.of(unit.vms().getFirst().name()) instanceof QueueEntry entry) {
-        calm.add(entry);
+        entry.late = unit.vms().stream().map(Vm::name).allMatch(late::contains);
+        if (unit.vms().stream().map(Vm::name).anyMatch(pressed::contains)) {
+          queue.press(entry);
+        } else {
+          calm.add(entry);
+        }
         lastEndS =
             Math.max(
                 lastEndS, unit.releaseS() > 0 && hopeless(unit, false) == null ? unit.endS() : 0);
@@ -65,7 +88,7 @@ final class Windows {
   /** On the plan's clock, when the unit can wait no longer for its turn. */
   private double pressingS(Unit unit) {
     double closesS = usable(unit, unit.staged() && !unit.split()).closesInS(zeroEpochMs);
-    return Math.min(
+    return unit.crowded() ? unit.releaseS() : Math.min(
         unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
   }
 
@@ -77,6 +100,7 @@ final class Windows {
   List<QueueEntry> pressing() {
     while (calm.peek() instanceof QueueEntry next && pressingS(next.unit) <= planS()) {
       queue.press(calm.remove());
+      next.unit.vms().forEach(vm -> pressed.add(vm.name()));
     }
     return queue.pressed();
   }
@@ -105,12 +129,18 @@ final class Windows {
   }
 
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
-    double neededS = unit.staged() && !splitting ? 0 : LEAST_TIME_SHARE * unit.timeS();
+    double neededS = unit.staged() ? 0 : LEAST_TIME_SHARE * unit.timeS();
     return WindowMisses.hopeless(usable(unit, splitting), cluster.epochMs(), neededS);
   }
 
   private SwitchWindow usable(Unit unit, boolean splitting) {
     return splitting ? unit.window().forSplitting(cluster.inventory().limits()) : unit.window();
+  }
+
+  /** Whether the window of a group under way is not about to open yet. */
+  boolean isShut(CommitGroup group) {
+    return queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        && entry.unit.window().opensInS(cluster.epochMs()) > ABOUT_TO_OPEN_S;
   }
 
   /** Whether it is too late for a group under way to be stopped, by the present plan. */

@@ -49,6 +49,7 @@ class ChatterGuardTest {
             1,
             SwitchWindow.ALWAYS,
             0,
+            false,
             1,
             List.of());
     assertThat(guard.admits(unit, 0)).isEqualTo(admitted);

@@ -1,0 +1,68 @@
+package waves.planner;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import waves.planner.Job.PlannedMove;
+
+/**
+ * Begins sooner the copies that need the same links, racks or hosts for their windows. They are laid
+ * out backwards from the close, and wait, ready, for the opening. The busiest guests get the last
+ * places, since a guest that waits resends what it writes.
+ */
+final class SharedWindows {
+  /** No copy waits for longer than its guests take to write this many times their memory. */
+  private static final double MOST_RESENT = 3;
+
+  private SharedWindows() {}
+
+  /**
+   * Sets each job's {@link Job#aheadS}.
+   *
+   * @param stretch how many times as long as predicted each copy is taken to need
+   */
+  static void stagger(List<Job> jobs, double linksBytesPerS, double stretch) {
+    jobs.forEach(job -> job.aheadS = 0);
+    Map<Resource, Double> freeUntilS = new HashMap<>();
+    for (Job job : lastFirst(jobs)) {
+      Map<Resource, Double> busyS = busyS(job, linksBytesPerS);
+      double endS = Ordering.aimS(job);
+      double startS = endS - job.timeS;
+      for (var busy : busyS.entrySet()) {
+        double untilS = Math.min(endS, freeUntilS.getOrDefault(busy.getKey(), endS));
+        freeUntilS.put(busy.getKey(), untilS - stretch * busy.getValue());
+        startS = Math.min(startS, untilS - stretch * job.timeS);
+      }
+      double mostS = MOST_RESENT * job.sizeBytes() / (1 + writesBytesPerS(job));
+      job.aheadS = Math.clamp(job.releaseS() - startS, 0, mostS);
+    }
+  }
+
+  private static List<Job> lastFirst(List<Job> jobs) {
+    return jobs.stream()
+        .filter(job -> job.obstacle == null && !job.staged)
+        .filter(job -> job.opensS > 0 && Double.isFinite(job.closesS))
+        .sorted(
+            Comparator.comparingDouble(Ordering::aimS)
+                .thenComparingDouble(job -> writesBytesPerS(job) / job.sizeBytes())
+                .reversed())
+        .toList();
+  }
+
+  /** How long the job would keep each resource busy. */
+  private static Map<Resource, Double> busyS(Job job, double linksBytesPerS) {
+    Map<Resource, Double> busyS = new HashMap<>(Map.of(Resource.LINKS, job.bytes / linksBytesPerS));
+    for (PlannedMove move : job.moves) {
+      for (int i = 0; i < move.ports.size(); i++) {
+        Resource port = move.ports.resource(i);
+        busyS.merge(port, move.bytes * move.ports.cost(i) / port.perS(), Double::sum);
+      }
+    }
+    return busyS;
+  }
+
+  private static double writesBytesPerS(Job job) {
+    return job.moves.stream().mapToDouble(move -> move.writesBytesPerS).sum();
+  }
+}
