@@ -127,7 +127,9 @@ public record Assessment(
     Fit fit = Fit.of(plan, trunk);
     return new Assessment(
         fit.fits(),
-        fit.fits() && !moving.isEmpty() && Math.max(ranged.latestS(), withHeadersS) + forecast.doubtS() > deadlineS,
+        fit.fits()
+            && !moving.isEmpty()
+            && Math.max(ranged.latestS(), withHeadersS) + forecast.doubtS() > deadlineS,
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
         rounded(ranged.earliestS()),

@@ -1,9 +1,9 @@
 package waves.planner;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which VMs move when, and how fast. A leader makes one for its term, once it has an

@@ -26,7 +26,12 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
     boolean idle =
         backlog.site().vms().stream().map(Vm::name).noneMatch(backlog.goals()::containsKey);
     Advice advice = new Advice(plan, trunk, deadlineS);
-    boolean fits = idle || (inTime && plan.blocked().isEmpty() && advice.splitTooLong().isEmpty() && advice.chancy().isEmpty());
+    boolean fits =
+        idle
+            || (inTime
+                && plan.blocked().isEmpty()
+                && advice.splitTooLong().isEmpty()
+                && advice.chancy().isEmpty());
     return new Fit(fits, advice.binds(), fits ? List.of() : advice.remedies());
   }
 

@@ -31,7 +31,6 @@ public record Forecast(
     return timeS + doubtS;
   }
 
-
   /**
    * From the spell before until this time: the share of the links' room in use, and the chatter.
    */

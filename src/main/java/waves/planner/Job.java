@@ -117,7 +117,9 @@ final class Job {
   double unsentBytes;
   boolean waitedForWindow;
 
-  /** When it makes the commit that {@link #closesS} bounds. For a staged group that is the first. */
+  /**
+   * When it makes the commit that {@link #closesS} bounds. For a staged group that is the first.
+   */
   double dueS;
 
   double chatterBytesPerS;
@@ -241,7 +243,8 @@ final class Job {
     double restS = timeS * unsentBytes / bytes;
     return split
         || (staged
-            && CrossingTime.hasNoTime(restS, maxSplitS - (untilS - Math.min(startS, untilS)), maxSplitS));
+            && CrossingTime.hasNoTime(
+                restS, maxSplitS - (untilS - Math.min(startS, untilS)), maxSplitS));
   }
 
   /** What its {@link #obstacle} is, if it has one. */

@@ -27,7 +27,8 @@ public final class NightEnd {
    * @param streams how many moves fill the links
    * @param stagedS when the last staged group ends, before which no long move could be begun sooner
    */
-  static NightEnd of(List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double endS) {
+  static NightEnd of(
+      List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double endS) {
     double fromS = endS;
     double leastS = 0;
     for (Bound bound : bounds) {

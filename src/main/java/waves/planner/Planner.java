@@ -133,7 +133,10 @@ public final class Planner {
   }
 
   private static boolean isTight(Job job) {
-    return job.obstacle == null && job.waitedForWindow && !job.staged && job.endS > Ordering.aimS(job);
+    return job.obstacle == null
+        && job.waitedForWindow
+        && !job.staged
+        && job.endS > Ordering.aimS(job);
   }
 
   private List<Job> late(List<Job> order, double stretch) {

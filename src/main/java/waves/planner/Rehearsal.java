@@ -1,8 +1,8 @@
 package waves.planner;
 
-import java.util.Collection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -443,7 +443,9 @@ final class Rehearsal {
       Job job = stream.job;
       boolean splits = job.staged && !job.split;
       if ((splits && staging != null && !job.equals(staging))
-          || (forwards && job.follows.stream().anyMatch(leader -> leader.copying > 0 || ready.contains(leader)))) {
+          || (forwards
+              && job.follows.stream()
+                  .anyMatch(leader -> leader.copying > 0 || ready.contains(leader)))) {
         held.add(stream);
         continue;
       }
@@ -485,7 +487,9 @@ final class Rehearsal {
 
   /** The next move whose window lets it begin. */
   private @Nullable Transfer nextDue() {
-    if (!members.isEmpty() && !(released.peek() instanceof Transfer due && goesBefore(due.job, members.element().job))) {
+    if (!members.isEmpty()
+        && !(released.peek() instanceof Transfer due
+            && goesBefore(due.job, members.element().job))) {
       return members.remove();
     } else if (!released.isEmpty()) {
       return released.remove();

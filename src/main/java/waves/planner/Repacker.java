@@ -1,12 +1,13 @@
 package waves.planner;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashSet;
-import java.util.Set;
+
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
@@ -70,11 +71,14 @@ final class Repacker {
   }
 
   /**
-   * Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere. They
-   * may send others away in their turn, but none twice.
+   * Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere.
+   * They may send others away in their turn, but none twice.
    */
   private boolean clearRivals(Vm vm, HostCapacity target, List<HostCapacity> hall, Set<Vm> asked) {
-    if (trialsLeft <= 0 || !target.hasRoom(vm) || !target.suits(vm) || !suits.test(vm, target.host)) {
+    if (trialsLeft <= 0
+        || !target.hasRoom(vm)
+        || !target.suits(vm)
+        || !suits.test(vm, target.host)) {
       return false;
     }
     List<Vm> rivals = target.rivals(vm);
@@ -101,7 +105,8 @@ final class Repacker {
         hall.stream()
             .filter(other -> other.fits(rival) && suits.test(rival, other.host))
             .findFirst()
-            .or(() -> hall.stream().filter(other -> clearRivals(rival, other, hall, asked)).findFirst())
+            .or(() ->
+                hall.stream().filter(other -> clearRivals(rival, other, hall, asked)).findFirst())
             .orElse(from);
     book.plan(rival, to);
     shifts.push(new Shift(rival, from));

@@ -7,9 +7,9 @@ import java.util.Map;
 import waves.planner.Job.PlannedMove;
 
 /**
- * Begins sooner the copies that need the same links, racks or hosts for their windows. They are laid
- * out backwards from the close, and wait, ready, for the opening. The busiest guests get the last
- * places, since a guest that waits resends what it writes.
+ * Begins sooner the copies that need the same links, racks or hosts for their windows. They are
+ * laid out backwards from the close, and wait, ready, for the opening. The busiest guests get the
+ * last places, since a guest that waits resends what it writes.
  */
 final class SharedWindows {
   /** No copy waits for longer than its guests take to write this many times their memory. */

@@ -73,7 +73,8 @@ public interface Constraint {
     public boolean parts(Vm vm, Host host, Placed other) {
       return !vm.spreadGroup().isEmpty()
           && vm.spreadGroup().equals(other.vm.spreadGroup())
-          && areNear(host, other.host, vm.rules().spreadByRack() || other.vm.rules().spreadByRack());
+          && areNear(
+              host, other.host, vm.rules().spreadByRack() || other.vm.rules().spreadByRack());
     }
 
     @Override

@@ -58,19 +58,28 @@ final class AgreementBench {
               night.blocked().stream()
                   .collect(toMap(Summary.Blocked::vm, Summary.Blocked::reason)));
       if (forecast.chokedS() == 0) {
-        note(found, canFit() ? "fits, but leaves" : "only the night blocks", blocked.entriesOnlyOnRight());
+        note(
+            found,
+            canFit() ? "fits, but leaves" : "only the night blocks",
+            blocked.entriesOnlyOnRight());
         note(found, "only the plan blocks", blocked.entriesOnlyOnLeft());
       }
       if (canFit() && night.blocked().isEmpty() && night.timeS() > forecast.neededS()) {
-        found.add("is late: %.1f s, forecast at %.1f, and fits in %.1f".formatted(night.timeS(), forecast.timeS(), forecast.neededS()));
+        found.add(
+            "is late: %.1f s, forecast at %.1f, and fits in %.1f"
+                .formatted(night.timeS(), forecast.timeS(), forecast.neededS()));
       }
-      night.findings().forEach((promise, grounds) -> found.add("breaks " + promise + ": " + grounds.getFirst()));
+      night
+          .findings()
+          .forEach(
+              (promise, grounds) -> found.add("breaks " + promise + ": " + grounds.getFirst()));
       return found;
     }
 
     private static void note(List<String> found, String what, Map<String, String> reasons) {
       if (!reasons.isEmpty()) {
-        found.add("%s %d: %s".formatted(what, reasons.size(), reasons.entrySet().iterator().next()));
+        found.add(
+            "%s %d: %s".formatted(what, reasons.size(), reasons.entrySet().iterator().next()));
       }
     }
   }

@@ -8,7 +8,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.planner.AgreementBench.Trial;
 
-/** Generated halls on which plan and night once disagreed. {@code bench/planner agreement} runs more. */
+/**
+ * Generated halls on which plan and night once disagreed. {@code bench/planner agreement} runs
+ * more.
+ */
 class AgreementTest {
   @ParameterizedTest
   @ValueSource(longs = {3, 67, 89, 107, 148, 160, 184, 301})

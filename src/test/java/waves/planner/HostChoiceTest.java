@@ -1,7 +1,5 @@
 package waves.planner;
 
-import waves.site.Units;
-import waves.site.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -11,7 +9,9 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import waves.site.Host;
 import waves.site.Moment;
+import waves.site.Units;
 import waves.site.VmRules;
 
 /** Where one placement lets every VM move that can, the plan finds it. */
@@ -62,7 +62,8 @@ class HostChoiceTest {
     int count = 6;
     for (int i = 0; i < count; i++) {
       hall.hosts.add(
-          new Host("b" + i, "b", "r" + i, (i == 0 ? 512L : 256L - 32 * i) << 30, 64, 25 * Units.GBPS)
+          new Host(
+                  "b" + i, "b", "r" + i, (i == 0 ? 512L : 256L - 32 * i) << 30, 64, 25 * Units.GBPS)
               .withLabels(List.of("l" + i, "l" + (i + 1), "all")));
       List<String> needs = List.of(i == 0 ? "all" : "l" + i);
       add("vm" + i, i == 0 ? 300 : 8, "db", VmRules.NONE.withPlacement(needs, true, ""));

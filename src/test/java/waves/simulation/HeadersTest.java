@@ -46,7 +46,10 @@ class HeadersTest {
   void aHallThatFitsOnlyWithoutHeadersIsAtRisk() {
     Site site = Drill.hall(12).site();
     double timeS = requireNonNull(plan(site).timeS());
-    Assessment tight = plan(site.withEvacuation(new Evacuation("a", "b", 1.07 * timeS + plan(site).doubtS(), null)));
+    Assessment tight =
+        plan(
+            site.withEvacuation(
+                new Evacuation("a", "b", 1.07 * timeS + plan(site).doubtS(), null)));
 
     assertThat(tight.fits()).isTrue();
     assertThat(tight.atRisk()).isTrue();

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,10 +14,16 @@ import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SplitState;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Preview;
+import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
+import waves.site.Constraint;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Link;
@@ -24,6 +31,7 @@ import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.site.VmRules;
 import waves.world.Fault;
 import waves.world.GuestLoad;
 import waves.world.Steps;
@@ -228,18 +236,59 @@ class PlanAndNightTest {
   void aPauseLimitThatOnlyLuckKeepsDoesNotFit() {
     Assessment plan = plan(Drill.hall(1, vm -> vm.withLimits(0.015, 0.99)));
     assertThat(plan.fits()).isFalse();
-    assertThat(plan.remedies()).containsExactly("allow a longer pause: waves limits --max-downtime-ms 100 vm0");
+    assertThat(plan.remedies())
+        .containsExactly("allow a longer pause: waves limits --max-downtime-ms 100 vm0");
     assertThat(plan(Drill.hall(1, vm -> vm.withLimits(0.02, 0.99))).fits()).isTrue();
   }
 
   @Test
   void aVmThatALongPathBlocksStaysBlockedWhileThePathIsMeasuredAgain() {
-    var drill = new Drill(Drill.ofLargeGuests(1).withSite(changed(Drill.ofLargeGuests(1).site(), vm -> vm.withLimits(0.1, 0.99))), Policies.waves(Order.GRAPH), 0.05);
+    var drill =
+        new Drill(
+            Drill.ofLargeGuests(1)
+                .withSite(changed(Drill.ofLargeGuests(1).site(), vm -> vm.withLimits(0.1, 0.99))),
+            Policies.waves(Order.GRAPH),
+            0.05);
     drill.evacuate().pass(20);
     for (int second = 0; second < 60; second++) {
       assertThat(drill.pass(1).status().getFirst().standing()).isEqualTo(Event.Standing.BLOCKED);
     }
     assertThat(drill.events(Event.Sending.class)).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void theCheckOfALaterRackKnowsThatAnEarlierOnesWindowHasClosed() {
+    World world = Drill.hall(3, vm -> vm.name().equals("vm0") ? timed(vm, 0, 60) : vm);
+    var drill = new Drill(world);
+    survey(drill, world.site());
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks("r0")));
+    for (String rack : List.of("r1", "r2")) {
+      StatusSnapshot known = drill.pass(100).look(StatusReader::snapshot);
+      Measurements measured = drill.look(reader -> reader.measurements().get());
+      Evacuate later =
+          Evacuate.newBuilder()
+              .addRacks(rack)
+              .setStartEpochMs(known.status().epochMs() + 5000)
+              .build();
+      var preview = new Preview(world.site(), known.status(), known.vms(), measured);
+      assertThat(requireNonNull(preview.ofNewWork(later)).blocked())
+          .singleElement()
+          .matches(vm -> vm.vm().equals("vm0") && vm.reason().contains("has passed"));
+      drill.ask(Command.newBuilder().setEvacuate(later));
+    }
+  }
+
+  /** The members of a spread group can differ in that where later files leave one out. */
+  @Test
+  void aVmKeepsOutOfTheRackOfAMateThatIsSpreadByRack() {
+    Vm byHost = new Vm("vm", "a0", 1, 1, "", "", "db", 0.3, 0, null, null, List.of());
+    Vm byRack =
+        new Vm("mate", "b0", 1, 1, "", "", "db", 0.3, 0, null, null, List.of())
+            .withRules(VmRules.NONE.withPlacement(List.of(), true, ""));
+    var mate = new Constraint.Placed(byRack, new Host("b0", "b", "r", 8, 8, 1));
+    assertThat(Constraint.broken(byHost, new Host("b1", "b", "r", 8, 8, 1), List.of(mate)))
+        .isInstanceOf(Constraint.Spread.class);
   }
 
   private static World toStage(int members) {

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.control.proto.SplitState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.scheduler.api.HostStatus.State.EMPTY;
 import static waves.scheduler.api.HostStatus.State.RESERVED;
@@ -22,6 +21,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
+import waves.control.proto.SplitState;
 import waves.report.Notice;
 import waves.report.Rack.RackState;
 import waves.report.Report;

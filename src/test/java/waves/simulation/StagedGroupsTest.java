@@ -1,26 +1,17 @@
 package waves.simulation;
 
-import waves.world.Defects;
-import waves.world.LinkLoad;
-import waves.world.Steps;
-import waves.world.World;
-import waves.site.VmRules;
-import waves.site.Limits;
-import waves.site.Link;
-import waves.control.proto.SplitState;
-import waves.control.proto.SetBudget;
-import waves.KnownBug;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.Map;
-import static waves.site.Units.GBPS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static waves.site.Units.GBPS;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -31,11 +22,20 @@ import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
+import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SplitState;
 import waves.site.Host;
+import waves.site.Limits;
+import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
+import waves.world.Defects;
 import waves.world.Fault;
+import waves.world.LinkLoad;
+import waves.world.Steps;
+import waves.world.World;
 
 /** Whatever happens while a staged group is split, it is whole again in time. */
 class StagedGroupsTest {
@@ -221,7 +221,8 @@ class StagedGroupsTest {
   void norIntoOneThatIsClosedByAMemberWhichCannotMove() {
     World hall = Drill.groupToStage();
     var unloadable = new Defects.Defect(Defects.Kind.MISMATCHED, "vm4");
-    Drill drill = split(hall.withDefects(new Defects(Map.of(unloadable, Double.POSITIVE_INFINITY))));
+    Drill drill =
+        split(hall.withDefects(new Defects(Map.of(unloadable, Double.POSITIVE_INFINITY))));
     drill.until(() -> drill.ledger().fleet().splits().stream().anyMatch(SplitState::getRetreating));
     drill.fault(Fault.Action.KILL, "a0", 25).fault(Fault.Action.KILL, "a5", 25);
     assertThat(drill.pass(24).ledger().fleet().splits()).allMatch(SplitState::getRetreating);
@@ -253,7 +254,8 @@ class StagedGroupsTest {
   /** Tenants fill the link from the moment of the split. The drill ends with its limit. */
   private static Drill splitThroughASurge(double forS) {
     Drill calm = split();
-    double splitS = calm.simulation.scene.nowS() - calm.events(Event.Request.class).getFirst().atS();
+    double splitS =
+        calm.simulation.scene.nowS() - calm.events(Event.Request.class).getFirst().atS();
     World world = Drill.groupToStage();
     var free = new LinkLoad(40 * GBPS, 0);
     var load =
@@ -269,7 +271,19 @@ class StagedGroupsTest {
   }
 
   private static Vm spreadByRack(Vm vm) {
-    return new Vm(vm.name(), vm.host(), vm.memoryBytes(), 2, "", "group", "spread", 0.3, 0, null, null, List.of())
+    return new Vm(
+            vm.name(),
+            vm.host(),
+            vm.memoryBytes(),
+            2,
+            "",
+            "group",
+            "spread",
+            0.3,
+            0,
+            null,
+            null,
+            List.of())
         .withRules(VmRules.NONE.withPlacement(List.of(), true, ""));
   }
 

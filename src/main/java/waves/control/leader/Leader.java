@@ -1,6 +1,5 @@
 package waves.control.leader;
 
-import waves.planner.Restriction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,6 +36,7 @@ import waves.planner.Dispatcher;
 import waves.planner.Dispatcher.Ending;
 import waves.planner.LinkReading;
 import waves.planner.Pace;
+import waves.planner.Restriction;
 
 /**
  * One term of leadership. Nothing here is logged: the next leader rebuilds it from the ledger and

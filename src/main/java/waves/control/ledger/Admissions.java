@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.VmRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /** What must be true for an attempt to begin. */
 public final class Admissions {
@@ -87,7 +87,12 @@ public final class Admissions {
       for (String place : places(ledger, mate)) {
         if (fleet.findHost(place) instanceof Host known) {
           // Earlier formats went by the arriving VM's spread_by alone.
-          mates.add(new Placed(ledger.format().atLeast(Format.V3) ? mate.vm() : mate.vm().withRules(VmRules.NONE), known));
+          mates.add(
+              new Placed(
+                  ledger.format().atLeast(Format.V3)
+                      ? mate.vm()
+                      : mate.vm().withRules(VmRules.NONE),
+                  known));
         }
       }
     }

@@ -1,19 +1,19 @@
 package waves.control.ledger;
 
-import waves.control.proto.VmState;
-import waves.site.Constraint.Placed;
-import waves.site.Constraint;
-import waves.site.Limits;
-import waves.site.Link;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.SplitState;
+import waves.control.proto.VmState;
 import waves.planner.PauseBudget;
+import waves.site.Constraint;
+import waves.site.Constraint.Placed;
 import waves.site.Host;
+import waves.site.Limits;
+import waves.site.Link;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -185,7 +185,8 @@ final class SplitCheck {
     var window =
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());
-    return window.allowsCommit(epochMs) && window.allowsCommit(Math.max(epochMs, endsMs(old, split)));
+    return window.allowsCommit(epochMs)
+        && window.allowsCommit(Math.max(epochMs, endsMs(old, split)));
   }
 
   /** Whether the host, as these files have it, holds its VMs and those that it keeps room for. */

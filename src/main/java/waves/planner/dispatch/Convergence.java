@@ -285,7 +285,9 @@ final class Convergence {
     Phase phase = group.schedule().phase();
     boolean deferred =
         group.first().awaitsWindow()
-            || group.members().stream().map(Migration::move).anyMatch(m -> m != null && m.deferred());
+            || group.members().stream()
+                .map(Migration::move)
+                .anyMatch(m -> m != null && m.deferred());
     if ((phase != Phase.CATCHING_UP && phase != Phase.CONVERGING) || deferred) {
       headway.forgetLow();
     } else if (headway.hasStalled(mark(nowS)) && group.isSending()) {

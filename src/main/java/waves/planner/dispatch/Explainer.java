@@ -50,8 +50,11 @@ final class Explainer {
     if (replanner.isCurrent()) {
       blocked.putAll(queue.blocked());
       blocked.putAll(groups.blocked());
-        queue.aside().forEach(entry -> path.block(entry.unit.vms(), blocked));
-        groups.all().forEach(group -> path.block(group.members().stream().map(Migration::vm).toList(), blocked));
+      queue.aside().forEach(entry -> path.block(entry.unit.vms(), blocked));
+      groups
+          .all()
+          .forEach(
+              group -> path.block(group.members().stream().map(Migration::vm).toList(), blocked));
       blockMatesOfRetreats(blocked);
     }
     Obstacle stopped = replanner.isCurrent() ? chatter.obstacle(nowS) : null;

@@ -141,7 +141,9 @@ final class GroupSchedule {
     lay(nowS);
     toGoS = phase == Phase.CONVERGING ? slowestS : layout.timeS();
     pace(Math.min(hallBytesPerS, flowBytesPerS()), slowestS, nowS);
-    if (phase == Phase.CONVERGING && !group.convergence().finalCopy().isShort() && allHaveHadRate()) {
+    if (phase == Phase.CONVERGING
+        && !group.convergence().finalCopy().isShort()
+        && allHaveHadRate()) {
       shareByWhatIsLeft();
     }
     members.sort(MemberSchedule.IN_TURN);

@@ -152,8 +152,10 @@ final class Launcher {
     double streams = bandwidth.usableBytesPerS() / entry.ports.getFirst().topPerS();
     if (entry.pressed) {
       return groups.all().stream()
-              .filter(
-                  group -> group.isActive() && !group.first().awaitsWindow() && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
+              .filter(group ->
+                  group.isActive()
+                      && !group.first().awaitsWindow()
+                      && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
               .count()
           > streams;
     }

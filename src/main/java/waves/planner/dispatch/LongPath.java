@@ -1,11 +1,11 @@
 package waves.planner.dispatch;
 
-import waves.planner.Obstacle;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import waves.planner.Feasibility;
+import waves.planner.Obstacle;
 import waves.site.Vm;
 
 /**

@@ -79,7 +79,9 @@ final class QueueEntry {
 
   /** When its window closes, if it is pressed; else infinite. One that is late is due last. */
   double dueEpochMs() {
-    return !pressed ? Double.POSITIVE_INFINITY : late ? Double.MAX_VALUE : unit.window().closesEpochMs();
+    return !pressed
+        ? Double.POSITIVE_INFINITY
+        : late ? Double.MAX_VALUE : unit.window().closesEpochMs();
   }
 
   QueueEntry(Unit unit) {

@@ -73,7 +73,8 @@ final class RateScheduler {
   }
 
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
-  private record Place(CommitGroup group, double dueEpochMs, Priority priority, double criticality, double rank)
+  private record Place(
+      CommitGroup group, double dueEpochMs, Priority priority, double criticality, double rank)
       implements Comparable<Place> {
     private boolean isUrgent() {
       return group.isUrgent() && priority != Priority.PARKED;
@@ -206,7 +207,10 @@ final class RateScheduler {
     }
   }
 
-  /** Members that wait for a slow log or their window need only stay ready, so new moves can have the rest. */
+  /**
+   * Members that wait for a slow log or their window need only stay ready, so new moves can have
+   * the rest.
+   */
   private void ease(CommitGroup group) {
     for (Migration member : group.members()) {
       if (member.awaitsWindow() || (member.isIdling() && mayPark-- > 0)) {

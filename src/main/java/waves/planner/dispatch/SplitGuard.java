@@ -1,31 +1,26 @@
 package waves.planner.dispatch;
 
-import waves.site.Site;
-import waves.site.Link;
-import waves.planner.Restriction;
-import java.util.function.ToDoubleFunction;
-import java.util.function.Predicate;
-import static waves.planner.dispatch.SplitWays.OVERDUE_S;
 import static java.util.function.UnaryOperator.identity;
+import static waves.planner.dispatch.SplitWays.OVERDUE_S;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.ClusterView.Split;
 import waves.planner.CrossingTime;
 import waves.planner.Directives;
-import waves.planner.Goal;
-import waves.planner.JointConvergence.Member;
-import waves.planner.PauseBudget;
+import waves.planner.Restriction;
 import waves.planner.Unit;
 import waves.planner.WireRate;
-import waves.site.Evacuation;
-import waves.site.Host;
-import waves.site.Vm;
+import waves.site.Link;
+import waves.site.Site;
 
 /**
  * Watches the declared groups that are in both halls, and turns round one that will not make it. If
@@ -220,9 +215,9 @@ final class SplitGuard {
         if (leftS(each) > 0
             && MARGIN * afterS + OVERDUE_S > leftS(each)
             && afterS > wholeInS(each, ways, Restriction.NONE, room)) {
-          return ("group %s is split, and could then neither finish nor turn back in the %.0f s that"
-                  + " max_split_s leaves it; run `waves pause`, which stops every other move, and"
-                  + " ask again once the group is whole")
+          return ("group %s is split, and could then neither finish nor turn back in the %.0f s"
+                      + " that max_split_s leaves it; run `waves pause`, which stops every other"
+                      + " move, and ask again once the group is whole")
               .formatted(each.group(), leftS(each));
         }
       }

@@ -52,7 +52,11 @@ final class SplitWays {
         boolean found = outward && !split.retreating() && vm.host().equals(left);
         boolean welcome =
             home != null && cluster.reachable(left) && cluster.controls().takesVms(left);
-        backIsOpen &= !found && cluster.reachable(vm.host()) && !cluster.isImpeded(name) && (welcome || canLeave(vm, hall));
+        backIsOpen &=
+            !found
+                && cluster.reachable(vm.host())
+                && !cluster.isImpeded(name)
+                && (welcome || canLeave(vm, hall));
         back.add(whole(vm, home));
       }
     }
@@ -85,7 +89,10 @@ final class SplitWays {
     return timeS(on, room, change);
   }
 
-  /** The same for the way back. It is infinite while some member cannot move, or has no host to go to. */
+  /**
+   * The same for the way back. It is infinite while some member cannot move, or has no host to go
+   * to.
+   */
   double backS(WireRate room, UnaryOperator<Vm> change) {
     return backIsOpen && !back.isEmpty() ? timeS(back, room, change) : Double.POSITIVE_INFINITY;
   }

@@ -1,13 +1,12 @@
 package waves.planner.dispatch;
 
-import waves.planner.Restriction;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
@@ -17,6 +16,7 @@ import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Outlook;
 import waves.planner.Plan;
+import waves.planner.Restriction;
 import waves.planner.Waits;
 import waves.planner.WireRate;
 import waves.planner.Writes;

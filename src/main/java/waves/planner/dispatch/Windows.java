@@ -1,14 +1,14 @@
 package waves.planner.dispatch;
 
-import java.util.HashSet;
-import waves.site.Vm;
-import waves.planner.Blocked;
 import static java.util.stream.Collectors.toSet;
-import java.util.Set;
+
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
@@ -16,6 +16,7 @@ import waves.planner.Unit;
 import waves.planner.Waits;
 import waves.planner.WindowMisses;
 import waves.site.SwitchWindow;
+import waves.site.Vm;
 
 /**
  * Times the copies so that they end within their windows. A unit waits until its window is near,
@@ -52,8 +53,8 @@ final class Windows {
   }
 
   /**
-   * Follows a new plan, which the queue has just taken. It does not know how far the moves under way
-   * have come, so it has no new word on whether they are late or pressed.
+   * Follows a new plan, which the queue has just taken. It does not know how far the moves under
+   * way have come, so it has no new word on whether they are late or pressed.
    */
   void adopt(Plan plan, double nowS) {
     late =
@@ -88,8 +89,10 @@ final class Windows {
   /** On the plan's clock, when the unit can wait no longer for its turn. */
   private double pressingS(Unit unit) {
     double closesS = usable(unit, unit.staged() && !unit.split()).closesInS(zeroEpochMs);
-    return unit.crowded() ? unit.releaseS() : Math.min(
-        unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
+    return unit.crowded()
+        ? unit.releaseS()
+        : Math.min(
+            unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
   }
 
   private double planS() {

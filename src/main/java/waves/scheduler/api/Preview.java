@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EvacuationClock;
 import waves.control.ledger.WayBack;
@@ -233,19 +234,23 @@ public final class Preview {
     return requireNonNullElse(vm.terms(), Terms.USUAL);
   }
 
-  private Map<String, Goal> goals(Evacuate request) {
+  /** The VMs that the request itself asks for, with their declared groups. */
+  private Predicate<Vm> askedBy(Evacuate request) {
     Set<String> emptied = emptied(request);
-    List<Vm> inHall = site.moving();
     Set<String> groups = new HashSet<>();
-    inHall.stream()
+    site.moving().stream()
         .filter(vm -> emptied.contains(vm.host()))
         .forEach(vm -> groups.add(vm.affinityGroup()));
     groups.remove("");
+    return vm -> emptied.contains(vm.host()) || groups.contains(vm.affinityGroup());
+  }
+
+  private Map<String, Goal> goals(Evacuate request) {
+    Predicate<Vm> asked = askedBy(request);
     Map<String, Goal> goals = new LinkedHashMap<>();
-    for (Vm vm : inHall) {
+    for (Vm vm : site.moving()) {
       VmStatus now = known.get(vm.name());
-      boolean wanted =
-          emptied.contains(vm.host()) || groups.contains(vm.affinityGroup()) || isDue(vm.name());
+      boolean wanted = asked.test(vm) || isDue(vm.name());
       if (wanted && (now == null || now.state() != VmStatus.State.EXCLUDED)) {
         goals.put(vm.name(), new Goal(site.evacuation().to(), vm.host(), 0));
       }
@@ -342,8 +347,34 @@ public final class Preview {
             clock.acknowledgedEpochMs());
     return like(
         new Backlog(
-            planned, goals, Map.of(), controls, start, impediments(), compressions, roundTripS),
+            turnsHalls() ? planned : onTheirClocks(planned, clock, request),
+            goals,
+            Map.of(),
+            controls,
+            start,
+            impediments(),
+            compressions,
+            roundTripS),
         request);
+  }
+
+  /** A new start restarts the windows in seconds only of the VMs that come with it. */
+  private Site onTheirClocks(Site planned, EvacuationClock after, Evacuate request) {
+    Long before = status.acknowledgedEpochMs();
+    boolean restarts = before != null && before != after.acknowledgedEpochMs();
+    Predicate<Vm> asked = askedBy(request);
+    List<Vm> vms = new ArrayList<>(planned.vms());
+    vms.replaceAll(vm -> {
+      if (!vm.rules().hasWindow()
+          || !(known.get(vm.name()) instanceof VmStatus now)
+          || (restarts && asked.test(vm))) {
+        return vm;
+      }
+      Long pinned = terms(now).windowsFromEpochMs();
+      Long from = pinned == null && restarts && now.dueIn() != null ? before : pinned;
+      return from == null ? vm : vm.withRules(vm.rules().onTheClock(from));
+    });
+    return planned.withVms(vms);
   }
 
   /** The same work, after the plan that the request names, if it names one. */

@@ -15,6 +15,7 @@ import waves.site.VmRules;
  * @param downtime where its pause limit comes from
  * @param throttle where its throttle limit comes from
  * @param dirtyBytesPerS the operator's guess, as is {@code hotBytes}
+ * @param windowsFromEpochMs what a window in seconds counts from, if not the latest acknowledgement
  */
 public record Terms(
     Origin downtime,
@@ -23,9 +24,11 @@ public record Terms(
     VmRules rules,
     CompressionPolicy compression,
     @Nullable Double dirtyBytesPerS,
-    @Nullable Long hotBytes) {
+    @Nullable Long hotBytes,
+    @Nullable Long windowsFromEpochMs) {
   static final Terms USUAL =
-      new Terms(Origin.SITE, Origin.SITE, "", VmRules.NONE, CompressionPolicy.UNSTATED, null, null);
+      new Terms(
+          Origin.SITE, Origin.SITE, "", VmRules.NONE, CompressionPolicy.UNSTATED, null, null, null);
 
   /** Where a limit comes from, which decides what later files do to it. */
   public enum Origin {
@@ -66,7 +69,8 @@ public record Terms(
             vm.rules(),
             vm.compression(),
             vm.dirtyBytesPerS(),
-            vm.hotBytes());
+            vm.hotBytes(),
+            state.getWindowsFromEpochMs() == 0 ? null : state.getWindowsFromEpochMs());
     return terms.equals(USUAL) ? null : terms;
   }
 
