@@ -11,8 +11,29 @@ import java.util.TreeSet;
 import waves.site.Host;
 
 /** Cordons the hosts that later files add where they would otherwise get round a cordon. */
-final class AddedHosts {
+public final class AddedHosts {
   private AddedHosts() {}
+
+  /**
+   * By new host, a cordoned one that the files drop from its rack.
+   *
+   * @param rackByHost the {@link Host#rackKey} of each host before these files
+   */
+  public static Map<String, String> perhapsRenamed(
+      Map<String, String> rackByHost, Set<String> cordoned, List<Host> files) {
+    Set<String> dropped = new TreeSet<>(Sets.intersection(cordoned, rackByHost.keySet()));
+    files.forEach(host -> dropped.remove(host.name()));
+    Map<String, String> droppedByRack = new HashMap<>();
+    dropped.forEach(host -> droppedByRack.put(rackByHost.get(host), host));
+    Map<String, String> renamed = new TreeMap<>();
+    for (Host host : files) {
+      if (!rackByHost.containsKey(host.name())
+          && droppedByRack.get(host.rackKey()) instanceof String before) {
+        renamed.put(host.name(), before);
+      }
+    }
+    return renamed;
+  }
 
   /** Before the ledger takes the files. Returns what the operator should be told, or nothing. */
   static String cordon(Ledger ledger, Fleet next) {
@@ -30,17 +51,12 @@ final class AddedHosts {
         }
       }
     }
-    Map<String, String> droppedByRack = new HashMap<>();
-    for (String name : cordoned) {
-      if (old.findHost(name) instanceof Host host && next.findHost(name) == null) {
-        droppedByRack.put(host.rackKey(), name);
-      }
-    }
-    for (Host host : droppedByRack.isEmpty() ? List.<Host>of() : next.site().hosts()) {
-      if (old.findHost(host.name()) == null
-          && droppedByRack.get(host.rackKey()) instanceof String dropped) {
-        reasons.put(host.name(), "it may be the cordoned %s under a new name".formatted(dropped));
-      }
+    if (!cordoned.isEmpty()) {
+      Map<String, String> rackByHost = new HashMap<>();
+      old.site().hosts().forEach(host -> rackByHost.put(host.name(), host.rackKey()));
+      perhapsRenamed(rackByHost, cordoned, next.site().hosts())
+          .forEach((host, dropped) ->
+              reasons.put(host, "it may be the cordoned %s under a new name".formatted(dropped)));
     }
     reasons.keySet().removeAll(cordoned);
     if (reasons.isEmpty()) {

@@ -115,7 +115,12 @@ public final class Census {
 
   /** Whether the guest has more memory than its row, which may be rounded. */
   public static boolean isLarger(Guest guest, Vm listed) {
-    return (double) guest.getMemoryBytes() > MOST_SIZE_RATIO * (double) listed.memoryBytes();
+    return isLarger(guest.getMemoryBytes(), listed);
+  }
+
+  /** The same for a guest of this size. */
+  public static boolean isLarger(long memoryBytes, Vm listed) {
+    return (double) memoryBytes > MOST_SIZE_RATIO * (double) listed.memoryBytes();
   }
 
   /**

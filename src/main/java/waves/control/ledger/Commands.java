@@ -79,8 +79,10 @@ final class Commands {
       Fleet before = ledger.hasInventory() ? ledger.fleet() : null;
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
       if (ledger.format().atLeast(Format.V3) && before != null && !before.equals(ledger.fleet())) {
-        new OffHosts(ledger, moves, hosts)
-            .follow(before, intake != null && !command.getEvacuate().getBack());
+        addNote(
+            reply,
+            new OffHosts(ledger, moves, hosts)
+                .follow(before, intake != null && !command.getEvacuate().getBack()));
       }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();
@@ -135,9 +137,15 @@ final class Commands {
           controls.paused()
               ? "nothing moves until `waves resume`"
               : "nothing moves before " + Details.time(controls.startEpochMs());
-      reply.setMessage(reply.getMessage().isEmpty() ? holdUp : reply.getMessage() + "; " + holdUp);
+      addNote(reply, holdUp);
     }
     return reply;
+  }
+
+  private static void addNote(Reply.Builder reply, String note) {
+    if (!note.isEmpty()) {
+      reply.setMessage(reply.getMessage().isEmpty() ? note : reply.getMessage() + "; " + note);
+    }
   }
 
   private Reply idTaken(Action earlier) {

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Vm;
 
 /** What a new inventory means for the hosts that were declared off, and for their attempts. */
@@ -27,23 +28,30 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
   }
 
   /**
-   * Follows a change of inventory.
+   * Follows a change of inventory. Returns what the operator should be told, or nothing.
    *
    * @param fromFiles it is the operator's word, and not made from the log's own
    */
-  void follow(Fleet before, boolean fromFiles) {
+  String follow(Fleet before, boolean fromFiles) {
     for (Attempt attempt : List.copyOf(ledger.attempts().all())) {
       if (isDormant(ledger, attempt)
           && !(isKept(attempt.getSource(), before) && isKept(attempt.getDestination(), before))) {
         moves.forget(attempt);
       }
     }
-    if (fromFiles && !ledger.controls().off().isEmpty()) {
-      ledger.fleet().site().vms().stream()
-          .filter(vm -> isPutOnOffHost(vm, before))
-          .toList()
-          .forEach(vm -> hosts.listedOnOffHost(vm.name(), vm.host()));
+    if (!fromFiles || ledger.controls().off().isEmpty()) {
+      return "";
     }
+    List<Vm> rows =
+        ledger.fleet().site().vms().stream().filter(vm -> isPutOnOffHost(vm, before)).toList();
+    rows.forEach(vm -> hosts.listedOnOffHost(vm.name(), vm.host()));
+    return rows.isEmpty()
+        ? ""
+        : "%s no longer counts as off, since these files list %s on it; if it is off, repeat `%s`"
+            .formatted(
+                rows.getFirst().host(),
+                rows.getFirst().name(),
+                Shell.command("waves resolve --host-off", rows.getFirst().host()));
   }
 
   private boolean isKept(String name, Fleet before) {

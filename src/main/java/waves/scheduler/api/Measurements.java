@@ -30,10 +30,12 @@ public record Measurements(
     int uncheckedHosts,
     int outdatedGuests,
     List<CountedLink> countedLinks,
-    List<Excess> excess) {
-  /** An earlier scheduler reports no excess. */
+    List<Excess> excess,
+    Groundwork groundwork) {
+  /** An earlier scheduler reports no excess and no groundwork. */
   public Measurements {
     excess = Objects.requireNonNullElse(excess, List.of());
+    groundwork = Objects.requireNonNullElse(groundwork, Groundwork.NONE);
   }
 
   /** The memory of a host's strays, and of its guests as far as they have outgrown their rows. */

@@ -43,6 +43,12 @@ public final class Preview {
   private final Site site;
   private final Status status;
   private final Set<String> listed;
+  private final Set<String> cordoned;
+  private final Set<String> resized;
+
+  /** By VM, the host that was declared off and that these files list it on. */
+  private final Map<String, String> onOffHosts = new HashMap<>();
+
   private final Map<String, VmStatus> known = new LinkedHashMap<>();
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, Compression> compressions = new HashMap<>();
@@ -72,6 +78,14 @@ public final class Preview {
             .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
             .reduce(leastRoundTripS, Math::max);
     vms.forEach(vm -> known.put(vm.vm(), vm));
+    Groundwork groundwork = measurements.groundwork();
+    cordoned = groundwork.cordonedUnder(files, status.hosts().cordoned());
+    resized = groundwork.correctedBy(files);
+    if (groundwork.isOutdatedBy(files)) {
+      files.vms().stream()
+          .filter(this::isOnOffHost)
+          .forEach(vm -> onOffHosts.put(vm.name(), vm.host()));
+    }
     pastMoves =
         PastMoves.of(
             measurements.emptyShare(),
@@ -98,6 +112,11 @@ public final class Preview {
     site =
         lessExcess(
             traffic == null ? corrected : traffic.appliedTo(corrected), measurements.excess());
+  }
+
+  private boolean isOnOffHost(Vm row) {
+    return status.hosts().off().contains(row.host())
+        && !(known.get(row.name()) instanceof VmStatus now && !now.host().equals(row.host()));
   }
 
   /**
@@ -209,7 +228,7 @@ public final class Preview {
       VmStatus now = known.get(vm.name());
       if (now == null || !hosts.contains(now.host())) {
         vms.add(vm);
-      } else if (now.state() == VmStatus.State.GONE) {
+      } else if (now.state() == VmStatus.State.GONE && !onOffHosts.containsKey(vm.name())) {
         gone.add(vm.name());
       } else {
         vms.add(terms(now).withRow(now, vm));
@@ -340,7 +359,7 @@ public final class Preview {
             0,
             deadline,
             budgets,
-            Set.copyOf(status.hosts().cordoned()),
+            cordoned,
             Set.copyOf(status.stagingGroups()),
             Set.copyOf(status.hosts().off()),
             request.getAllowStaging() || status.stagingAhead() || (status.stagingAll() && goesOn),
@@ -393,10 +412,17 @@ public final class Preview {
     for (VmStatus vm : known.values()) {
       // A row in these files replaces what the last ones declared.
       if (vm.coldMove() instanceof VmStatus.ColdMove cold
+          && !resized.contains(vm.vm())
           && !(cold.declared() && listed.contains(vm.vm()))) {
         guests.put(vm.vm(), new Impediment(new Obstacle(cold.reason(), cold.fix()), false));
       }
     }
+    onOffHosts.forEach((vm, host) -> {
+      String reason =
+          "these new files list it on %s, which was declared off; take it out of vms.csv, or start that host's agent"
+              .formatted(host);
+      guests.put(vm, new Impediment(new Obstacle(reason, null), false));
+    });
     Map<String, Impediment> hosts = new HashMap<>();
     for (Status.FailingHost host : status.hosts().failing()) {
       hosts.put(host.host(), new Impediment(new Obstacle(host.reason(), host.fix()), false));

@@ -27,7 +27,7 @@ final class HostCache {
   private Set<String> silent = new HashSet<>();
   private final Set<String> unlisted = new TreeSet<>();
 
-  /** Hosts with a guest that a change in the log alone could turn into a stray, or out of one. */
+  /** Hosts that a change in the log alone could give a stray, rid of one, or cease to call off. */
   private final Set<String> watched = new HashSet<>();
 
   /** {@code earlier} are this term's facts for the inventory before, and serve where they fit. */
@@ -36,7 +36,10 @@ final class HostCache {
     for (Host host : hosts) {
       int place = facts.size();
       places.put(host.name(), place);
-      boolean known = place < earlier.size() && earlier.get(place).host().equals(host);
+      boolean known =
+          place < earlier.size()
+              && earlier.get(place).host().equals(host)
+              && !earlier.get(place).agent().getOff();
       facts.add(known ? earlier.get(place) : read(view, host));
       watchIfNeeded(facts.getLast());
       if (!facts.getLast().connected()) {
@@ -95,7 +98,8 @@ final class HostCache {
     changed.retainAll(places.keySet());
     for (String name : watched) {
       HostFacts known = facts.get(requireNonNull(places.get(name)));
-      if (!strays(view, name).equals(known.strays())) {
+      if (!strays(view, name).equals(known.strays())
+          || !view.ledger().agent(name).equals(known.agent())) {
         changed.add(name);
       }
     }
@@ -142,7 +146,8 @@ final class HostCache {
 
   private void watchIfNeeded(HostFacts host) {
     Listing listing = host.listing();
-    if (!host.strays().isEmpty()
+    if (host.agent().getOff()
+        || !host.strays().isEmpty()
         || (listing != null
             && listing.getGuestsList().stream()
                 .map(Guest::getState)

@@ -25,6 +25,7 @@ import waves.planner.LinkState;
 import waves.planner.Move;
 import waves.planner.Outlook;
 import waves.planner.Writes;
+import waves.scheduler.api.Groundwork;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Measurements.CountedLink;
 import waves.scheduler.api.Status;
@@ -108,7 +109,9 @@ public final class StatusReader {
     List<CountedLink> counted = countedLinks();
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
-      return () -> new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of());
+      return () ->
+          new Measurements(
+              0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), Groundwork.NONE);
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -125,6 +128,7 @@ public final class StatusReader {
         ledger.excessBytes().entrySet().stream()
             .map(each -> new Measurements.Excess(each.getKey(), each.getValue()))
             .toList();
+    Supplier<Groundwork> groundwork = GroundworkReport.of(view, leaderFacts.hosts());
     return () -> {
       Map<String, Writes> measured = known.get();
       Map<String, Compression> compressions = packed.get();
@@ -146,7 +150,17 @@ public final class StatusReader {
         }
       }
       return new Measurements(
-          wanted, guests, links, emptyShare, startS, sweepS, unchecked, outdated, counted, excess);
+          wanted,
+          guests,
+          links,
+          emptyShare,
+          startS,
+          sweepS,
+          unchecked,
+          outdated,
+          counted,
+          excess,
+          groundwork.get());
     };
   }
 

@@ -1,0 +1,59 @@
+package waves.scheduler.api;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.hash.Hashing;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import waves.control.ledger.AddedHosts;
+import waves.control.ledger.Census;
+import waves.control.ledger.Inventories;
+import waves.site.Site;
+import waves.site.Vm;
+
+/**
+ * What decides how the log would take new files, beyond what status tells.
+ *
+ * @param inventoryDigest of the files that it has; empty unless a host is declared off
+ * @param hosts those of those files; empty unless one is cordoned
+ * @param outgrown the guests that cannot move live only because they are larger than their rows
+ */
+public record Groundwork(String inventoryDigest, List<Place> hosts, List<Outgrown> outgrown) {
+  public static final Groundwork NONE = new Groundwork("", List.of(), List.of());
+
+  /** A host, and its hall and rack. */
+  public record Place(String host, String rack) {}
+
+  /** A guest, and the memory that its hypervisor lists. */
+  public record Outgrown(String vm, long memoryBytes) {}
+
+  public static String digest(Site files) {
+    return Hashing.sha256().hashBytes(Inventories.encode(files).toByteArray()).toString();
+  }
+
+  /** The hosts that are cordoned once the log has these files. */
+  Set<String> cordonedUnder(Site files, List<String> now) {
+    Set<String> cordoned = new HashSet<>(now);
+    var rackByHost = hosts.stream().collect(toMap(Place::host, Place::rack));
+    cordoned.addAll(AddedHosts.perhapsRenamed(rackByHost, cordoned, files.hosts()).keySet());
+    return cordoned;
+  }
+
+  /** Whether these files are new, and so end the word on a host that they list a VM on. */
+  boolean isOutdatedBy(Site files) {
+    return !inventoryDigest.isEmpty() && !inventoryDigest.equals(digest(files));
+  }
+
+  /** The outgrown guests whose rows these files have corrected. */
+  Set<String> correctedBy(Site files) {
+    var sizes = outgrown.stream().collect(toMap(Outgrown::vm, Outgrown::memoryBytes));
+    Set<String> corrected = new HashSet<>();
+    for (Vm row : files.vms()) {
+      if (sizes.get(row.name()) instanceof Long bytes && !Census.isLarger(bytes, row)) {
+        corrected.add(row.name());
+      }
+    }
+    return corrected;
+  }
+}

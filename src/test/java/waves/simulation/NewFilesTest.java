@@ -1,0 +1,95 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Cordon;
+import waves.control.proto.Reply;
+import waves.planner.Assessment;
+import waves.planner.Blocked;
+import waves.scheduler.api.Preview;
+import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** A plan from new files goes by what the log will make of them. */
+class NewFilesTest {
+  private final World world = Drill.hall(2);
+  private final Drill drill = new Drill(world);
+
+  @Test
+  void aCorrectedSizeIsBelievedAndAWrongOneIsNot() {
+    Site tooSmall = withVm0(vm -> vm.withMemory(1L << 30));
+    drill.survey(tooSmall);
+    drill.pass(1);
+
+    assertThat(plan(tooSmall).fits()).isFalse();
+    assertThat(plan(withVm0(vm -> vm.withMemory(2L << 30))).fits()).isFalse();
+    assertThat(plan(world.site()).fits()).isTrue();
+  }
+
+  @Test
+  void aHostThatTheFilesWillCordonTakesNoVm() {
+    drill.survey(world.site());
+    for (String host : List.of("b0", "b1", "b2")) {
+      drill.ask(
+          Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host).setCordoned(true)));
+    }
+
+    assertThat(plan(withB0As("r0")).fits()).isFalse();
+    assertThat(plan(withB0As("another")).fits()).isTrue();
+  }
+
+  @Test
+  void filesThatEndTheWordOnAHostSaySoEverywhere() {
+    drill.survey(world.site());
+    drill.fault(Fault.Action.KILL, "a1", 900).pass(10);
+    drill.ask(Command.newBuilder().setResolveHostOff("a1"));
+    Site changed = withVm0(vm -> vm.withLimits(1, 0));
+    assertThat(drill.look(StatusReader::snapshot).status().hosts().off()).containsExactly("a1");
+
+    assertThat(plan(world.site()).fits()).isTrue();
+    assertThat(plan(changed).blocked()).extracting(Blocked::vm).containsExactly("vm1");
+
+    Reply reply = drill.ask(Command.newBuilder().setSurvey(Inventories.encode(changed)));
+    assertThat(reply.getMessage()).contains("a1 no longer counts as off", "vm1");
+    assertThat(drill.look(StatusReader::snapshot).status().hosts().off()).isEmpty();
+  }
+
+  private Site withVm0(UnaryOperator<Vm> change) {
+    List<Vm> vms = world.site().vms();
+    return world.site().withVms(List.of(change.apply(vms.getFirst()), vms.getLast()));
+  }
+
+  private Site withB0As(String rack) {
+    return world
+        .site()
+        .withHosts(
+            world.site().hosts().stream()
+                .map(host ->
+                    host.name().equals("b0")
+                        ? new Host(
+                            "new",
+                            "b",
+                            rack,
+                            host.memoryBytes(),
+                            host.cores(),
+                            host.migrationBytesPerS())
+                        : host)
+                .toList());
+  }
+
+  private Assessment plan(Site files) {
+    StatusSnapshot known = drill.look(StatusReader::snapshot);
+    var measured = drill.look(StatusReader::measurements).get();
+    return new Preview(files, known.status(), known.vms(), measured).ofHall();
+  }
+}
