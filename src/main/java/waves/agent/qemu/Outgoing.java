@@ -62,13 +62,17 @@ public final class Outgoing implements ReadableByteChannel {
   private final SourceSocket socket;
   private final Path path;
   private final Rounds rounds;
+
+  /** Null unless the copy can be throttled. */
+  private final @Nullable Process watchdog;
+
   private final AtomicLong readBytes = new AtomicLong();
   private final CountDownLatch stopOrdered = new CountDownLatch(1);
 
   /** Why it was closed. */
   private final CompletableFuture<String> closed = new CompletableFuture<>();
 
-  /** QEMU's socket is closed, and no command for this migration is still to be given. */
+  /** The socket is closed, and no command for this migration is still to be given. */
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
   private volatile boolean stopping;
@@ -76,9 +80,10 @@ public final class Outgoing implements ReadableByteChannel {
   private int scraps;
   private volatile int throttlePct;
   private volatile boolean sparing;
-  private volatile @Nullable Process watchdog;
 
-  private Outgoing(QemuCommands qmp, SourceSocket socket, Path path, Rounds rounds) {
+  private Outgoing(
+      QemuCommands qmp, SourceSocket socket, Path path, Rounds rounds, @Nullable Process watchdog) {
+    this.watchdog = watchdog;
     this.qmp = qmp;
     this.socket = socket;
     this.path = path;
@@ -128,8 +133,14 @@ public final class Outgoing implements ReadableByteChannel {
     boolean canThrottle = pacing.expectsThrottle();
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
-    var outgoing =
-        new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, canThrottle), path, rounds);
+    Outgoing outgoing;
+    if (canThrottle) {
+      Watchdog.Watched watched = watchdog.start(qmp, path, launch);
+      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, watched.process());
+    } else {
+      outgoing =
+          new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, null);
+    }
     try {
       if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
         throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
@@ -137,9 +148,7 @@ public final class Outgoing implements ReadableByteChannel {
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
       setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
       setThrottle(qmp, 1, 1);
-      if (canThrottle) {
-        outgoing.guardWith(watchdog.start(path));
-      }
+      outgoing.endWithWatchdog();
     } catch (IOException e) {
       outgoing.close();
       throw e;
@@ -285,34 +294,38 @@ public final class Outgoing implements ReadableByteChannel {
     abandon("the stream is closed");
   }
 
-  /**
-   * Closes it, with a cause for whoever uses it next. It does not wait. While the {@link SyncTimer}
-   * runs, the socket must neither block nor break. So it is drained until QEMU, awake, has taken a
-   * cancel, or has at least been seen to send.
-   */
+  /** Closes it, with a cause for whoever uses it next. It does not wait. */
   public void abandon(String why) {
     if (!closed.complete(why)) {
       return;
     }
-    boolean finishes = socket.isReleased();
-    if (finishes ? !alwaysFinishes : !canThrottle()) {
-      socket.close();
-      over.complete(true);
+    if (socket.isReleased() && alwaysFinishes) {
+      socket.shut();
+      endAfter(socket::drain);
       return;
     }
-    socket.shut();
-    Thread drain = Thread.startVirtualThread(socket::drain);
+    socket.close();
+    if (canThrottle() && !socket.isReleased()) {
+      endAfter(this::cancel);
+    } else {
+      over.complete(true);
+    }
+  }
+
+  private void endAfter(Runnable step) {
     Thread.startVirtualThread(() -> {
-      try {
-        if (!finishes) {
-          qmp.call("migrate_cancel");
-        }
-      } catch (IOException unheard) {
-        // The drain ends it.
-      }
-      Uninterruptibles.joinUninterruptibly(drain);
+      step.run();
       over.complete(true);
     });
+  }
+
+  /** QEMU's own socket stays open, since the {@link Relay} drains it. */
+  private void cancel() {
+    try {
+      qmp.call("migrate_cancel");
+    } catch (IOException unheard) {
+      // The drain ends it.
+    }
   }
 
   /** Whether it is closed, and can do nothing more to QEMU. */
@@ -347,31 +360,18 @@ public final class Outgoing implements ReadableByteChannel {
             "throttle-trigger-threshold", triggerPercent));
   }
 
-  /** The copy does not go on without its watchdog, which in turn ends with the copy. */
-  private void guardWith(Process process) {
-    watchdog = process;
-    process
-        .onExit()
-        .thenRun(() -> {
-          if (!stopping) {
-            abandon(String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
-          }
-        });
-    Thread.startVirtualThread(this::watchForStall);
-  }
-
-  /** The watchdog needs QEMU to answer. This needs nothing, but the agent to be awake. */
-  private void watchForStall() {
-    long seenBytes = -1;
-    double seenAtS = nowS();
-    while (isOpen() && !socket.isReleased()) {
-      if (readBytes.get() != seenBytes) {
-        seenBytes = readBytes.get();
-        seenAtS = nowS();
-      } else if (1000 * (nowS() - seenAtS) > Watchdog.LONGEST_STALL.toMillis()) {
-        abandon(Watchdog.STOOD_STILL);
-      }
-      Uninterruptibles.sleepUninterruptibly(Watchdog.POLL);
+  /** The agent hears of it even while it does not read. */
+  private void endWithWatchdog() {
+    if (watchdog != null) {
+      var _ =
+          watchdog
+              .onExit()
+              .thenRun(() -> {
+                if (!stopping) {
+                  abandon(
+                      String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
+                }
+              });
     }
   }
 

@@ -29,8 +29,6 @@ final class SourceSocket {
   private static final byte[] END_OF_RETURN_PATH = {0, 1, 0, 4, 0, 0, 0, 0};
 
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
-  private static final Duration DRAIN_SLICE = Duration.ofMillis(50);
-  private static final int DRAIN_SLICES = 20;
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private final SocketChannel socket;
@@ -48,25 +46,39 @@ final class SourceSocket {
   /** Listens at a path until the migration that is launched has connected to it. */
   static SourceSocket accept(Object qemu, Path path, Outgoing.Launch launch, boolean mayThrottle)
       throws IOException {
+    try {
+      return new SourceSocket(
+          awaitCaller(qemu, path, () -> launch.begin(mayThrottle), launch::check));
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** A step of {@link #awaitCaller}. */
+  interface Step {
+    void run() throws IOException;
+  }
+
+  /** It leaves the socket's file. */
+  static SocketChannel awaitCaller(Object qemu, Path path, Step onListening, Step meanwhile)
+      throws IOException {
     Files.deleteIfExists(path);
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
       // QEMU may run as another user of the folder's group.
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
-      launch.begin(mayThrottle);
+      onListening.run();
       var accepted = new AtomicReference<SocketChannel>();
       Polling.await(
           CONNECT_LIMIT,
           qemu,
           "connect to " + path,
           () -> {
-            launch.check();
+            meanwhile.run();
             accepted.set(server.accept());
             return accepted.get() != null;
           });
-      return new SourceSocket(Objects.requireNonNull(accepted.get()));
-    } finally {
-      Files.deleteIfExists(path);
+      return Objects.requireNonNull(accepted.get());
     }
   }
 
@@ -97,7 +109,7 @@ final class SourceSocket {
         if (read < 0 && whole == released) {
           return -1;
         } else if (read == 0) {
-          awaitBytes(0);
+          awaitBytes();
         }
       }
     }
@@ -126,22 +138,12 @@ final class SourceSocket {
     return read;
   }
 
-  /**
-   * Discards what QEMU sends until it hangs up, or has been sending for a second, and then closes.
-   * A QEMU that is frozen is waited for. It follows {@link #shut}.
-   */
+  /** Discards what QEMU sends until it hangs up, and then closes. It follows {@link #shut}. */
   void drain() {
     ByteBuffer scratch = afterLastRead();
     try {
-      for (int slices = 0; slices < DRAIN_SLICES; slices++) {
-        awaitBytes(0);
-        long endNanos = System.nanoTime() + DRAIN_SLICE.toNanos();
-        while (System.nanoTime() - endNanos < 0) {
-          if (socket.read(scratch.clear()) < 0) {
-            return;
-          }
-          awaitBytes(DRAIN_SLICE.toMillis());
-        }
+      while (socket.read(scratch.clear()) >= 0) {
+        awaitBytes();
       }
     } catch (IOException hungUp) {
       // That is what was waited for.
@@ -167,9 +169,9 @@ final class SourceSocket {
     SecureSocket.closeQuietly(socket);
   }
 
-  private void awaitBytes(long mostMs) throws IOException {
+  private void awaitBytes() throws IOException {
     try {
-      selector.select(_ -> {}, mostMs);
+      selector.select(_ -> {});
     } catch (ClosedSelectorException closed) {
       throw new ClosedChannelException();
     }

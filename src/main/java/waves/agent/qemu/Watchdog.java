@@ -2,7 +2,9 @@ package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cancels a copy that can be throttled, once it stands still.
+ * Carries a copy that can be throttled, through a {@link Relay}, and cancels it once it stands
+ * still.
  *
  * <p>A stall would let the {@link SyncTimer} freeze the guest, and keep a throttle on that nobody
  * wants any more. A frozen agent blocks its stream, so this is a process of its own. It ends with
@@ -35,42 +38,86 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   /** The system property that says where QEMU can reach this process. */
   private static final String SOCKET = "waves.watchdog.socket";
 
+  private static final Duration START_LIMIT = Duration.ofSeconds(30);
+
+  /** A copy often begins while the one before it is in its pause, so the rest loads later. */
+  private static final Duration FIRST_POLL = Duration.ofSeconds(1);
+
   /** Reaches the QEMU that is watched. */
   public interface Line {
     /** Null if it has ended. */
     @Nullable QemuCommands open() throws IOException;
   }
 
-  /**
-   * QEMU's first look of its own comes 10 s into a migration, which leaves this time to start. It
-   * waits a second, since a copy often begins while the one before it is in its pause.
-   */
-  Process start(Path stream) throws IOException {
+  /** A watchdog's process, and the stream as it comes through it. */
+  record Watched(Process process, SourceSocket socket) {}
+
+  /** Launches a migration to a new watchdog that listens at a path. */
+  Watched start(Object qemu, Path stream, Outgoing.Launch launch) throws IOException {
+    Process process = spawn(stream);
+    try (InputStream says = process.getInputStream()) {
+      Polling.await(
+          START_LIMIT,
+          "the watchdog of " + qemu,
+          "start",
+          () -> says.available() > 0 || !process.isAlive());
+      if (!process.isAlive()) {
+        throw new IOException("the watchdog of %s did not start; see %s".formatted(qemu, log));
+      }
+      return new Watched(process, SourceSocket.accept(qemu, beside(stream, '1'), launch, true));
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    } finally {
+      Files.deleteIfExists(stream);
+    }
+  }
+
+  /** A socket's path can be no longer. */
+  private static Path beside(Path stream, char mark) {
+    return stream.resolveSibling(
+        String.valueOf(stream.getFileName()).replaceFirst("..$", "-" + mark));
+  }
+
+  private Process spawn(Path stream) throws IOException {
     List<String> command = new ArrayList<>(Starter.APART);
     command.addAll(
         List.of(
-            "sh",
-            "-c",
-            "sleep 1; exec \"$0\" \"$@\"",
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
             "-Xmx32m",
-            "-D%s=%s".formatted(SOCKET, stream.resolveSibling(stream.getFileName() + "2")),
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "--enable-native-access=ALL-UNNAMED",
+            "-D%s=%s".formatted(SOCKET, stream),
             "-cp",
             System.getProperty("java.class.path"),
             main.getName()));
     command.addAll(arguments);
     return new ProcessBuilder(command)
         .redirectInput(Redirect.DISCARD.file())
-        .redirectOutput(Redirect.DISCARD)
         .redirectError(log.toFile())
         .start();
   }
 
-  /** It hangs up between polls, since a new agent may need the same monitor. */
+  /** The work of the process, which prints a line once it listens. */
+  @SuppressWarnings("SystemOut")
   public static int watch(Line line) throws IOException {
+    Path stream = Path.of(System.getProperty(SOCKET));
+    Relay relay = Relay.start(stream, beside(stream, '1'), System.out::println);
+    try {
+      Polling.sleep(FIRST_POLL);
+      return poll(line, relay, beside(stream, '2'));
+    } finally {
+      relay.giveUp();
+      relay.awaitEnd();
+    }
+  }
+
+  /** It hangs up between polls, since a new agent may need the same monitor. */
+  private static int poll(Line line, Relay relay, Path spareSocket) throws IOException {
     var looks = new Count();
     var bytes = new Count();
     int status = 0;
@@ -86,7 +133,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
           return status;
         } else if (RunState.isOver(migration)) {
           if (overdue) {
-            SyncTimer.disarm(qmp, Path.of(System.getProperty(SOCKET)));
+            SyncTimer.disarm(qmp, spareSocket);
           }
           return status;
         } else if (!Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
@@ -97,7 +144,8 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
         looks.read(migration.at("/ram/dirty-sync-count").asLong(), active);
         bytes.read(migration.at("/ram/transferred").asLong(), active);
         boolean throttled = migration.path("cpu-throttle-percentage").asInt() > 0;
-        if (looks.standsFor(LONGEST_STALL)
+        if (relay.isDraining()
+            || looks.standsFor(LONGEST_STALL)
             || (throttled && bytes.standsFor(LONGEST_THROTTLED_STALL))) {
           qmp.call("migrate_cancel");
           status = CANCELLED;

@@ -7,9 +7,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import waves.KnownBug;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.QemuDriver;
+import waves.agent.qemu.Qmp;
 
 /** The ways in which a migration could cost a guest its disk, or its QEMU. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -224,8 +227,8 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
+  /** The timer's second tick, 10 s into the copy, would be the first to block. */
   @Test
-  @KnownBug(value = "frozen-agent-and-watchdog-freeze-guest", failsWith = "QEMU answers")
   void aThrottledGuestRunsOnThoughItsAgentAndItsWatchdogAreBothFrozen() throws Exception {
     boot(PLAIN, 8192 * MIB);
     Process agent = startAgent();
@@ -235,10 +238,45 @@ final class QemuHazardsIT extends OrdinaryQemus {
       Thread.sleep(Duration.ofSeconds(12));
       var answer = new FutureTask<>(() -> runState("a"));
       Thread.startVirtualThread(answer);
-      assertThat(answer).as("QEMU answers").succeedsWithin(Duration.ofSeconds(2));
+      assertThat(answer).as("QEMU answers").succeedsWithin(LIMIT).isEqualTo("running");
+      assertThat(migration().path("status").asText()).isEqualTo("failed");
     } finally {
       watchdog.destroyForcibly();
     }
+  }
+
+  /** As when libvirt's daemon is frozen. */
+  @Test
+  void aStalledThrottledCopyEndsThoughItsWatchdogCannotReachTheMonitor() throws Exception {
+    boot(PLAIN, 8192 * MIB);
+    Process agent = startAgent();
+    ProcessHandle watchdog = watchdog().orElseThrow();
+    try (var taken = SocketChannel.open(UnixDomainSocketAddress.of(root + "/a/web.fence"));
+        var _ = Qmp.over(taken, VM, LIMIT, _ -> {})) {
+      run("kill", "-STOP", "" + agent.pid());
+      await().atMost(LIMIT).until(() -> !migration().path("status").asText().equals("active"));
+      assertThat(runState("a")).isEqualTo("running");
+    } finally {
+      watchdog.destroyForcibly();
+    }
+  }
+
+  /** Whether QEMU then aborts is a race, so this shows what that takes. */
+  @Test
+  @KnownBug(value = "frozen-qemu-loses-agent-and-watchdog", failsWith = "the stream is whole")
+  void theThrottledStreamOfAFrozenQemuOutlastsItsAgentAndItsWatchdog() throws Exception {
+    Process qemu = boot(PLAIN, 8192 * MIB);
+    Process agent = startAgent();
+    ProcessHandle watchdog = watchdog().orElseThrow();
+    run("kill", "-STOP", "" + qemu.pid());
+    watchdog.destroyForcibly();
+    agent.destroyForcibly().waitFor();
+    await().atMost(LIMIT).until(() -> watchdog.info().commandLine().isEmpty());
+    run("kill", "-CONT", "" + qemu.pid());
+    await().atMost(LIMIT).until(() -> !migration().path("status").asText().equals("active"));
+    assertThat(migration().path("status").asText())
+        .as("the stream is whole")
+        .isEqualTo("cancelled");
   }
 
   /** Stands for an agent that reads a throttled copy slowly. */
