@@ -116,7 +116,7 @@ class Hall(NamedTuple):
         (folder / "site.yaml").write_text(
             f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: {STREAM_GBPS}\n"
             f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
-            "vcpus_per_core: 4\n" + "compression: false\n" * (not self.compression) +
+            "vcpus_per_core: 4\n" + "compression: true\n" * self.compression +
             f"evacuate: {{from: {self.halls[0]}, to: {self.halls[1]}, within: {WITHIN_S}s}}\n")
         table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps,labels",
               [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25, self.labels.get(host, ""))

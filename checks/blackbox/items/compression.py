@@ -48,7 +48,7 @@ def swell_connections(h):
 
 @item("compressed", swell_connections)
 def compressed(h):
-    """With no setting at all, memory crosses in fewer bytes."""
+    """Where the files ask for it, memory crosses in fewer bytes."""
     shares = [copy.carried() / copy.memory for copy in landed(h) if copy.connections and not forbidden(h, copy)]
     if shares:
         yield unless(min(shares) < SHRUNK, lambda: f"no copy crossed in under {min(shares):.0%} of its memory")

@@ -242,6 +242,8 @@ final class Advice {
     if (site.limits().compression()
         && site.moving().stream().noneMatch(plan.backlog()::knowsCompression)) {
       remedies.add("measure how far the guests' memory compresses, with waves survey");
+    } else if (!site.limits().compression()) {
+      remedies.add("set compression: true, if its sizes may be seen (docs/compression.md)");
     }
     remedies.add("allow %s in all".formatted(Times.words(Math.ceil(forecast.neededS() / 60) * 60)));
     double usableS = deadlineS - forecast.doubtS();

@@ -23,7 +23,7 @@ public record Limits(
     double migrationCores) {
   public static final double USUAL_MIGRATION_CORES = 4;
 
-  /** With compression as it is where {@code site.yaml} says nothing of it. */
+  /** With compression on, for a hall whose guests are made up. */
   public Limits(
       double migrationShare,
       double rackUplinkBytesPerS,
@@ -46,7 +46,7 @@ public record Limits(
         USUAL_MIGRATION_CORES);
   }
 
-  /** The limits that generated and imported sites start from. */
+  /** The limits that generated sites start from, and imported ones but for compression. */
   public static Limits usual(double rackUplinkBytesPerS) {
     return new Limits(0.7, rackUplinkBytesPerS, 10 * Units.GBPS, 0.3, 0.99, 600, 4, false);
   }

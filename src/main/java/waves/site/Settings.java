@@ -23,8 +23,12 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 import waves.site.Problems.Place;
 
-/** What {@code site.yaml} holds. */
-record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
+/**
+ * What {@code site.yaml} holds.
+ *
+ * @param namesCompression if not, that is left to the rows of {@code vms.csv}
+ */
+record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean namesCompression) {
   private static final long MOST_BYTES = 1 << 20;
   private static final List<String> KEYS =
       List.of(
@@ -48,7 +52,7 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
           var numbers = new Numbers(problems, true);
           var top = new Section(node, new Place(file.toString(), 0), KEYS, problems, numbers);
           KEYS.forEach(key -> places.settings.put(key, top.place(key)));
-          var settings = new Settings(links(top, problems, places), limits(top), evacuation(top));
+          var settings = new Settings(links(top, problems, places), limits(top), evacuation(top), top.has("compression"));
           numbers.finish();
           return settings;
         });
@@ -140,7 +144,7 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation) {
         top.number("max_split_s"),
         top.number("vcpus_per_core"),
         top.has("allow_staging") && top.parsed("allow_staging", Settings::truth, false),
-        !top.has("compression") || top.parsed("compression", Settings::truth, true),
+        top.has("compression") && top.parsed("compression", Settings::truth, false),
         top.has("migration_cores") ? top.number("migration_cores") : Limits.USUAL_MIGRATION_CORES);
   }
 

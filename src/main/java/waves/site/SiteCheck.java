@@ -57,7 +57,7 @@ public final class SiteCheck {
     places.hosts.addAll(hosts);
     places.vms.addAll(vms);
     var check = new SiteCheck(problems, places);
-    check.settings(new Settings(site.links(), site.limits(), site.evacuation()));
+    check.settings(new Settings(site.links(), site.limits(), site.evacuation(), true));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);
     check.traffic(site.traffic(), true);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -88,8 +89,15 @@ public final class SiteReader {
             HOSTS, folder.resolve("hosts.csv"), problems, places.hosts, row -> host(row, defaults));
     hosts.ifPresent(check::hosts);
     var apps = Spellings.toMerge();
+    Set<String> askCompression = new HashSet<>();
     var vms =
-        rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> vm(row, defaults, apps));
+        rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> {
+          Vm vm = vm(row, defaults, apps);
+          if (vm.compression().allowed() && !row.text("compress").isEmpty()) {
+            askCompression.add(vm.name());
+          }
+          return vm;
+        });
     vms = vms.map(SiteReader::spreadAlike);
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
@@ -99,13 +107,31 @@ public final class SiteReader {
     problems.noteIgnoredColumns(warnings);
     Settings read = settings.orElseThrow();
     noteIdleLinks(read, hosts.orElseThrow(), warnings);
-    return new Site(
+    var site = new Site(
         read.links(),
         read.limits(),
         read.evacuation(),
         hosts.orElseThrow(),
         vms.orElseThrow(),
         betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
+    return read.namesCompression() ? site : compressingOnly(askCompression, site);
+  }
+
+  /**
+   * Compression can halve a night, but is off unless the files ask for it, since sizes can give
+   * away a guest's secrets. It is for guests that take no input from whoever sees those sizes. See
+   * journal/bugs/compression-leaks-through-sizes.md.
+   */
+  private static Site compressingOnly(Set<String> asked, Site site) {
+    if (asked.isEmpty()) {
+      return site;
+    }
+    return site.withLimits(site.limits().withCompression(true))
+        .withVms(
+            site.vms().stream()
+                .map(vm -> vm.withCompression(
+                    new CompressionPolicy(asked.contains(vm.name()), vm.compression().packed())))
+                .toList());
   }
 
   /** A mistyped hall would take a link out of the night without a word. */

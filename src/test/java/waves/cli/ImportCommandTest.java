@@ -52,6 +52,7 @@ class ImportCommandTest {
   void readsAWorkbook() throws IOException {
     writeWorkbook();
     assertThat(waves(RVTOOLS + "old")).isZero();
+    assertThat(site().limits().compression()).isFalse();
     assertThat(site().hosts())
         .extracting(Host::name, Host::hall, Host::memoryBytes)
         .containsExactly(
