@@ -52,7 +52,12 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean 
           var numbers = new Numbers(problems, true);
           var top = new Section(node, new Place(file.toString(), 0), KEYS, problems, numbers);
           KEYS.forEach(key -> places.settings.put(key, top.place(key)));
-          var settings = new Settings(links(top, problems, places), limits(top), evacuation(top), top.has("compression"));
+          var settings =
+              new Settings(
+                  links(top, problems, places),
+                  limits(top),
+                  evacuation(top),
+                  top.has("compression"));
           numbers.finish();
           return settings;
         });

@@ -91,13 +91,18 @@ public final class SiteReader {
     var apps = Spellings.toMerge();
     Set<String> askCompression = new HashSet<>();
     var vms =
-        rows(VMS, folder.resolve("vms.csv"), problems, places.vms, row -> {
-          Vm vm = vm(row, defaults, apps);
-          if (vm.compression().allowed() && !row.text("compress").isEmpty()) {
-            askCompression.add(vm.name());
-          }
-          return vm;
-        });
+        rows(
+            VMS,
+            folder.resolve("vms.csv"),
+            problems,
+            places.vms,
+            row -> {
+              Vm vm = vm(row, defaults, apps);
+              if (vm.compression().allowed() && !row.text("compress").isEmpty()) {
+                askCompression.add(vm.name());
+              }
+              return vm;
+            });
     vms = vms.map(SiteReader::spreadAlike);
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
@@ -107,13 +112,14 @@ public final class SiteReader {
     problems.noteIgnoredColumns(warnings);
     Settings read = settings.orElseThrow();
     noteIdleLinks(read, hosts.orElseThrow(), warnings);
-    var site = new Site(
-        read.links(),
-        read.limits(),
-        read.evacuation(),
-        hosts.orElseThrow(),
-        vms.orElseThrow(),
-        betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
+    var site =
+        new Site(
+            read.links(),
+            read.limits(),
+            read.evacuation(),
+            hosts.orElseThrow(),
+            vms.orElseThrow(),
+            betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
     return read.namesCompression() ? site : compressingOnly(askCompression, site);
   }
 
@@ -129,8 +135,10 @@ public final class SiteReader {
     return site.withLimits(site.limits().withCompression(true))
         .withVms(
             site.vms().stream()
-                .map(vm -> vm.withCompression(
-                    new CompressionPolicy(asked.contains(vm.name()), vm.compression().packed())))
+                .map(vm ->
+                    vm.withCompression(
+                        new CompressionPolicy(
+                            asked.contains(vm.name()), vm.compression().packed())))
                 .toList());
   }
 

@@ -18,7 +18,8 @@ public final class SiteWriter {
 
   public static void write(Site site, Path folder) throws IOException {
     Files.createDirectories(folder);
-    new Settings(site.links(), site.limits(), site.evacuation(), true).write(folder.resolve("site.yaml"));
+    new Settings(site.links(), site.limits(), site.evacuation(), true)
+        .write(folder.resolve("site.yaml"));
     SiteReader.HOSTS.write(
         folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));
     SiteReader.VMS.write(folder.resolve("vms.csv"), site.vms(), vm -> cells(vm, site.limits()));

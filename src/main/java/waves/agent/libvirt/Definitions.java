@@ -153,6 +153,8 @@ record Definitions(Libvirt libvirt) {
       if (label.origin() != Origin.FOUND && !edited) {
         libvirt.undefine(domain);
         return;
+      } else if (label.origin() != Origin.FOUND) { // It may have been turned on since the stop.
+        Autostart.of(libvirt, domain).turn(libvirt, domain, false);
       }
       Mark.MOVE.write(libvirt, domain, null);
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -14,6 +15,7 @@ import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
+import waves.agent.qemu.RunState;
 import waves.agent.qemu.Watchdog;
 import waves.site.Json;
 
@@ -87,11 +89,19 @@ final class Departure implements ReadableByteChannel {
     copy.stop(this::suspend);
   }
 
-  /** A copy that fails by itself is left to say why. */
+  /**
+   * A copy that fails by itself is left to say why. libvirt kills a guest that has shut down to
+   * reboot if the job is kept from it, and meanwhile calls it running.
+   */
   private void requireRunning() throws IOException {
     if (libvirt.state(domain) == State.MIGRATING) {
       close();
       throw new IOException("the guest was suspended during its copy");
+    }
+    Optional<String> obstacle = RunState.obstacle(libvirt.monitor(domain));
+    if (obstacle.isPresent()) {
+      close();
+      throw new IOException("the guest came to a stop during its copy: " + obstacle.get());
     }
   }
 
@@ -175,7 +185,7 @@ final class Departure implements ReadableByteChannel {
    */
   private synchronized ByteBuffer handOver(byte[] cookie) throws IOException {
     requireOpen();
-    String status = libvirt.monitor(domain).call("query-status").path("status").asText();
+    String status = RunState.of(libvirt.monitor(domain));
     if (!status.equals("postmigrate")
         || libvirt.state(domain) != State.MIGRATING
         || !liveDigest().equals(digestAtStop)) {

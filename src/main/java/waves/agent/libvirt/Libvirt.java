@@ -177,6 +177,11 @@ public final class Libvirt implements Closeable {
     return call(Procedure.IS_PERSISTENT, on(domain)).integer() != 0;
   }
 
+  /** Whether its next start would restore what {@code virsh managedsave} left. */
+  boolean hasSavedImage(Domain domain) throws IOException {
+    return call(Procedure.HAS_SAVED_IMAGE, on(domain).integer(0)).integer() != 0;
+  }
+
   public void undefine(Domain domain) throws IOException {
     var _ = unless(Refused.NO_DOMAIN, Procedure.UNDEFINE, on(domain).integer(UNDEFINE_FLAGS));
   }

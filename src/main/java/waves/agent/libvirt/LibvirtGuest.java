@@ -18,6 +18,7 @@ import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuVersion;
+import waves.agent.qemu.RunState;
 
 /**
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
@@ -102,7 +103,7 @@ final class LibvirtGuest {
         return "libvirt is busy with another job on it";
       }
       var _ = new Phases(client()).dryRun(domain);
-      return "";
+      return RunState.obstacle(client().monitor(domain)).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
     } finally {
@@ -372,6 +373,8 @@ final class LibvirtGuest {
     if (domain == null || state(domain) != State.RUNNING) {
       throw new IOException(vm + " is not running here");
     }
+    // libvirt also says so of a guest that sleeps since a failed copy, or that waits to reboot.
+    RunState.requireRunning(vm, client().monitor(domain));
     return domain;
   }
 

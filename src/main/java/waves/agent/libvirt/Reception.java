@@ -98,6 +98,11 @@ final class Reception {
       throw new IOException(
           "this host would autostart a second copy of %s: undefine it here, or turn that off"
               .formatted(vm));
+    } else if (libvirt.hasSavedImage(present)) {
+      throw new IOException(
+          "this host has a saved image of %s, whose old memory its next start would restore: run"
+                  .formatted(vm)
+              + " `virsh managedsave-remove` here");
     }
   }
 }

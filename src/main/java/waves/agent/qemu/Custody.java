@@ -42,7 +42,7 @@ final class Custody {
 
   private Note ran(Note note) throws IOException {
     return switch (note.phase()) {
-      case STOPPED, PAUSED_BY_SOMEONE -> keep(note.in(Phase.KEPT));
+      case STOPPED, HELD, PAUSED_BY_SOMEONE -> keep(note.in(Phase.KEPT));
       case RECEIVING, RESUMING -> keep(note.in(Phase.ARRIVED));
       case SENDING, KEPT, ARRIVED, SETTLED -> note;
     };
@@ -65,9 +65,13 @@ final class Custody {
   }
 
   synchronized void beginStop() throws IOException {
+    beginStop(Phase.STOPPED);
+  }
+
+  private void beginStop(Phase atSource) throws IOException {
     Note note = note();
     heardResume = false;
-    keep(note.in(note.phase().isAtSource() ? Phase.STOPPED : Phase.RESUMING));
+    keep(note.in(note.phase().isAtSource() ? atSource : Phase.RESUMING));
   }
 
   synchronized boolean isOf(long attempt) throws IOException {
@@ -105,7 +109,7 @@ final class Custody {
    */
   synchronized void resume(boolean fresh) throws IOException {
     String runState = fresh ? "paused" : RunState.of(qmp);
-    Note note = RunState.isLive(runState) ? ran(note()) : note();
+    Note note = hasRun(runState) ? ran(note()) : note();
     boolean waits = runState.equals("paused") || runState.equals("postmigrate");
     switch (note.phase()) {
       case SENDING, KEPT, ARRIVED, SETTLED -> {}
@@ -113,7 +117,7 @@ final class Custody {
           throw new ResumeRefusedException(
               "an agent of an earlier release did not note whether it paused the guest; give"
                   + " `cont` to its QEMU, unless its owner wants it paused");
-      case STOPPED, RECEIVING, RESUMING -> {
+      case STOPPED, HELD, RECEIVING, RESUMING -> {
         if (waits) {
           cont(note, fresh);
         } else if (note.phase() == Phase.RECEIVING) {
@@ -121,6 +125,14 @@ final class Custody {
         }
       }
     }
+  }
+
+  /** A finished sending leaves its guest in a state of its own, which only a resume ends. */
+  private boolean hasRun(String runState) throws IOException {
+    return RunState.isLive(runState)
+        || (runState.equals("paused")
+            && note().phase() == Phase.STOPPED
+            && qmp.call("query-migrate").path("status").asText().equals("completed"));
   }
 
   private void cont(Note note, boolean fresh) throws IOException {
@@ -142,7 +154,7 @@ final class Custody {
   /** Stops a copy that should not run. That counts as the attempt's stop. */
   synchronized void pause() throws IOException {
     if (RunState.isLive(RunState.of(qmp))) {
-      beginStop();
+      beginStop(Phase.HELD);
       qmp.call("stop");
     }
   }

@@ -32,7 +32,7 @@ public final class Disks {
     for (JsonNode node : nodes) {
       String name = node.path("node-name").asText();
       if (!isActive(node) && isAtRisk(node) && !name.equals(PROBE)) {
-        probe(qmp, fileOf(qmp, name), node.path("file").asText());
+        probe(qmp, filesOf(qmp, name), node.path("file").asText());
       }
     }
   }
@@ -63,9 +63,10 @@ public final class Disks {
   }
 
   /** Opens the image a second time, read-only, which reads the same tables and risks nothing. */
-  private static void probe(QemuCommands qmp, String file, String image) throws IOException {
-    Map<String, @Nullable Object> options = new HashMap<>();
-    options.putAll(Map.of("driver", "qcow2", "node-name", PROBE, "file", file));
+  private static void probe(QemuCommands qmp, Map<String, String> files, String image)
+      throws IOException {
+    Map<String, @Nullable Object> options = new HashMap<>(files);
+    options.putAll(Map.of("driver", "qcow2", "node-name", PROBE));
     options.putAll(Map.of("read-only", true, "active", false));
     options.put("backing", null);
     dropProbe(qmp);
@@ -73,7 +74,7 @@ public final class Disks {
       qmp.call("blockdev-add", options);
       dropProbe(qmp);
     } catch (QemuCommands.Refusal refusal) {
-      // An image's key, or its data file, is asked for only after its tables have been read.
+      // An image's key is asked for only after its tables have been read.
       if (!refusal.reason().contains("is required")) {
         throw new ResumeRefusedException(
             "its disk %s cannot be opened (%s); it resumes once the storage is back"
@@ -91,19 +92,23 @@ public final class Disks {
     }
   }
 
-  /** The node that holds an image's bytes. */
-  private static String fileOf(QemuCommands qmp, String image) throws IOException {
+  /** The nodes that hold an image's tables and its data, by the option that names each. */
+  private static Map<String, String> filesOf(QemuCommands qmp, String image) throws IOException {
     JsonNode graph = qmp.call("x-debug-query-block-graph");
     Map<Long, String> names = new HashMap<>();
     for (JsonNode node : graph.path("nodes")) {
       names.put(node.path("id").asLong(), node.path("name").asText());
     }
+    Map<String, String> files = new HashMap<>();
     for (JsonNode edge : graph.path("edges")) {
-      if (edge.path("name").asText().equals("file")
-          && image.equals(names.get(edge.path("parent").asLong()))) {
-        return names.getOrDefault(edge.path("child").asLong(), "");
+      String role = edge.path("name").asText();
+      if (role.matches("file|data-file") && image.equals(names.get(edge.path("parent").asLong()))) {
+        files.put(role, names.getOrDefault(edge.path("child").asLong(), ""));
       }
     }
-    throw new IOException("%s shows no file under the image %s".formatted(qmp, image));
+    if (!files.containsKey("file")) {
+      throw new IOException("%s shows no file under the image %s".formatted(qmp, image));
+    }
+    return files;
   }
 }

@@ -34,10 +34,7 @@ final class Facts {
   private static String obstacle(Qmp qmp) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
-    String runState = RunState.of(qmp);
-    if (!runState.equals("running")) {
-      reasons.add("it is not running, and QEMU gives its state as " + runState);
-    }
+    RunState.obstacle(qmp).ifPresent(reasons::add);
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
     }

@@ -28,6 +28,8 @@ record Note(long attempt, Phase phase, String sent, @Nullable Settings settings)
     SENDING,
     /** Noted just before the stop. */
     STOPPED,
+    /** Stopped again at its source, since it ran when it should not have. */
+    HELD,
     /** Paused in or after a sending by an agent that kept no notes, so perhaps by another. */
     PAUSED_BY_SOMEONE,
     /** It has run at its source since the stop. */

@@ -148,7 +148,9 @@ public final class Outgoing implements ReadableByteChannel {
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
       setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
       setThrottle(qmp, 1, 1);
-      outgoing.endWithWatchdog();
+      if (outgoing.watchdog != null) {
+        outgoing.follow(outgoing.watchdog);
+      }
     } catch (IOException e) {
       outgoing.close();
       throw e;
@@ -360,18 +362,30 @@ public final class Outgoing implements ReadableByteChannel {
             "throttle-trigger-threshold", triggerPercent));
   }
 
-  /** The agent hears of it even while it does not read. */
-  private void endWithWatchdog() {
-    if (watchdog != null) {
-      var _ =
-          watchdog
-              .onExit()
-              .thenRun(() -> {
-                if (!stopping) {
-                  abandon(
-                      String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
-                }
-              });
+  /** The agent learns that the copy has ended even while it does not read. */
+  private void follow(Process process) {
+    process
+        .onExit()
+        .thenRun(() -> {
+          if (!stopping) {
+            abandon(String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
+          }
+        });
+    Thread.startVirtualThread(this::watchForStall);
+  }
+
+  /** A watchdog that waits for a frozen monitor outlives its stream. */
+  private void watchForStall() {
+    long seenBytes = -1;
+    double seenAtS = nowS();
+    while (isOpen() && !socket.isReleased()) {
+      if (readBytes.get() != seenBytes) {
+        seenBytes = readBytes.get();
+        seenAtS = nowS();
+      } else if (1000 * (nowS() - seenAtS) > Watchdog.LONGEST_STALL.toMillis()) {
+        abandon(Watchdog.STOOD_STILL);
+      }
+      Uninterruptibles.sleepUninterruptibly(Watchdog.POLL);
     }
   }
 

@@ -447,11 +447,7 @@ final class QemuGuest {
 
   private Qmp requireRunning() throws IOException {
     Qmp qmp = monitor.requireFitToMigrate();
-    // QEMU would not hold the copy of a guest that has suspended itself.
-    String runState = RunState.of(qmp);
-    if (!runState.equals("running")) {
-      throw new IOException("%s is not running: QEMU says %s".formatted(vm, runState));
-    }
+    RunState.requireRunning(vm, qmp);
     return qmp;
   }
 

@@ -2,16 +2,31 @@ package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 
 /** What a QEMU says that it is doing. */
-final class RunState {
+public final class RunState {
   private static final Set<String> NOT_MIGRATING = Set.of("", "completed", "failed", "cancelled");
 
   private RunState() {}
 
-  static String of(QemuCommands qmp) throws IOException {
+  public static String of(QemuCommands qmp) throws IOException {
     return qmp.call("query-status").path("status").asText();
+  }
+
+  /** Why no copy may begin or go on, if so. QEMU would not hold that of a guest that stands. */
+  public static Optional<String> obstacle(QemuCommands qmp) throws IOException {
+    return Optional.of(of(qmp))
+        .filter(runState -> !runState.equals("running"))
+        .map(runState -> "it is not running, and QEMU gives its state as " + runState);
+  }
+
+  public static void requireRunning(String vm, QemuCommands qmp) throws IOException {
+    String runState = of(qmp);
+    if (!runState.equals("running")) {
+      throw new IOException("%s is not running: QEMU says %s".formatted(vm, runState));
+    }
   }
 
   /** A guest that has suspended itself may wake at any time. */

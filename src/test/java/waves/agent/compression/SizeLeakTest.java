@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
 import org.junit.jupiter.api.io.TempDir;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -40,7 +40,8 @@ class SizeLeakTest {
   /** The VMs that may be, with a line added to the settings and a word in the row of one. */
   private List<String> compressed(String setting, String ofWeb) throws IOException {
     Path demo = Path.of("examples/demo");
-    Files.writeString(folder.resolve("site.yaml"), Files.readString(demo.resolve("site.yaml")) + setting);
+    Files.writeString(
+        folder.resolve("site.yaml"), Files.readString(demo.resolve("site.yaml")) + setting);
     Files.writeString(folder.resolve("hosts.csv"), Files.readString(demo.resolve("hosts.csv")));
     Files.writeString(
         folder.resolve("vms.csv"),

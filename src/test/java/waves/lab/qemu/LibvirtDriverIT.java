@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import waves.KnownBug;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -598,6 +602,111 @@ final class LibvirtDriverIT extends HypervisorContract {
       turnBack();
     }
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+  }
+
+  /** A guest that has shut down to reboot is killed if the copy keeps its job for 30 s. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatQemuNoLongerRunsEndsEvenACopyThatStandsStill() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      await().atMost(LIMIT).until(() -> source.progress(VM).remainingBytes() < MEMORY_BYTES);
+      putToSleep();
+      await().atMost(LIMIT).until(() -> !runState().equals("running"));
+      assertThatIOException().isThrownBy(() -> source.progress(VM));
+      turnBack();
+    }
+    assertThat(runState()).isEqualTo("suspended");
+  }
+
+  /** libvirt's clean-up after a copy leaves a sleeping guest so. */
+  @Test
+  @Execution(CONCURRENT)
+  void aSleepingGuestThatLibvirtCallsRunningIsNotSent() throws IOException {
+    shakeHands(source, destination);
+    try (ReadableByteChannel out = source.startSending(VM, 1)) {
+      var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+      putToSleep();
+      await().atMost(LIMIT).until(() -> runState().equals("finish-migrate"));
+      turnBack();
+    }
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    assertThat(source.guests().getFirst().obstacle()).contains("suspended");
+    assertThatIOException()
+        .isThrownBy(() -> shakeHands(source, destination))
+        .withMessageContaining("suspended");
+    var _ = qemu("system_wakeup", Map.of());
+    assertThat(runState()).isEqualTo("running");
+  }
+
+  /** Its next start would put that memory on the disks as they are by then. */
+  @Test
+  @Execution(CONCURRENT)
+  void aDestinationThatHasASavedImageOfTheGuestRefusesIt() throws IOException {
+    Path saved = hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu/save/" + VM + ".save");
+    try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+      var _ = libvirt.define(xml(SOURCE, Libvirt.XML_INACTIVE));
+    }
+    Files.createFile(saved);
+    destination = restartLibvirt(DESTINATION);
+    assertThatIOException()
+        .isThrownBy(() -> shakeHands(source, destination))
+        .withMessageContaining("managedsave-remove");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDefinitionThatIsLeftAtTheSourceNeverAutostarts() throws IOException {
+    copyWhole(source, destination);
+    edit(SOURCE, "</name>", "</name><title>after the stop</title>");
+    administer(SOURCE, (libvirt, domain) -> new Autostart(true, true).turn(libvirt, domain, true));
+    destination.resume(VM, 1);
+    land();
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "late-edit-stays-at-source", failsWith = "the destination's definition")
+  void anEditAfterTheStopTravels() throws IOException {
+    copyWhole(source, destination);
+    edit(SOURCE, "</name>", "</name><title>after the stop</title>");
+    destination.resume(VM, 1);
+    land();
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE))
+        .as("the destination's definition")
+        .contains("after the stop");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "libvirt-resumes-suspended-guest", failsWith = "the suspended guest")
+  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      administer(SOURCE, Libvirt::suspend);
+      source = restartLibvirt(SOURCE);
+      await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
+    }
+    assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
+  }
+
+  private void putToSleep() throws IOException {
+    // Turns on the chipset's sleep register, and writes to it.
+    String writes = "w 0xcf8 0x80000b40,w 0xcfc 0x601,w 0xcf8 0x80000b80,b 0xcfc 1,h 0x604 0x2400";
+    for (String write : Splitter.on(',').split(writes)) {
+      var _ = qemu("human-monitor-command", Map.of("command-line", "o /" + write));
+    }
+  }
+
+  private JsonNode qemu(String command, Map<String, ?> arguments) throws IOException {
+    try (Libvirt libvirt = hosts.daemon(SOURCE).connect()) {
+      return libvirt.monitor(libvirt.find(VM).orElseThrow()).call(command, arguments);
+    }
+  }
+
+  private String runState() throws IOException {
+    return qemu("query-status", Map.of()).path("status").asText();
   }
 
   /** Emulation has no AVX-512. */

@@ -116,6 +116,18 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
+  /** The name in its header leads nowhere from QEMU's working folder. */
+  @Test
+  void aDiskWithADataFileIsTakenBack() throws IOException {
+    run("env", "-C", "" + root, "qemu-img", "create", "-fqcow2", "-odata_file=data", "disk", "1M");
+    String options = "-drive if=none,file=%s/disk,data-file.filename=%s/data".formatted(root, root);
+    Files.writeString(root.resolve("a.late"), options);
+    boot(PLAIN, 64 * MIB);
+    copy(64 * MIB);
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("running");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGuestThatSuspendsItselfInItsCopyCanBeWoken(boolean throttled) throws IOException {

@@ -79,6 +79,19 @@ final class QemuOwnershipIT extends OrdinaryQemus {
   }
 
   @Test
+  void aGuestThatItsOwnerResumesAndPausesWhileNoAgentListensStaysPaused() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    copy(64 * MIB);
+    await().until(() -> runState("a").equals("postmigrate"));
+    source.close();
+    monitor("cont", Map.of());
+    monitor("stop", Map.of());
+    source = reattach("a");
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("paused");
+  }
+
+  @Test
   void anArrivedGuestThatItsOwnerPausesStaysPaused() throws IOException {
     boot(PLAIN, 64 * MIB);
     copy(64 * MIB);
