@@ -28,12 +28,20 @@ in 19 freezes.
 To try the second by itself, QEMU was frozen just after a tick and its agent was killed. With the watchdog killed too, QEMU
 aborted at the first try. With the watchdog alive, it survived four of four.
 
-## What is left
+## Needing no live process
 
-With the agent and the watchdog both frozen, nothing reads the stream, and the guest freezes after 5 to 10 s. A waking
-agent drains it. If both are killed instead, or while QEMU is frozen, it can still abort unless an agent is back within
-5 s. Only another way to throttle would exclude that.
-`QemuHazardsIT` has the freeze as a known bug.
+With the agent and the watchdog both frozen, nothing read the stream, and the guest froze after 5 to 10 s.
 
-A first version let the drain take the lock that a late reader waited for, so that closing did not wake that reader
+| option | outcome |
+| --- | --- |
+| no throttle by default | `max_throttle_pct` has no default, and a site that sets it needs it. |
+| so low a `max-bandwidth` that QEMU writes only outside the lock | Not built. By the source that is about 1 MB/s. |
+| `TCP_USER_TIMEOUT` on QEMU's socket | Not built. libvirt makes that socket itself, and any local user can dial a port. |
+| a kernel timer that wakes the watchdog with `SIGCONT` | Not built. It undoes a `SIGSTOP`, and no other way to stall. |
+| **the watchdog relays the stream, and a kernel timer kills it** | The socket closes, however the process was stalled. A dead agent no longer breaks the stream either. |
+
+The agent's own watch for a stall was first taken out as needless. A watchdog that waits for a frozen libvirtd outlives its
+stream, though, so an agent that was not reading never learned of the end. [One case is left](bugs/frozen-qemu-loses-agent-and-watchdog.md).
+
+An early version, in which the agent drained, let the drain take the lock that a late reader waited for, so that closing did not wake that reader
 while QEMU was frozen. The test of a frozen QEMU hung on it.

@@ -318,8 +318,17 @@ final class QemuGuest {
    */
   boolean owns(long attempt) throws IOException {
     Optional<PendingStart> start = pendingStart(attempt);
-    return ask(qmp -> custody(qmp).isOf(attempt) || (start.isPresent() && RunState.isEmpty(qmp)))
+    return ask(qmp -> custody(qmp).isOf(attempt) || isEmptyFor(attempt, qmp))
         .orElse(start.filter(PendingStart::isAwaited).isPresent());
+  }
+
+  /** It holds no guest, and is no other attempt's. Earlier releases left no sign of their starts. */
+  private boolean isEmptyFor(long attempt, Qmp qmp) throws IOException {
+    boolean noOthers =
+        PendingStart.read(folder, vm)
+            .map(start -> start.attempt() == attempt)
+            .orElse(custody(qmp).note().phase() == Phase.SETTLED);
+    return noOthers && RunState.isEmpty(qmp);
   }
 
   private Optional<PendingStart> pendingStart(long attempt) {
@@ -392,6 +401,9 @@ final class QemuGuest {
     dropPendingStart(attempt);
     var _ =
         ask(qmp -> {
+          if (isEmptyFor(attempt, qmp)) {
+            return quit(qmp);
+          }
           custody(qmp).require(attempt);
           closeOutgoing();
           if (RunState.isLive(RunState.of(qmp))) {

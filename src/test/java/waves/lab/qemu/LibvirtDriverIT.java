@@ -691,6 +691,19 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
   }
 
+  /** A slow one would lengthen the pause by all of its time. */
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "held-command-runs-inside-the-pause", failsWith = "the call that was held back")
+  void aCallThatLibvirtHoldsBackInTheCopyDoesNotRunInThePause() throws IOException {
+    copyAndHold(source, destination);
+    Future<?> held =
+        beside(() ->
+            administer(SOURCE, (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false)));
+    source.stopAndFinish(VM);
+    assertThat(held).as("the call that was held back").failsWithin(LIMIT);
+  }
+
   private void putToSleep() throws IOException {
     // Turns on the chipset's sleep register, and writes to it.
     String writes = "w 0xcf8 0x80000b40,w 0xcfc 0x601,w 0xcf8 0x80000b80,b 0xcfc 1,h 0x604 0x2400";

@@ -1,6 +1,7 @@
 package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -90,6 +91,23 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRefusesToResume(source, "once the storage is back");
     flipDisk();
     source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  @Test
+  @KnownBug(value = "source-loses-disk-while-storage-is-away", failsWith = "the resume")
+  void aFinalCopyThatBreaksWhileTheStorageIsAwayCostsNoDisk() throws IOException {
+    boot(withDisk(), 2048 * MIB);
+    source.expectThrottle(VM);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    await().until(() -> migration().at("/ram/duplicate").asLong() > 0);
+    source.stopAndFinish(VM);
+    Channels.newInputStream(out).readNBytes(3 << 20);
+    flipDisk();
+    watchdog().orElseThrow().destroyForcibly();
+    source.cancel(VM);
+    flipDisk();
+    assertThatCode(() -> source.resume(VM, 1)).as("the resume").doesNotThrowAnyException();
     assertRunsWithItsDisk();
   }
 

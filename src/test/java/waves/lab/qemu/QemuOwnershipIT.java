@@ -222,6 +222,24 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     assertThat(destination.guests()).isEmpty();
   }
 
+  /** An agent of an earlier release left no file, and had yet to tell this QEMU anything. */
+  @Test
+  void anEmptyQemuThatNobodyHasNotedIsDroppedUnlessItHasSinceBeenPutToUse() throws IOException {
+    Files.writeString(root.resolve("b.cfg"), PLAIN);
+    Files.writeString(root.resolve("b.late"), "-S -incoming defer");
+    launch("b", VM, 64 * MIB);
+    await().ignoreExceptions().until(() -> runState("b").equals("inmigrate"));
+    assertThat(destination.owns(VM, 1)).isTrue();
+    destination.destroy(VM, 1);
+    assertThat(destination.guests()).isEmpty();
+
+    launch("b", VM, 64 * MIB);
+    await().ignoreExceptions().until(() -> destination.owns(VM, 2));
+    monitor("b", "migrate-incoming", Map.of("uri", "unix:" + root.resolve("by-hand")));
+    assertThat(destination.owns(VM, 2)).isFalse();
+    assertThatThrownBy(() -> destination.destroy(VM, 2)).isInstanceOf(ForeignCopyException.class);
+  }
+
   @Test
   void aQemuThatEndsAsItStartsIsNotWaitedFor() throws IOException {
     Files.writeString(root.resolve("b.cfg"), PLAIN);

@@ -1,0 +1,17 @@
+# An edit after the stop stays at the source
+
+**Open**, in part. Found by a reading of the libvirt driver.
+
+**How it shows.** The definition and autostart are read for the last time in the pause. A `virsh edit` or `virsh autostart` at the
+source after that, and before the source drops its copy, does not reach the destination. That is under a second, unless a
+fault holds the switchover up. An edited definition is kept and logged. A change of autostart alone is lost.
+
+**Fixed part.** A definition that was kept so also kept an autostart that had been turned on since, and the source's next
+boot would have run a second copy. That is now turned off. `LibvirtDriverIT.aDefinitionThatIsLeftAtTheSourceNeverAutostarts`
+shows it.
+
+**Why the rest stays.** libvirt cannot refuse a definition, so the edit cannot be kept out. To carry it after the commit,
+the two agents would need an exchange that outlives the attempt, and a rule for a definition that was edited at both ends.
+That was not built.
+
+**Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, expected to fail.
