@@ -25,4 +25,5 @@ absence, so stored state opens as it was. Imports write `false`, and generated h
 
 **Test.** `SizeLeakTest`, and `ImportCommandTest.readsAWorkbook`.
 
-**Cost.** COST
+**Cost.** `waves simulate` of `kestrel-real`, whose files name no setting, takes 4 h 55 min (ratio 1.028). With
+`compression: true` it takes 2 h 10 min (0.453), as it did by default. Such a site must add that line.

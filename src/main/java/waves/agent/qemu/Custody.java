@@ -61,7 +61,13 @@ final class Custody {
    */
   synchronized void beginSending(long attempt) throws IOException {
     Settings earlier = note().settings();
-    keep(new Note(attempt, Phase.SENDING, "", earlier == null ? Settings.read(qmp) : earlier));
+    keep(
+        new Note(
+            attempt,
+            Phase.SENDING,
+            "",
+            earlier == null ? Settings.read(qmp) : earlier,
+            DiskLayout.read(qmp)));
   }
 
   synchronized void beginStop() throws IOException {
@@ -136,6 +142,9 @@ final class Custody {
   }
 
   private void cont(Note note, boolean fresh) throws IOException {
+    if (note.disks() instanceof DiskLayout layout) {
+      DiskRepair.mend(qmp, layout);
+    }
     if (!fresh) {
       Disks.requireUsable(qmp);
     }

@@ -32,7 +32,7 @@ public final class Disks {
     for (JsonNode node : nodes) {
       String name = node.path("node-name").asText();
       if (!isActive(node) && isAtRisk(node) && !name.equals(PROBE)) {
-        probe(qmp, filesOf(qmp, name), node.path("file").asText());
+        probe(qmp, new BlockGraph(qmp).filesOf(name), node.path("file").asText());
       }
     }
   }
@@ -42,7 +42,7 @@ public final class Disks {
     return nodes(qmp).valueStream().anyMatch(Disks::isAtRisk);
   }
 
-  private static boolean isAtRisk(JsonNode node) {
+  static boolean isAtRisk(JsonNode node) {
     return node.path("drv").asText().equals("qcow2");
   }
 
@@ -54,7 +54,7 @@ public final class Disks {
   }
 
   /** QEMU refuses this while it has a disk without a driver. */
-  private static JsonNode nodes(QemuCommands qmp) throws IOException {
+  static JsonNode nodes(QemuCommands qmp) throws IOException {
     return qmp.call("query-named-block-nodes", Map.of("flat", true));
   }
 
@@ -69,46 +69,58 @@ public final class Disks {
     options.putAll(Map.of("driver", "qcow2", "node-name", PROBE));
     options.putAll(Map.of("read-only", true, "active", false));
     options.put("backing", null);
-    dropProbe(qmp);
     try {
-      qmp.call("blockdev-add", options);
-      dropProbe(qmp);
+      openOnce(qmp, options);
     } catch (QemuCommands.Refusal refusal) {
       // An image's key is asked for only after its tables have been read.
       if (!refusal.reason().contains("is required")) {
-        throw new ResumeRefusedException(
-            "its disk %s cannot be opened (%s); it resumes once the storage is back"
-                .formatted(image, refusal.reason()),
-            refusal);
+        throw storageIsAway(image, refusal);
       }
     }
   }
 
-  private static void dropProbe(QemuCommands qmp) throws IOException {
+  /** Even the size of such an image cannot be read. */
+  static boolean isDropped(QemuCommands qmp, String node) throws IOException {
     try {
-      qmp.call("blockdev-del", Map.of("node-name", PROBE));
-    } catch (QemuCommands.Refusal absent) {
-      // Only an agent that died in mid-probe leaves one.
+      openOnce(
+          qmp,
+          Map.of(
+              "driver",
+              "raw",
+              "node-name",
+              PROBE,
+              "file",
+              node,
+              "read-only",
+              true,
+              "active",
+              false));
+      return false;
+    } catch (QemuCommands.Refusal refusal) {
+      return refusal.reason().contains("Could not get image size");
     }
   }
 
-  /** The nodes that hold an image's tables and its data, by the option that names each. */
-  private static Map<String, String> filesOf(QemuCommands qmp, String image) throws IOException {
-    JsonNode graph = qmp.call("x-debug-query-block-graph");
-    Map<Long, String> names = new HashMap<>();
-    for (JsonNode node : graph.path("nodes")) {
-      names.put(node.path("id").asLong(), node.path("name").asText());
+  private static void openOnce(QemuCommands qmp, Map<String, ?> options) throws IOException {
+    var _ = delete(qmp, PROBE); // Only an agent that died in mid-probe leaves one.
+    qmp.call("blockdev-add", options);
+    var _ = delete(qmp, PROBE);
+  }
+
+  /** Returns false if the node is in use, or is not there. */
+  static boolean delete(QemuCommands qmp, String node) throws IOException {
+    try {
+      qmp.call("blockdev-del", Map.of("node-name", node));
+      return true;
+    } catch (QemuCommands.Refusal refusal) {
+      return false;
     }
-    Map<String, String> files = new HashMap<>();
-    for (JsonNode edge : graph.path("edges")) {
-      String role = edge.path("name").asText();
-      if (role.matches("file|data-file") && image.equals(names.get(edge.path("parent").asLong()))) {
-        files.put(role, names.getOrDefault(edge.path("child").asLong(), ""));
-      }
-    }
-    if (!files.containsKey("file")) {
-      throw new IOException("%s shows no file under the image %s".formatted(qmp, image));
-    }
-    return files;
+  }
+
+  static ResumeRefusedException storageIsAway(String image, QemuCommands.Refusal refusal) {
+    return new ResumeRefusedException(
+        "its disk %s cannot be opened (%s); it resumes once the storage is back"
+            .formatted(image, refusal.reason()),
+        refusal);
   }
 }

@@ -13,8 +13,14 @@ import waves.site.Json;
  *
  * @param sent tells the attempt's finished migration from any later one, once it has been seen
  * @param settings the migration settings to put back after a sending
+ * @param disks a source's, from before its sending
  */
-record Note(long attempt, Phase phase, String sent, @Nullable Settings settings) {
+record Note(
+    long attempt,
+    Phase phase,
+    String sent,
+    @Nullable Settings settings,
+    @Nullable DiskLayout disks) {
   private static final String ID = "waves-attempt";
   private static final String PATH = "/objects/" + ID;
 
@@ -48,11 +54,13 @@ record Note(long attempt, Phase phase, String sent, @Nullable Settings settings)
   }
 
   static Note of(long attempt, Phase phase) {
-    return new Note(attempt, phase, "", null);
+    return new Note(attempt, phase, "", null, null);
   }
 
   Note in(Phase next) {
-    return new Note(attempt, next, sent, next == Phase.SETTLED ? null : settings);
+    return next == Phase.SETTLED
+        ? new Note(attempt, next, sent, null, null)
+        : new Note(attempt, next, sent, settings, disks);
   }
 
   boolean isOf(long other) {
@@ -120,7 +128,7 @@ record Note(long attempt, Phase phase, String sent, @Nullable Settings settings)
   /** With the figures of the attempt's migration, if that has just been seen finished. */
   Note after(JsonNode migration) {
     return phase == Phase.STOPPED && sent.isEmpty()
-        ? new Note(attempt, phase, figures(migration), settings)
+        ? new Note(attempt, phase, figures(migration), settings, disks)
         : this;
   }
 

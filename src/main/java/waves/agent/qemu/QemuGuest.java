@@ -322,7 +322,9 @@ final class QemuGuest {
         .orElse(start.filter(PendingStart::isAwaited).isPresent());
   }
 
-  /** It holds no guest, and is no other attempt's. Earlier releases left no sign of their starts. */
+  /**
+   * It holds no guest, and is no other attempt's. Earlier releases left no sign of their starts.
+   */
   private boolean isEmptyFor(long attempt, Qmp qmp) throws IOException {
     boolean noOthers =
         PendingStart.read(folder, vm)

@@ -699,7 +699,9 @@ final class LibvirtDriverIT extends HypervisorContract {
     copyAndHold(source, destination);
     Future<?> held =
         beside(() ->
-            administer(SOURCE, (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false)));
+            administer(
+                SOURCE,
+                (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false)));
     source.stopAndFinish(VM);
     assertThat(held).as("the call that was held back").failsWithin(LIMIT);
   }

@@ -27,11 +27,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.QemuDriver;
+import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Qmp;
 
 /** The ways in which a migration could cost a guest its disk, or its QEMU. */
@@ -95,9 +97,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
-  @KnownBug(value = "source-loses-disk-while-storage-is-away", failsWith = "the resume")
   void aFinalCopyThatBreaksWhileTheStorageIsAwayCostsNoDisk() throws IOException {
-    boot(withDisk(), 2048 * MIB);
+    boot(
+        withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 2048 * MIB);
     source.expectThrottle(VM);
     ReadableByteChannel out = source.startSending(VM, 1);
     await().until(() -> migration().at("/ram/duplicate").asLong() > 0);
@@ -106,13 +108,76 @@ final class QemuHazardsIT extends OrdinaryQemus {
     flipDisk();
     watchdog().orElseThrow().destroyForcibly();
     source.cancel(VM);
+    assertRefusesToResume(source, "once the storage is back");
     flipDisk();
-    assertThatCode(() -> source.resume(VM, 1)).as("the resume").doesNotThrowAnyException();
+    source.resume(VM, 1);
     assertRunsWithItsDisk();
+  }
+
+  /** A refused {@code cont} stands for storage that fails just after the agent's probe. */
+  @ParameterizedTest
+  @CsvSource({
+    "disk, '-drive if=virtio,file=ROOT/top'",
+    "top, '-drive if=virtio,file=ROOT/top'",
+    "disk, '-blockdev qcow2,node-name=d,file.driver=file,file.filename=ROOT/top -device"
+        + " virtio-blk,drive=d'",
+  })
+  void aSourceThatHasDroppedAnImageGetsItBackWithItsData(String failing, String options)
+      throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    run("qemu-io", "-cwrite -P 1 0 4k", root + "/disk");
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-b" + root + "/disk", root + "/top");
+    Files.writeString(root.resolve("a.late"), options.replace("ROOT", "" + root));
+    boot(PC, 64 * MIB);
+    useDisk("write -P 2 64k 4k");
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
+    await().until(() -> runState("a").equals("postmigrate"));
+    flip(failing);
+    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
+    assertRefusesToResume(source, "once the storage is back");
+    flip(failing);
+    source = reattach("a");
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("running");
+    useDisk("write -P 3 128k 4k");
+    monitor("quit", Map.of());
+    await().until(() -> QemuProcess.all(root + "/").isEmpty());
+    run("qemu-io", "-cread -P 1 0 4k", "-cread -P 2 64k 4k", "-cread -P 3 128k 4k", root + "/top");
+    run("qemu-img", "check", root + "/top");
+  }
+
+  /** As the guest would. */
+  private void useDisk(String command) throws IOException {
+    String device = monitor("query-block", Map.of()).path(0).path("qdev").asText();
+    monitor(
+        "human-monitor-command",
+        Map.of("command-line", "qemu-io -d %s \"%s\"".formatted(device, command)));
   }
 
   @Test
   void anEncryptedDiskIsTakenBack() throws IOException {
+    bootWithEncryptedDisk();
+    copy(64 * MIB);
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  @Test
+  @KnownBug(value = "source-loses-disk-while-storage-is-away", failsWith = "has dropped a disk")
+  void anEncryptedDiskThatQemuHasDroppedIsTakenBack() throws IOException {
+    bootWithEncryptedDisk();
+    copy(64 * MIB);
+    await().until(() -> runState("a").equals("postmigrate"));
+    flipDisk();
+    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
+    flipDisk();
+    assertThatCode(() -> source.resume(VM, 1)).doesNotThrowAnyException();
+    assertRunsWithItsDisk();
+  }
+
+  private void bootWithEncryptedDisk() throws IOException {
     Path image = root.resolve("disk");
     String key = "encrypt.format=luks,encrypt.key-secret=k,encrypt.iter-time=1";
     await()
@@ -129,9 +194,6 @@ final class QemuHazardsIT extends OrdinaryQemus {
     String options = "-object secret,id=k,data=x -drive if=none,encrypt.key-secret=k,file=" + image;
     Files.writeString(root.resolve("a.late"), options);
     boot(PLAIN, 64 * MIB);
-    copy(64 * MIB);
-    source.resume(VM, 1);
-    assertRunsWithItsDisk();
   }
 
   /** The name in its header leads nowhere from QEMU's working folder. */
@@ -354,11 +416,15 @@ final class QemuHazardsIT extends OrdinaryQemus {
         + "[drive \"d\"]\nif = \"none\"\nformat = \"qcow2\"\nfile = \"%s/disk\"\n".formatted(root);
   }
 
-  /** Makes the image unreadable, or readable again. */
   private void flipDisk() throws IOException {
-    byte[] image = Files.readAllBytes(root.resolve("disk"));
+    flip("disk");
+  }
+
+  /** Makes an image unreadable, or readable again. */
+  private void flip(String name) throws IOException {
+    byte[] image = Files.readAllBytes(root.resolve(name));
     image[0] ^= 1;
-    Files.write(root.resolve("disk"), image);
+    Files.write(root.resolve(name), image);
   }
 
   private static void assertRefusesToResume(Hypervisor host, String why) {

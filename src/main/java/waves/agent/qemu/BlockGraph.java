@@ -1,0 +1,43 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How a QEMU's block nodes rest on each other. It can be read even after one has been dropped. */
+final class BlockGraph {
+  final List<String> nodes = new ArrayList<>();
+
+  private final Map<String, Map<String, String>> children = new HashMap<>();
+
+  BlockGraph(QemuCommands qmp) throws IOException {
+    JsonNode graph = qmp.call("x-debug-query-block-graph");
+    Map<Long, String> names = new HashMap<>();
+    for (JsonNode node : graph.path("nodes")) {
+      names.put(node.path("id").asLong(), node.path("name").asText());
+      if (node.path("type").asText().equals("block-driver")) {
+        nodes.add(node.path("name").asText());
+      }
+    }
+    for (JsonNode edge : graph.path("edges")) {
+      children
+          .computeIfAbsent(names.get(edge.path("parent").asLong()), _ -> new HashMap<>())
+          .put(edge.path("name").asText(), names.get(edge.path("child").asLong()));
+    }
+  }
+
+  @Nullable String child(String parent, String role) {
+    return children.getOrDefault(parent, Map.of()).get(role);
+  }
+
+  /** The nodes that hold an image's tables and its data, by the option that names each. */
+  Map<String, String> filesOf(String image) {
+    Map<String, String> files = new HashMap<>(children.getOrDefault(image, Map.of()));
+    files.keySet().retainAll(List.of("file", "data-file"));
+    return files;
+  }
+}
