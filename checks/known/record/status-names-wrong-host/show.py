@@ -3,7 +3,7 @@ import time
 
 from lab import CONTROL, main, until, vm
 
-CASE = os.environ.get("CASE", "reboot")
+CASE = os.environ.get("CASE", "power")
 HOSTS = {"a-1": "rack-1", "a-2": "rack-2", "b-1": "rack-9"}
 
 

@@ -62,6 +62,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final HostAgent core;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
+  private @Nullable Thread watch;
 
   Incarnation(
       String host,
@@ -95,6 +96,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   End run() throws InterruptedException {
     schedulers.listen(this);
     core.start(clock.nowS());
+    watch = GuestWatch.start(machinery);
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
       deputy.beatIfDue(clock.nowS());
@@ -152,6 +154,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.close();
     transfers.values().forEach(Transfer::close);
     SecureSocket.closeQuietly(machinery.hypervisor());
+    if (watch != null) {
+      watch.interrupt();
+    }
   }
 
   @Override

@@ -173,6 +173,17 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   }
 
   @Test
+  void alsoWhileItIsReceivingAGuestThatTheNewClusterWillNeverSettle() throws Exception {
+    assign(Outcome.UNDECIDED);
+    awaitStep(Step.PREPARED);
+    for (long founder : List.of(1L, 2L)) {
+      connection.send(
+          ToAgent.newBuilder().setMembers(Members.newBuilder().addFounders(founder)).build());
+    }
+    next(message -> message.hasJoin() && message.getJoin().getNonce() != join.getNonce());
+  }
+
+  @Test
   void warmsUpWithoutTouchingItsHypervisor() throws Exception {
     agent.warmUp();
     assertThat(MortalDriver.KILLERS).hasSize(1);

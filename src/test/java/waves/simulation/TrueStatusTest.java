@@ -65,6 +65,18 @@ class TrueStatusTest {
   }
 
   @Test
+  void aGuestThatWasBootedElsewhereIsNotCalledStoppedForItsDeadSource() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.STOPPED, _ -> drill.simulation.injector.cutPower("a0"));
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(10);
+    drill.ask(Command.newBuilder().setResolveHostOff("a0"));
+    drill.simulation.halls.host("b1").hypervisor.boot(Drill.hall(1).site().vms().getFirst());
+
+    assertThat(drill.pass(25).ledger().fleet().get("vm0").host().name()).isEqualTo("b1");
+    assertThat(status(drill).stopped()).isEmpty();
+  }
+
+  @Test
   void aPauseThatOutlastedItsSourceIsNotReportedAsAShortOne() {
     Drill drill = sourceDiesInThePause(10).pass(60);
 

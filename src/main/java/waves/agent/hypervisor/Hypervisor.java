@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import waves.agent.compression.Codec;
 import waves.agent.compression.ZstdCodec;
@@ -29,6 +30,14 @@ import waves.agent.compression.ZstdCodec;
 public interface Hypervisor extends Closeable {
   /** Every copy of a VM on this host. */
   List<Guest> guests() throws IOException;
+
+  /**
+   * Waits until a guest has started or ended, and returns the names of all. It is only a hint that
+   * they should be listed, and runs all the time, so it must cost little.
+   */
+  default Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
+    return Glances.untilOtherThan(known, () -> known);
+  }
 
   /** One VM's copy. A switchover waits for this, so it should wait for no other guest. */
   default Optional<Guest> guest(String vm) throws IOException {

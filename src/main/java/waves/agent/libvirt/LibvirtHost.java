@@ -9,11 +9,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
@@ -56,6 +59,13 @@ final class LibvirtHost implements Hypervisor, Handshake {
     found.sort(Comparator.comparing(Guest::vm));
     found.addAll(undriven.list(process -> isDriven(process, found)));
     return found;
+  }
+
+  @Override
+  public Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
+    return Glances.untilOtherThan(
+        known,
+        () -> attachment.daemon.active().stream().map(Domain::name).collect(Collectors.toSet()));
   }
 
   /** One guest's trouble leaves only that guest unknown. */

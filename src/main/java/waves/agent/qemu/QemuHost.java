@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
@@ -33,6 +34,9 @@ final class QemuHost implements Hypervisor {
   private final UndrivenGuests undriven;
   private final Claim claim;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
+
+  /** By VM, a thread of the last QEMU that was listed for it. */
+  private final Map<String, Path> threads = new ConcurrentHashMap<>();
 
   private QemuHost(QemuFolder folder, Path start, UndrivenGuests undriven, Claim claim) {
     this.undriven = undriven;
@@ -59,6 +63,9 @@ final class QemuHost implements Hypervisor {
     List<QemuProcess> strangers = new ArrayList<>(undriven.processes());
     List<Sighting> seen = sightings(LISTING_LIMIT);
     claim.require();
+    seen.stream()
+        .filter(each -> each.thread() > 0)
+        .forEach(each -> threads.put(each.guest().vm(), Path.of("/proc/" + each.thread())));
     // Each guest accounts for one process: that of its threads, or else one that bears its name.
     List<Sighting> unmatched = new ArrayList<>();
     for (Sighting each : seen) {
@@ -76,6 +83,17 @@ final class QemuHost implements Hypervisor {
     found.addAll(
         undriven.list(strangers, found.stream().map(Guest::vm).collect(Collectors.toSet())));
     return found;
+  }
+
+  /** A QEMU that is killed leaves its sockets, so its thread is looked for too. */
+  @Override
+  public Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
+    return Glances.untilOtherThan(
+        known,
+        () ->
+            folder.vms(QemuFolder.MONITOR).stream()
+                .filter(vm -> !(threads.get(vm) instanceof Path thread) || Files.exists(thread))
+                .collect(Collectors.toSet()));
   }
 
   /** Asks all QEMUs at once, so that one which hangs hides and holds up no other. */

@@ -1,6 +1,10 @@
 package waves.control.host;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
@@ -25,6 +29,7 @@ final class Census {
   private long relist;
   private long relistWhenAsked;
   private boolean asking;
+  private boolean stirred;
   private double dueAtS;
 
   private Listing latest = Listing.getDefaultInstance();
@@ -51,6 +56,15 @@ final class Census {
     }
   }
 
+  /** A listing that is being made may have missed the change, so another follows it. */
+  void glanced(Set<String> names, Set<String> moving, double nowS) {
+    Set<String> listed = latest.getGuestsList().stream().map(Guest::getVm).collect(toSet());
+    if (asking || !moving.containsAll(Sets.symmetricDifference(names, listed))) {
+      stirred = true;
+      dueAtS = asking ? dueAtS : nowS;
+    }
+  }
+
   void granted(Grant grant, double nowS) {
     acknowledged = grant.getListingSeq();
     if (grant.getRelist() != 0 && grant.getRelist() != relist) {
@@ -61,7 +75,7 @@ final class Census {
   }
 
   private boolean isUpToDate() {
-    return finished == finishedWhenAsked && relist == relistWhenAsked;
+    return finished == finishedWhenAsked && relist == relistWhenAsked && !stirred;
   }
 
   private boolean hasProgramNews() {
@@ -104,6 +118,7 @@ final class Census {
       publish(null, nowS);
     } else if (nowS >= dueAtS) {
       asking = true;
+      stirred = false;
       finishedWhenAsked = finished;
       relistWhenAsked = relist;
       dueAtS = nowS + SILENT_AFTER_S;

@@ -1,5 +1,7 @@
 package waves.control.host;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -283,6 +285,17 @@ public final class HostAgent {
       if (guests != null) {
         flows.listed(guests);
       }
+      advance(nowS);
+    }
+  }
+
+  /**
+   * The guests' names, after one has started or ended. A move's own is listed when that is over.
+   */
+  public void glanced(Set<String> names, double nowS) {
+    if (member != null) {
+      Set<String> moving = sides.all().stream().map(side -> side.attempt.getVm()).collect(toSet());
+      member.census().glanced(names, moving, nowS);
       advance(nowS);
     }
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import waves.agent.hypervisor.ForeignCopyException;
+import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.world.GuestMemory;
 
@@ -61,6 +62,11 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       }
       case RESUME -> {
         return Reply.done(request.id(), resume(vm, request.attempt()));
+      }
+      case AWAIT_OTHER_GUESTS -> {
+        machine.awaitGuestsOtherThan(request.attempt(), attachment);
+        Thread.sleep(Glances.EVERY);
+        return new Reply(request.id(), "", List.of(), machine.guests());
       }
       case AWAIT_FULL_STATE -> awaitFullState(vm);
       default -> {

@@ -72,6 +72,14 @@ final class Machine {
     return copies.values().stream().map(Copy::describe).toList();
   }
 
+  synchronized void awaitGuestsOtherThan(long namesHash, long number)
+      throws IOException, InterruptedException {
+    while (number == attachment && copies.keySet().hashCode() == namesHash) {
+      wait();
+    }
+    requireAttached(number);
+  }
+
   synchronized boolean hasAny(Predicate<Copy> test) {
     return copies.values().stream().anyMatch(test);
   }
@@ -101,6 +109,7 @@ final class Machine {
     }
     var copy = new Copy(vm, name, memoryBytes, scale, workloads, evidence);
     copies.put(vm, copy);
+    notifyAll();
     return copy;
   }
 

@@ -9,7 +9,7 @@ import java.io.IOException;
  * ATTACH} makes it carry commands, {@code SEND} and {@code RECEIVE} make it a stream.
  *
  * @param id pairs a command with its reply; for a stream, the attachment that opens it
- * @param attempt for which it is asked, or 0
+ * @param attempt for which it is asked, or 0, or the hash of a set of guests' names
  * @param value a window, a throttle or a memory size
  */
 record Request(long id, Verb verb, String host, String vm, long attempt, double value) {
@@ -18,6 +18,7 @@ record Request(long id, Verb verb, String host, String vm, long attempt, double 
     SEND,
     RECEIVE,
     LIST,
+    AWAIT_OTHER_GUESTS,
     SAMPLE,
     MEMORY,
     PROGRESS,

@@ -11,12 +11,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import waves.agent.compression.Codec;
+import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
@@ -47,6 +50,17 @@ final class StandInClient implements Hypervisor {
   @Override
   public List<Guest> guests() throws IOException {
     return call(Request.Verb.LIST, "", 0).guests();
+  }
+
+  /** It blocks to spare a crowded lab the polls, and is then as late as a real driver can be. */
+  @Override
+  public Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
+    return Glances.untilOtherThan(
+        known,
+        () ->
+            call(Request.Verb.AWAIT_OTHER_GUESTS, "", known.hashCode(), 0).guests().stream()
+                .map(Guest::vm)
+                .collect(Collectors.toSet()));
   }
 
   @Override

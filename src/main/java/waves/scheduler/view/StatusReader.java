@@ -201,10 +201,21 @@ public final class StatusReader {
       String vm = one.attempt().getVm();
       if (wanted.test(vm)) {
         OpenAttempt flight = flight(one, moves.get(one.attempt().getId()));
-        flights.merge(vm, flight, (earlier, later) -> earlier.stopped() ? earlier : later);
+        if (!isOvertaken(flight)) {
+          flights.merge(vm, flight, (earlier, later) -> earlier.stopped() ? earlier : later);
+        }
       }
     }
     return flights;
+  }
+
+  /** Whether it left its guest stopped at its source, and the VM has since been found elsewhere. */
+  private boolean isOvertaken(OpenAttempt flight) {
+    Attempt attempt = flight.attempt();
+    return flight.stopped()
+        && !flight.committed()
+        && view.ledger().fleet().find(attempt.getVm()) instanceof Tracked vm
+        && !vm.host().name().equals(attempt.getSource());
   }
 
   private OpenAttempt flight(LeaderView.Unsettled one, @Nullable Move move) {

@@ -11,6 +11,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -70,6 +71,15 @@ public abstract class HypervisorContract {
     assertThat(destination.guests()).isEmpty();
     assertThat(source.guest(VM)).contains(source.guests().getFirst());
     assertThat(destination.guest(VM)).isEmpty();
+  }
+
+  @Test
+  final void noticesGuestsThatComeAndGo() throws Exception {
+    assertThat(source.guests()).hasSize(1);
+    assertThat(source.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+    move(source, destination);
+    assertThat(source.awaitGuestsOtherThan(Set.of(VM))).isEmpty();
+    assertThat(destination.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
   }
 
   @Test

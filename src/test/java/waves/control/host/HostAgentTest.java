@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +105,19 @@ class HostAgentTest {
   private void announce(long term, long incarnation, long progress, double nowS) {
     var grant = Grant.newBuilder().setTerm(term).setSeq(++grantSeq).setIncarnation(incarnation);
     agent.received("s", ToAgent.newBuilder().setGrant(grant.setProgress(progress)).build(), nowS);
+  }
+
+  @Test
+  void aGuestThatStartsOrEndsIsListedAtOnceUnlessItIsAMovesOwn() {
+    copying();
+    agent.listed(List.of(), 1);
+    agent.glanced(Set.of("vm"), 2);
+    assertThat(did.listings).isEqualTo(1);
+    agent.glanced(Set.of("other"), 2);
+    assertThat(did.listings).isEqualTo(2);
+    agent.glanced(Set.of("third"), 2);
+    agent.listed(List.of(), 2);
+    assertThat(did.listings).isEqualTo(3);
   }
 
   @Test

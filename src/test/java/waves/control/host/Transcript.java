@@ -13,6 +13,7 @@ final class Transcript implements HostEffects {
   private final List<String> lines = new ArrayList<>();
   Report report = Report.getDefaultInstance();
   int polls;
+  int listings;
   boolean deputyResumed;
   double owedUntilS = NOTHING_OWED;
 
@@ -109,7 +110,9 @@ final class Transcript implements HostEffects {
   public void wakeAt(double atS) {}
 
   @Override
-  public void list() {}
+  public void list() {
+    listings++;
+  }
 
   @Override
   public void sample(String vm, double windowS) {}
