@@ -28,6 +28,11 @@ public interface Dispatcher {
   /** What migration may put on a link now. Asked before each {@link #steer}. */
   double roomBytesPerS(String link, double nowS);
 
+  /** What may be leased of that room until counters that stand still are seen to count. */
+  default double trialBytesPerS(String link) {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /**
    * Called ten times a second, and at once when a move is admitted, becomes ready to copy, falls
    * below its {@link Pace#stopBelowBytes}, finishes its final copy or ends.

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param spanS the time over which the rates are averaged; 0 in a {@link #pending} reading
  * @param ageS how long ago that time ended
  * @param errorShare the rates may be off by this share, as the length of the span is in doubt
- * @param partial it lacks a port, so the link carried at least this
  */
 public record LinkReading(
     String link,
@@ -22,7 +21,16 @@ public record LinkReading(
     double spanS,
     double ageS,
     double errorShare,
-    boolean partial) {
+    Kind kind) {
+
+  /** How far the rates can be taken for the link's. */
+  public enum Kind {
+    WHOLE,
+    /** It lacks a port, so the link carried at least this. */
+    PARTIAL,
+    /** Its counters have never counted anything but migration. */
+    UNSHARED
+  }
 
   /** Of all the link's ports. */
   public LinkReading(
@@ -41,7 +49,7 @@ public record LinkReading(
         spanS,
         ageS,
         errorShare,
-        false);
+        Kind.WHOLE);
   }
 
   /** Over a span whose length is known. */
@@ -60,21 +68,23 @@ public record LinkReading(
     return new LinkReading(link, capacityBytesPerS, 0, null, 0, 0);
   }
 
+  public boolean partial() {
+    return kind == Kind.PARTIAL;
+  }
+
   public boolean isPending() {
     return spanS == 0;
+  }
+
+  public LinkReading as(Kind next) {
+    return new LinkReading(
+        link, capacityBytesPerS, totalBytesPerS, migrationBytesPerS, spanS, ageS, errorShare, next);
   }
 
   /** The same counts, with each rate so many times as high. */
   public LinkReading scaled(double factor) {
     Double migration = migrationBytesPerS == null ? null : factor * migrationBytesPerS;
     return new LinkReading(
-        link,
-        capacityBytesPerS,
-        factor * totalBytesPerS,
-        migration,
-        spanS,
-        ageS,
-        errorShare,
-        partial);
+        link, capacityBytesPerS, factor * totalBytesPerS, migration, spanS, ageS, errorShare, kind);
   }
 }

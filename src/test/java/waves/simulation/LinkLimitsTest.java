@@ -19,6 +19,7 @@ import waves.scheduler.view.StatusReader;
 import waves.site.Units;
 import waves.world.Fault;
 import waves.world.GuestLoad;
+import waves.world.LinkLoad;
 import waves.world.Steps;
 import waves.world.World;
 
@@ -123,6 +124,21 @@ class LinkLimitsTest {
     budget(drill, 10);
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
     assertThat(carriedGbps(drill.pass(10), 5)).as("the way back").isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void aMoveOnALinkWhoseCountersStandStillStartsAtHalfTheRoom() {
+    var leave = new Steps.Change<>(3, new LinkLoad(40 * Units.GBPS, 0));
+    var link = new Steps<>(new LinkLoad(40 * Units.GBPS, 36 * Units.GBPS), List.of(leave));
+    World hall = ofLargeGuests(1);
+    Drill drill =
+        new Drill(
+            new World(hall.site(), hall.guests(), Map.of("link", link), List.of(), List.of()));
+    budget(drill.evacuate().pass(5), 0);
+    budget(drill.pass(20), 8);
+    drill.until(() -> carriedGbps(drill, 0.01) > 1);
+    assertThat(carriedGbps(drill.pass(0.02), 0.05)).isLessThan(4.1);
+    assertThat(carriedGbps(drill.pass(2), 2)).isGreaterThan(7.5);
   }
 
   private static Drill emptied(int vms) {

@@ -495,10 +495,12 @@ public final class Leader {
 
   private @Nullable Directives directives(double nowS) {
     Map<String, Double> rooms = new HashMap<>();
-    planner.tell(dispatcher ->
-        leases
-            .crossings()
-            .forEach(link -> rooms.put(link.name, dispatcher.roomBytesPerS(link.name, nowS))));
+    planner.tell(dispatcher -> {
+      for (LinkAccount link : leases.crossings()) {
+        rooms.put(link.name, dispatcher.roomBytesPerS(link.name, nowS));
+        link.trialBytesPerS = (long) dispatcher.trialBytesPerS(link.name);
+      }
+    });
     if (!planner.isUp(nowS)) {
       return null;
     }

@@ -402,8 +402,10 @@ final class Leases {
       next = lane.grantedBytesPerS;
     }
     LinkAccount link = lane.account;
-    long spare =
-        Math.max(0, Math.min(link.spareBytesPerS(), link.trialBytesPerS - link.heldBytesPerS));
+    // The counters never count a move back, so it cannot prove them.
+    long untried =
+        flight.lease.outbound ? link.trialBytesPerS - link.heldBytesPerS : Long.MAX_VALUE;
+    long spare = Math.max(0, Math.min(link.spareBytesPerS(), untried));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }

@@ -137,6 +137,11 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public double trialBytesPerS(String link) {
+    return rooms.trialBytesPerS(link);
+  }
+
+  @Override
   public Directives steer(
       Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
     var directives = new Directives();

@@ -60,6 +60,7 @@ final class OtherTraffic {
   private double takenUpToS = Double.NEGATIVE_INFINITY;
   private @Nullable Standstill standstill;
   private boolean stuck;
+  private boolean shared;
   private boolean missing;
   private boolean wasFull;
   private @Nullable Load load;
@@ -77,10 +78,10 @@ final class OtherTraffic {
 
   /**
    * What was left to others before the counters stood still, while they may be an idle link's or be
-   * stuck. Otherwise null.
+   * stuck. Null otherwise, and for a link on which no others have ever been seen.
    */
   @Nullable Double reservedBeforeStandstill() {
-    return standstill == null || stuck ? null : standstill.reserved;
+    return standstill == null || stuck || !shared ? null : standstill.reserved;
   }
 
   double peakBytesPerS() {
@@ -119,6 +120,7 @@ final class OtherTraffic {
     }
     takenUpToS = endS;
     least = new RecentPeak();
+    shared |= reading.kind() != LinkReading.Kind.UNSHARED;
     watchForStandstill(reading, endS);
     if (stuck) {
       return;

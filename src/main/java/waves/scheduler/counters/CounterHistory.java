@@ -135,7 +135,7 @@ public final class CounterHistory {
     var port = new Port(link, bitsPerS / 8, last.atS > outOfStepUntilS, nowS);
     double stillS = last.atS - changedAtS;
     if (last.octets == (last.migrationOctets == null ? 0 : last.migrationOctets)) {
-      return betweenPolls(port, last); // Nobody else has ever used the link.
+      return betweenPolls(port, last).map(reading -> reading.as(LinkReading.Kind.UNSHARED));
     } else if (period == null) {
       return withNoPeriod(port, stillS);
     } else if (!period.isCached()) {

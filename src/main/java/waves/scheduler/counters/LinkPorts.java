@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import waves.planner.LinkReading;
+import waves.planner.LinkReading.Kind;
 import waves.planner.LinkState;
 
 /**
@@ -72,7 +73,9 @@ final class LinkPorts {
     }
     boolean counting = readings.stream().anyMatch(port -> port.totalBytesPerS() > 0);
     boolean lost = hasLostAPort(bitsPerS, counted, sound);
-    return Optional.of(sum(readings, (lost && counting) || lacksAPort(speeds, counted)));
+    LinkReading sum = sum(readings);
+    boolean partial = (lost && counting) || lacksAPort(speeds, counted);
+    return Optional.of(partial ? sum.as(Kind.PARTIAL) : sum);
   }
 
   /** Whether a port that is up has no count. Labels that have nothing in common say nothing. */
@@ -101,7 +104,7 @@ final class LinkPorts {
   }
 
   /** The ports' spans may end at different times. The sum's ends at their mean. */
-  private LinkReading sum(List<LinkReading> ports, boolean partial) {
+  private LinkReading sum(List<LinkReading> ports) {
     double total = 0;
     double migration = 0;
     double spanS = 0;
@@ -125,6 +128,6 @@ final class LinkPorts {
         spanS,
         ageS,
         errorShare,
-        partial);
+        ports.stream().allMatch(port -> port.kind() == Kind.UNSHARED) ? Kind.UNSHARED : Kind.WHOLE);
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.KnownBug;
 import waves.planner.Controls;
 import waves.planner.LinkReading;
+import waves.planner.LinkReading.Kind;
 import waves.planner.dispatch.StillClusterView;
 
 class RoomsTest {
@@ -119,9 +120,9 @@ class RoomsTest {
   @Test
   void aReadingThatLacksAPortCanOnlyLowerTheRoom() {
     count(2000, 0, 0);
-    rooms.counted(new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, true), 5);
+    rooms.counted(new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), 5);
     assertThat(room(5)).isEqualTo(1500);
-    rooms.counted(new LinkReading(LINK, CAPACITY, 4600 * MB, 100 * MB, 0.2, 0, 0, true), 6);
+    rooms.counted(new LinkReading(LINK, CAPACITY, 4600 * MB, 100 * MB, 0.2, 0, 0, Kind.PARTIAL), 6);
     assertThat(room(6)).isEqualTo(250);
     count(2000, 0, 7);
     assertThat(room(7)).isEqualTo(3000);
