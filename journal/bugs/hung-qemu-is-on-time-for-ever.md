@@ -9,7 +9,11 @@ awaited that host.
 **Fix.** All QEMUs are asked at once, and each is taken over at its first answer. One that gives none in 5 s is listed
 as out of reach, which blocks its VM even while an aborted attempt waits.
 
-**Test.** `QemuOwnershipIT.aHungQemuHoldsUpNoOther`, and
+Under libvirt, every listing of the host waited 30 s or more for such a QEMU. Now only the first call to it does: a guest
+whose QEMU has owed libvirt an answer for 5 s is listed as out of reach without being asked.
+
+**Test.** `LibvirtDriverIT.aHungQemuIsListedAsOutOfReachAndHoldsUpNoOther`,
+`QemuOwnershipIT.aHungQemuHoldsUpNoOther`, and
 `ImmovableGuestsTest.aGuestWhoseHypervisorHangsIsBlockedThoughItsAttemptIsNotClearedAway`.
 
 **Cost.** With a hung QEMU, attaching takes 2 s and a listing 5 s.

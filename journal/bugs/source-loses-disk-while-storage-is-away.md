@@ -17,5 +17,5 @@ QEMU lists no node once it has dropped one. A dropped backing image hides even t
 **Cost.** The new node has another name. QEMU does not tell the old one's `discard` or cache sizes, so it ignores discards.
 
 **What is left.** QEMU does not tell which secret opened an encrypted image, and a filter's options are as hidden. libvirt
-knows its nodes by name, and would lose track of new ones. By its source, libvirt also gives `cont` unasked after a broken copy, so such a
-guest would run on without its disk; that was not tried. `QemuHazardsIT.anEncryptedDiskThatQemuHasDroppedIsTakenBack` is expected to fail.
+knows its nodes by name, and would lose track of new ones. libvirt also gives `cont` unasked after a broken copy, so such a
+guest runs without its disk until an agent suspends it. `QemuHazardsIT.anEncryptedDiskThatQemuHasDroppedIsTakenBack` is expected to fail.

@@ -62,11 +62,18 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
   void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
     Note note = notes.read(vm, attempt).orElse(null);
     Stage stage = note == null ? Stage.STOPPED : note.stage();
+    if (stage == Stage.STOPPED
+        && libvirt.state(domain) == State.RUNNING
+        && Disks.anyIsDropped(libvirt.monitor(domain))) {
+      // libvirt resumes the guest of a broken copy, whatever has become of its disks.
+      notes.change(vm, attempt, running -> running.at(Stage.PAUSED));
+      libvirt.suspend(domain);
+      stage = Stage.PAUSED;
+    }
     if (keepsStopped(stage, libvirt.state(domain))) {
       boolean first = note != null && note.neverRan();
-      if (stage != Stage.UNRUN) {
-        Disks.requireUsable(libvirt.monitor(domain));
-      }
+      // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
+      Disks.requireUsable(libvirt.monitor(domain));
       if (first) {
         notes.change(vm, attempt, unrun -> unrun.at(Stage.ORDERED));
       }

@@ -30,6 +30,7 @@ public final class Libvirt implements Closeable {
   private static final int LIST_PERSISTENT = 4;
   private static final int CREATE_PAUSED = 1;
   private static final int MEMORY_PHYSICAL = 2;
+  private static final int CONTROL_OCCUPIED = 2;
 
   /** Removes a saved image and a shut-off domain's checkpoints, and keeps NVRAM and TPM files. */
   private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
@@ -151,6 +152,14 @@ public final class Libvirt implements Closeable {
     long memoryKib = info.hyper();
     info.hyper();
     return new Size(memoryKib << 10, info.integer());
+  }
+
+  /** How long its QEMU has owed libvirt an answer. This asks QEMU nothing. */
+  Duration unansweredFor(Domain domain) throws IOException {
+    XdrReader info = call(Procedure.CONTROL_INFO, on(domain).integer(0));
+    boolean occupied = info.integer() == CONTROL_OCCUPIED;
+    info.integer();
+    return Duration.ofMillis(occupied ? info.hyper() : 0);
   }
 
   /** Whether a long job, such as a migration or a backup, keeps other changes out. */

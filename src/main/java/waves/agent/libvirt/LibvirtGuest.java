@@ -3,6 +3,7 @@ package waves.agent.libvirt;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,8 @@ import waves.agent.qemu.RunState;
  * serves only five calls of a connection at a time.
  */
 final class LibvirtGuest {
+  private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
+
   final Pacing pacing = new Pacing();
 
   private final String vm;
@@ -85,6 +88,18 @@ final class LibvirtGuest {
     Guest guest = inspect().orElse(null);
     if (guest == null || guest.state() != Guest.State.RUNNING) {
       return Optional.ofNullable(guest);
+    }
+    if (departure == null
+        && active() instanceof Domain domain
+        && client().unansweredFor(domain).compareTo(HUNG_AFTER) > 0) {
+      return Optional.of(
+          new Guest(
+              vm,
+              Guest.State.UNDRIVEN,
+              guest.memoryBytes(),
+              0,
+              guest.vcpus(),
+              "its QEMU does not answer"));
     }
     String obstacle = hostObjection.isPresent() ? "it is under " + hostObjection.get() : dryRun();
     return Optional.of(

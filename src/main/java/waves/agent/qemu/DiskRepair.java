@@ -37,9 +37,7 @@ final class DiskRepair {
 
   /** What it cannot mend is left for {@link Disks#requireUsable} to refuse. */
   static void mend(QemuCommands qmp, DiskLayout layout) throws IOException {
-    try {
-      var _ = Disks.nodes(qmp);
-    } catch (QemuCommands.Refusal anyDropped) {
+    if (Disks.anyIsDropped(qmp)) {
       new DiskRepair(qmp, layout).run();
     }
   }

@@ -37,6 +37,15 @@ public final class Disks {
     }
   }
 
+  public static boolean anyIsDropped(QemuCommands qmp) throws IOException {
+    try {
+      var _ = nodes(qmp);
+      return false;
+    } catch (QemuCommands.Refusal dropped) {
+      return true;
+    }
+  }
+
   /** Whether the guest has a disk that could be dropped so. */
   static boolean anyIsAtRisk(QemuCommands qmp) throws IOException {
     return nodes(qmp).valueStream().anyMatch(Disks::isAtRisk);

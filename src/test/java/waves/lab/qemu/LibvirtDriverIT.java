@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +39,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Autostart;
 import waves.agent.libvirt.Checkpoints;
 import waves.agent.libvirt.Domain;
@@ -50,6 +53,8 @@ import waves.world.GuestLoad;
 final class LibvirtDriverIT extends HypervisorContract {
   private static final long MEMORY_BYTES = 32 << 20;
   private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  private static final String WITH_IMAGE = "db";
 
   @TempDir static Path probes;
   @TempDir Path root;
@@ -704,6 +709,83 @@ final class LibvirtDriverIT extends HypervisorContract {
                 (libvirt, domain) -> new Autostart(true, false).turn(libvirt, domain, false)));
     source.stopAndFinish(VM);
     assertThat(held).as("the call that was held back").failsWithin(LIMIT);
+  }
+
+  /** Finish takes the disks, and succeeds even if QEMU has dropped one. */
+  @Test
+  @Execution(CONCURRENT)
+  void aDestinationThatDropsADiskInFinishNeverRunsTheGuest() throws IOException {
+    Path image = bootWithImage();
+    WritableByteChannel in = destination.startReceiving(WITH_IMAGE, 1, MEMORY_BYTES);
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(WITH_IMAGE);
+    QemuHazardsIT.flip(image);
+    assertRefusesForItsDisk(destination);
+    QemuHazardsIT.flip(image);
+    assertRefusesForItsDisk(destination);
+    assertThat(destination.neverResumed(WITH_IMAGE, 1)).isTrue();
+    destination.destroy(WITH_IMAGE, 1);
+    source.resume(WITH_IMAGE, 1);
+    assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
+  }
+
+  /** libvirt resumes the guest of a broken copy by itself. */
+  @Test
+  @Execution(CONCURRENT)
+  void aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedAgain() throws IOException {
+    Path image = bootWithImage();
+    source.expectThrottle(WITH_IMAGE);
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    Channels.newInputStream(out).readNBytes(4 << 20);
+    QemuHazardsIT.flip(image);
+    ProcessHandle.current()
+        .descendants()
+        .filter(child -> child.info().commandLine().orElse("").contains("socket=" + root + "/"))
+        .forEach(ProcessHandle::destroyForcibly);
+    assertRefusesForItsDisk(source);
+    assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.STOPPED);
+  }
+
+  /** Its destination is prepared too. */
+  private Path bootWithImage() throws IOException {
+    Path image = root.resolve("image");
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
+    String disk =
+        "<disk type='file'><driver type='qcow2'/><source file='%s'/><target dev='vda'/></disk>";
+    bootAnother(WITH_IMAGE, "</devices>", disk.formatted(image) + "</devices>");
+    Handshake sender = source.handshake().orElseThrow();
+    Handshake receiver = destination.handshake().orElseThrow();
+    sender.accept(WITH_IMAGE, receiver.prepare(WITH_IMAGE, 1, sender.describe(WITH_IMAGE)));
+    return image;
+  }
+
+  private static void assertRefusesForItsDisk(Hypervisor host) {
+    assertThatThrownBy(() -> host.resume(WITH_IMAGE, 1))
+        .isInstanceOf(ResumeRefusedException.class)
+        .hasMessageContaining("dropped a disk");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aHungQemuIsListedAsOutOfReachAndHoldsUpNoOther() throws Exception {
+    ProcessHandle qemu = process(SOURCE, "/qemu-system-x86_64");
+    bootAnother("other", "", "");
+    signal("STOP", qemu);
+    try {
+      var _ = beside(this::runState);
+      Thread.sleep(Duration.ofSeconds(12));
+      assertThat(source.guests())
+          .extracting(Guest::state, Guest::obstacle)
+          .containsExactlyInAnyOrder(
+              tuple(Guest.State.RUNNING, ""),
+              tuple(Guest.State.UNDRIVEN, "its QEMU does not answer"));
+    } finally {
+      signal("CONT", qemu);
+    }
+    await().atMost(LIMIT).until(() -> !states(source).contains(Guest.State.UNDRIVEN));
   }
 
   private void putToSleep() throws IOException {

@@ -134,10 +134,10 @@ final class QemuHazardsIT extends OrdinaryQemus {
     source.stopAndFinish(VM);
     assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
     await().until(() -> runState("a").equals("postmigrate"));
-    flip(failing);
+    flip(root.resolve(failing));
     assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
     assertRefusesToResume(source, "once the storage is back");
-    flip(failing);
+    flip(root.resolve(failing));
     source = reattach("a");
     source.resume(VM, 1);
     assertThat(runState("a")).isEqualTo("running");
@@ -417,14 +417,14 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   private void flipDisk() throws IOException {
-    flip("disk");
+    flip(root.resolve("disk"));
   }
 
   /** Makes an image unreadable, or readable again. */
-  private void flip(String name) throws IOException {
-    byte[] image = Files.readAllBytes(root.resolve(name));
+  static void flip(Path file) throws IOException {
+    byte[] image = Files.readAllBytes(file);
     image[0] ^= 1;
-    Files.write(root.resolve(name), image);
+    Files.write(file, image);
   }
 
   private static void assertRefusesToResume(Hypervisor host, String why) {
