@@ -8,25 +8,26 @@ from ..night import SETTLE_LIMIT_S, Scenario, meanwhile, wait_until
 
 RACK = "rack-a2"
 TRIAL, LEFT_OUT = "plain-4", "plain-0"
-# For how long each trial keeps the leader from the decision. After 0.8 s another would be elected.
+# For how long each trial keeps the decision from being committed.
 HELD_S = 0.25, 0.45, 0.65
 # A scheduler that does not lead may take 7 s to let every agent in.
 DIALLED_S = 8
 
 
 def lose_destination(night, held_s):
-    """A trial move's destination goes silent after confirming, while the leader is frozen. It runs no guest.
+    """A trial move's destination goes silent while the commit waits for the frozen followers. It runs no guest.
 
-    It is killed only after the decision, since a leader commits to no host whose connection has closed.
+    The leader stays awake, since it commits to no host that has not just answered it.
     """
     cluster, operator, damage = night.cluster, night.operator, night.damage
     leader = night.await_leader()
+    followers = [name for name in cluster.states() if name != leader]
     night.caller.command(clients.move([TRIAL]))
     _, destination = damage.await_switchover(SETTLE_LIMIT_S) or (None, None)
     if not destination:
         raise TimeoutError(f"{TRIAL} did not move")
     with damage.recorded("kill", [destination]):
-        with damage.frozen([leader]):
+        with damage.frozen(followers):
             time.sleep(held_s)
             cluster.signal(destination, signal.SIGSTOP)
         wait_until(lambda: night.caller.vm(TRIAL)["host"] == destination, 1, every_s=0.05)
