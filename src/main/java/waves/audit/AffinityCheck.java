@@ -1,28 +1,44 @@
 package waves.audit;
 
+import com.google.common.collect.RangeSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import waves.audit.Splits.Split;
 import waves.audit.evidence.Event;
 
-/** No declared group stays split past the limit, unless one of its nodes has failed. */
+/**
+ * No declared group stays split past the limit. The time for which one of its nodes had failed does
+ * not count. A split that outlasts its evacuation is followed into the next.
+ */
 final class AffinityCheck {
-  private AffinityCheck() {}
+  private static final double STEP_S = 0.25;
 
-  static Findings check(Night night) {
+  /** A split so far: the time that counts, and whether the system did not cause it. */
+  private record Tally(double countedS, boolean inherited) {}
+
+  private final Map<String, Tally> open = new HashMap<>();
+
+  /** Takes a run's evacuations in order. */
+  Findings check(Night night) {
     var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
     double limitS = night.site.limits().maxSplitS();
+    Map<String, Tally> earlier = Map.copyOf(open);
+    open.clear();
     night.groups.forEach((group, members) -> {
       for (Split split : Splits.of(night, members)) {
-        if (nodeFailed(night, members, split) || leftAsFound(night, members, split)) {
-          continue;
-        }
-        if (split.lengthS() > limitS) {
+        var fresh = new Tally(0, split.inherited());
+        Tally before = split.fromS() == night.startS ? earlier.getOrDefault(group, fresh) : fresh;
+        double countedS = before.countedS + countedS(night, members, split, before.inherited);
+        if (countedS > limitS) {
           findings.lack(
               "%s was split for %.0f s from %.0f s, over the limit of %.0f s",
-              group, split.lengthS(), night.since(split.fromS()), limitS);
-        } else if (split.open()) {
+              group, countedS, night.since(split.fromS()), limitS);
+        } else if (split.open() && night.closed) {
+          open.put(group, new Tally(countedS, before.inherited));
+        } else if (split.open() && (!before.inherited || isToBeJoined(night, members, night.endS))) {
           findings.doubt("the records end while %s is split", group);
         }
       }
@@ -30,25 +46,46 @@ final class AffinityCheck {
     return findings;
   }
 
-  private static boolean nodeFailed(Night night, List<GuestHistory> members, Split split) {
-    Set<String> hosts = new HashSet<>();
-    for (GuestHistory member : members) {
-      member.runs.forEach(run -> hosts.add(run.start.host()));
-      member.receivings.stream()
-          .filter(start -> start.atS() <= split.toS())
-          .forEach(start -> hosts.add(start.host()));
+  private static double countedS(
+      Night night, List<GuestHistory> members, Split split, boolean inherited) {
+    RangeSet<Double> failed = night.faults.failed(hosts(members, split), split.fromS(), split.toS());
+    if (!inherited) {
+      return split.lengthS() - Faults.lengthS(failed);
     }
-    return members.stream().anyMatch(GuestHistory::died)
-        || night.faults.onNodes(hosts, split.fromS(), split.toS());
+    double countedS = 0;
+    for (double atS = split.fromS(); atS < split.toS(); atS += STEP_S) {
+      countedS += !failed.contains(atS) && isToBeJoined(night, members, atS) ? STEP_S : 0;
+    }
+    return countedS;
   }
 
-  /** A group found split is not the system's doing if it cannot move, or was not asked to. */
-  private static boolean leftAsFound(Night night, List<GuestHistory> members, Split split) {
-    return split.inherited()
+  /** Those that held a copy of a member during the split. */
+  private static Set<String> hosts(List<GuestHistory> members, Split split) {
+    Set<String> hosts = new HashSet<>();
+    for (GuestHistory member : members) {
+      member.stays.stream()
+          .filter(stay -> stay.fromS <= split.toS() && stay.toS >= split.fromS())
+          .forEach(stay -> hosts.add(stay.host));
+    }
+    return hosts;
+  }
+
+  /** A group found split is not the system's doing while it cannot move, or is not asked to. */
+  private static boolean isToBeJoined(Night night, List<GuestHistory> members, double atS) {
+    return night.steering.paused().most(atS, atS) == 0
+        && night.steering.startS().most(atS, atS) <= atS
         && members.stream()
-            .anyMatch(member ->
-                night.steering.wanted(member.vm()).least(night.startS + 1, split.toS()) == 0
-                    || member.reads.stream()
-                        .anyMatch(read -> read.standing() == Event.Standing.BLOCKED));
+            .allMatch(member ->
+                night.steering.wanted(member.vm()).least(atS, atS) > 0 && !isBlocked(member, atS));
+  }
+
+  /** By the first read from then on, or else by the last. */
+  private static boolean isBlocked(GuestHistory member, double atS) {
+    Event.StatusRead next =
+        member.reads.stream()
+            .filter(read -> read.atS() >= atS)
+            .findFirst()
+            .orElse(member.lastRead());
+    return next != null && next.standing() == Event.Standing.BLOCKED;
   }
 }

@@ -44,7 +44,7 @@ public final class Audit {
     checks.put("budget", budget.findings);
     checks.put("durable", inEach(night, DurableCheck::check));
     checks.put("progress", inEach(night, ProgressCheck::check));
-    checks.put("affinity", inEach(night, AffinityCheck::check));
+    checks.put("affinity", inEach(night, new AffinityCheck()::check));
     checks.put("tenants", TenantsCheck.check(night));
     checks.put("safe-racks", inEach(night, SafeRacksCheck::check));
     checks.put("placement", PlacementCheck.check(night));

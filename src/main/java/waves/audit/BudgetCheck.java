@@ -10,14 +10,16 @@ final class BudgetCheck {
   /** Covers only the rounding of sums. */
   private static final double ROUNDING_BYTES = 1000;
 
+  private static final double ROUNDING_S = 1e-6;
+
   /** The window that is fullest for its budget. */
   private record Peak(double fromS, double bytes, double budgetBytes) {
     double share() {
       return bytes / Math.max(budgetBytes, ROUNDING_BYTES);
     }
 
-    boolean over() {
-      return bytes > budgetBytes + ROUNDING_BYTES;
+    boolean over(double spareShare) {
+      return bytes > (1 - spareShare) * budgetBytes + ROUNDING_BYTES;
     }
   }
 
@@ -42,16 +44,17 @@ final class BudgetCheck {
     }
   }
 
+  /** What a lab spares is only for its links' coarse times, and is no room for an overrun. */
   private void check(String link, Traffic traffic, Setting budget) {
     Peak possible = peak(traffic.latest(), traffic.earliest(), budget);
     peakShare = Math.max(peakShare, possible.share());
-    if (!possible.over()) {
+    if (!possible.over(night.spareShare)) {
       return;
     }
     Peak certain = peak(traffic.earliest(), traffic.latest(), budget);
-    if (certain.over()) {
+    if (certain.over(night.spareShare)) {
       findings.breach("%s carried %s", link, describe(certain));
-    } else {
+    } else if (possible.over(0)) {
       findings.doubt("the times are too coarse: %s may have carried %s", link, describe(possible));
     }
   }
@@ -69,7 +72,7 @@ final class BudgetCheck {
     }
     for (Setting.Change change : budget.changes()) {
       // Nor may an even flow go on past a lowered budget.
-      double fromS = change.answeredS() + Night.FAILOVER_S + WINDOW_S;
+      double fromS = change.answeredS() + Night.REACTION_S + ROUNDING_S;
       peak = fuller(peak, fromS, atEnd.before(fromS + WINDOW_S) - atStart.before(fromS), budget);
     }
     return peak;
@@ -79,14 +82,15 @@ final class BudgetCheck {
     double bytesPerS =
         budget.changes().isEmpty()
             ? budget.initial()
-            : budget.most(night.reactingSinceS(fromS), fromS + WINDOW_S);
+            : budget.most(fromS - Night.REACTION_S, fromS + WINDOW_S);
     var window = new Peak(fromS, bytes, bytesPerS * WINDOW_S);
     return window.share() > peak.share() ? window : peak;
   }
 
   private String describe(Peak peak) {
-    return "%.1f MB in the second from %.3f s, over its budget of %.1f MB"
+    return "%.1f MB in the second from %.3f s, over its budget of %.1f MB%s"
         .formatted(
-            peak.bytes() / Units.MB, night.since(peak.fromS()), peak.budgetBytes() / Units.MB);
+            peak.bytes() / Units.MB, night.since(peak.fromS()), peak.budgetBytes() / Units.MB,
+ night.spareShare > 0 ? ", less what was to be spared" : "");
   }
 }

@@ -1,5 +1,7 @@
 package waves.audit;
 
+import com.google.common.collect.Range;
+import java.util.List;
 import waves.audit.GuestHistory.Run;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Standing;
@@ -77,7 +79,7 @@ final class DurableCheck {
         boolean reverted =
             stopS <= read.atS()
                 && guest.destinationAt(stopS).equals(read.host())
-                && (i + 1 == guest.runs.size() || night.faultHit(guest, stopS, nextRunS));
+                && (i + 1 == guest.runs.size() || night.faults.onNodes(List.of(read.host()), stopS, nextRunS));
         if (ranThere || reverted) {
           return true;
         }
@@ -87,7 +89,7 @@ final class DurableCheck {
     return false;
   }
 
-  /** An attempt admitted before a fault may start after it. A split group is always finished. */
+  /** A split group is always finished. */
   private static void checkAllowed(
       Night night,
       GuestHistory guest,
@@ -96,10 +98,10 @@ final class DurableCheck {
       Event.Receiving start,
       Findings findings) {
     double atS = start.atS();
-    double sinceS = atS - Night.FAILOVER_S;
-    if (night.behind(start.host()) || night.faults.any(sinceS, atS)) {
+    if (night.behind(start.host())) {
       return;
     }
+    double sinceS = admittedSinceS(night, start);
     String against;
     if (night.steering.cordoned(start.host()).least(sinceS, atS) > 0) {
       against = "its destination was cordoned";
@@ -107,7 +109,8 @@ final class DurableCheck {
       against = "it was cancelled or never asked for";
     } else if (paused.least(sinceS, atS) > 0) {
       against = "the evacuation was paused";
-    } else if (night.steering.startS().least(sinceS, atS) > atS + Night.FAILOVER_S) {
+    } else if (night.steering.startS().least(sinceS, atS) > atS + Night.REACTION_S
+        && !night.faults.onSchedulersClock(sinceS, atS)) {
       against = "the start time had not come";
     } else {
       return;
@@ -115,5 +118,17 @@ final class DurableCheck {
     if (Splits.of(night, night.unitOf(guest)).stream().noneMatch(split -> split.covers(atS))) {
       findings.lack("%s began to move at %.3f s though %s", start.vm(), night.since(atS), against);
     }
+  }
+
+  /** The earliest that it can have been admitted, as faults may hold up the word of that. */
+  private static double admittedSinceS(Night night, Event.Receiving start) {
+    double sinceS = start.atS() - Night.REACTION_S;
+    for (Range<Double> held :
+        night.faults.heldUp(List.of(start.host()), night.worldZeroS, start.atS()).asDescendingSetOfRanges()) {
+      if (held.upperEndpoint() >= sinceS) {
+        sinceS -= held.upperEndpoint() - held.lowerEndpoint();
+      }
+    }
+    return sinceS;
   }
 }

@@ -1,39 +1,73 @@
 package waves.audit;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Scope;
 
-/** When each injected fault lasted, and what it hit. */
+/** When each injected fault lasted, and what it hit. A wrong clock holds nothing up. */
 final class Faults {
+  /** From a fault's end until its node has started, reconnected or been replaced as leader. */
+  static final double RECOVERY_S = 5;
+
   private record Span(Event.FaultBegan began, double endS) {
     boolean overlaps(double fromS, double toS) {
       return began.atS() <= toS && fromS <= endS;
     }
 
-    boolean onNodeOf(Collection<String> hosts) {
-      return (began.scope() == Scope.AGENTS || began.scope() == Scope.HYPERVISORS)
-          && !Collections.disjoint(began.names(), hosts);
+    boolean isClock() {
+      return began.action().startsWith("clock");
     }
 
-    boolean shared() {
-      return began.scope() == Scope.SCHEDULERS || began.scope() == Scope.NETWORK;
+    boolean onScheduler() {
+      return began.scope() == Scope.SCHEDULERS || began.scope() == Scope.FOLLOWERS;
+    }
+
+    boolean names(Collection<String> hosts) {
+      return !isClock() && !Collections.disjoint(began.names(), hosts);
+    }
+
+    boolean onNodeOf(Collection<String> hosts) {
+      return (began.scope() == Scope.AGENTS || began.scope() == Scope.HYPERVISORS) && names(hosts);
     }
   }
 
   private final List<Span> spans;
 
-  Faults(List<Event.FaultBegan> began, List<Event.FaultEnded> ended) {
+  /** Those that may have left no leader with a majority. */
+  private final List<Span> leaderless;
+
+  Faults(List<Event.FaultBegan> began, List<Event.FaultEnded> ended, Set<String> hosts) {
     Map<Integer, Double> ends = new HashMap<>();
     ended.forEach(end -> ends.put(end.id(), end.atS()));
     spans =
         began.stream()
             .map(fault -> new Span(fault, ends.getOrDefault(fault.id(), Double.POSITIVE_INFINITY)))
             .toList();
+    List<Span> onLog =
+        spans.stream()
+            .filter(span -> !span.isClock())
+            .filter(span ->
+                span.onScheduler() || (span.began.scope() == Scope.NETWORK && !span.names(hosts)))
+            .toList();
+    leaderless = onLog.stream().filter(span -> !sparesLeader(span, onLog)).toList();
+  }
+
+  /** The leader keeps its majority without one follower. */
+  private static boolean sparesLeader(Span span, List<Span> onLog) {
+    return span.began.scope() == Scope.FOLLOWERS
+        && onLog.stream()
+            .allMatch(other ->
+                other.began.names().equals(span.began.names())
+                    || !other.overlaps(span.began.atS(), span.endS));
   }
 
   boolean any(double fromS, double toS) {
@@ -45,18 +79,51 @@ final class Faults {
     return spans.stream().mapToDouble(Span::endS).max().orElse(Double.NEGATIVE_INFINITY);
   }
 
-  /** Whether a fault hit the schedulers or the paths, so that the leader may have changed. */
-  boolean shared(double fromS, double toS) {
-    for (Span span : spans) {
-      if (span.shared() && span.overlaps(fromS, toS)) {
+  /** Whether a fault hit the leader or its majority, so that the leader may have changed. */
+  boolean onLeader(double fromS, double toS) {
+    for (Span span : leaderless) {
+      if (span.overlaps(fromS, toS)) {
         return true;
       }
     }
     return false;
   }
 
+  boolean onSchedulersClock(double fromS, double toS) {
+    return spans.stream()
+        .anyMatch(span -> span.isClock() && span.onScheduler() && span.overlaps(fromS, toS));
+  }
+
   /** Whether a fault hit the agent or hypervisor of one of these hosts. */
   boolean onNodes(Collection<String> hosts, double fromS, double toS) {
     return spans.stream().anyMatch(span -> span.overlaps(fromS, toS) && span.onNodeOf(hosts));
+  }
+
+  /** The parts of this time in which one of these hosts had failed, or was recovering. */
+  RangeSet<Double> failed(Collection<String> hosts, double fromS, double toS) {
+    return covered(span -> span.onNodeOf(hosts), fromS, toS);
+  }
+
+  /** The same for all that a move between these hosts needs: they, their paths and a leader. */
+  RangeSet<Double> heldUp(Collection<String> hosts, double fromS, double toS) {
+    return covered(span -> span.names(hosts) || leaderless.contains(span), fromS, toS);
+  }
+
+  /** A fault that was over before this time covers none of it. */
+  private RangeSet<Double> covered(Predicate<Span> counts, double fromS, double toS) {
+    RangeSet<Double> covered = TreeRangeSet.create();
+    for (Span span : spans) {
+      if (fromS <= toS && span.overlaps(fromS, toS) && counts.test(span)) {
+        covered.add(
+            Range.closed(Math.max(fromS, span.began.atS()), Math.min(toS, span.endS + RECOVERY_S)));
+      }
+    }
+    return covered;
+  }
+
+  static double lengthS(RangeSet<Double> times) {
+    return times.asRanges().stream()
+        .mapToDouble(range -> range.upperEndpoint() - range.lowerEndpoint())
+        .sum();
   }
 }

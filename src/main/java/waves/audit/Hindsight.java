@@ -28,7 +28,7 @@ final class Hindsight {
   private static final double LAST_S = 600;
 
   /** The share of a rate that the writes may take. */
-  private static final double MARGIN = 0.6;
+  private static final double MARGIN = 0.85;
 
   /** The part of a pause that goes on messages and the commit. */
   private static final double SWITCH_S = 0.08;

@@ -27,9 +27,9 @@ import waves.world.World;
 /** A run's evidence, sorted by what it is about. */
 public final class Night {
   /** How soon migration must follow a change of room or of a setting. */
-  private static final double REACTION_S = 3;
+  static final double REACTION_S = 3;
 
-  /** The same, across a change of leader. */
+  /** The same for a change of room, across a change of leader. */
   static final double FAILOVER_S = 10;
 
   final World world;
@@ -61,6 +61,7 @@ public final class Night {
   final double endS;
   final double bytesPerRealByte;
   final double roundTripS;
+  final double spareShare;
   int peakMoves;
 
   private final Map<String, GuestHistory> guests = new LinkedHashMap<>();
@@ -91,10 +92,11 @@ public final class Night {
     racksReads = only(Event.RacksRead.class, events);
     List<Event.Unwitnessed> unwitnessed = only(Event.Unwitnessed.class, events);
     gaps = run == null ? new Gaps(records, runs, began, unwitnessed) : run.gaps;
-    faults = new Faults(began, only(Event.FaultEnded.class, events));
+    faults = new Faults(began, only(Event.FaultEnded.class, events), hosts.keySet());
     steering = new Steering(site, guests, requests, unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
+    spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();
     endS = events.isEmpty() ? 0 : events.getLast().atS();
     OptionalDouble evacuated = firstS(requests, Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS));
     OptionalDouble asked =
@@ -174,19 +176,9 @@ public final class Night {
         : groups.getOrDefault(guest.vm().affinityGroup(), List.of(guest));
   }
 
-  /** The oldest moment whose room and settings migration may still be following at this time. */
-  double reactingSinceS(double atS) {
-    return atS - (faults.shared(atS - FAILOVER_S, atS) ? FAILOVER_S : REACTION_S);
-  }
-
-  /** Whether a fault hit the schedulers, paths or hosts that the guest's switchover depends on. */
-  boolean faultHit(GuestHistory guest, double fromS, double toS) {
-    Set<String> own = new HashSet<>();
-    for (GuestHistory member : unitOf(guest)) {
-      own.add(member.destinationAt(toS));
-      member.runs.forEach(run -> own.add(run.start.host()));
-    }
-    return faults.shared(fromS, toS) || faults.onNodes(own, fromS, toS);
+  /** For how long faults held up the switchover in which the guest stopped there and then. */
+  double heldUpS(GuestHistory guest, String source, double stopS, double untilS) {
+    return Faults.lengthS(faults.heldUp(List.of(source, guest.destinationAt(stopS)), stopS, untilS));
   }
 
   private void file(Event event) {

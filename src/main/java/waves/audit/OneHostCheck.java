@@ -13,9 +13,6 @@ import waves.audit.evidence.Event;
  * which the one before stopped. Clocks judge only the length of a pause.
  */
 final class OneHostCheck {
-  /** How long after the end of a fault the pause that it caused may last. */
-  private static final double RECOVERY_S = 5;
-
   private enum Breach {
     TWO_COPIES,
     LOST_GUEST,
@@ -93,8 +90,8 @@ final class OneHostCheck {
       breach(Breach.LOST_GUEST, "%s was destroyed while it ran on %s", vm, last.start.host());
     } else if (last.end instanceof Event.Stopped stop && !last.crashed) {
       double limitS = night.steering.maxDowntimeS(guest.vm()).most(stop.atS(), night.endS);
-      if (night.endS - stop.atS() <= limitS
-          || night.faultHit(guest, night.endS - RECOVERY_S, night.endS)) {
+      if (night.endS - stop.atS()
+          <= limitS + night.heldUpS(guest, stop.host(), stop.atS(), night.endS)) {
         findings.doubt("the records end while %s is stopped on %s", vm, stop.host());
       } else {
         lack(
@@ -112,7 +109,7 @@ final class OneHostCheck {
     if (pause.lengthS() <= limitS) {
       return;
     }
-    if (night.faultHit(guest, pause.resumeS() - RECOVERY_S, pause.resumeS())) {
+    if (pause.lengthS() <= limitS + night.heldUpS(guest, pause.from(), pause.stopS(), pause.resumeS())) {
       excusedPauses++;
       longestExcusedS = Math.max(longestExcusedS, pause.lengthS());
     } else {
@@ -146,6 +143,6 @@ final class OneHostCheck {
     return night
         .steering
         .maxDowntimeS(guest.vm())
-        .most(night.reactingSinceS(pause.stopS()), pause.resumeS());
+        .most(pause.stopS() - Night.REACTION_S, pause.resumeS());
   }
 }

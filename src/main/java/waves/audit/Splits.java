@@ -1,5 +1,6 @@
 package waves.audit;
 
+import waves.audit.evidence.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,6 +71,9 @@ final class Splits {
           changes.add(new Change(before.end.atS(), member, null, false));
           changes.add(new Change(after.start.atS(), member, after.start.host(), true));
         }
+      }
+      if (member.died() && member.runs.getLast().end instanceof Event end) {
+        changes.add(new Change(end.atS(), member, null, false));
       }
     }
     changes.sort(Comparator.comparingDouble(Change::atS));

@@ -42,9 +42,10 @@ final class TenantsCheck {
     for (double fromS = aheadSinceS; fromS < night.endS; fromS += STEP_S) {
       double toS = fromS + STEP_S;
       // A new leader has seen none of the earlier peaks.
-      Total known = night.faults.shared(fromS - Night.FAILOVER_S, fromS) ? link.free() : lasting;
+      boolean newLeader = night.faults.onLeader(fromS - Night.FAILOVER_S, fromS);
+      Total known = newLeader ? link.free() : lasting;
       // A raised budget counts at once, also while tenants that have just come are not yet seen.
-      double sinceS = night.reactingSinceS(fromS) - lagS;
+      double sinceS = fromS - (newLeader ? Night.FAILOVER_S : Night.REACTION_S) - lagS;
       double left = Math.min(known.highestRate(sinceS, toS), link.share().highestRate(sinceS, toS));
       allowedBytes += link.room().flowWithFloor(fromS, toS, left);
       double excessBytes = link.forth().latest().upTo(toS) - allowedBytes - leastLead;
@@ -65,11 +66,10 @@ final class TenantsCheck {
   private static void checkThrottles(Night night, GuestHistory guest, Findings findings) {
     for (GuestHistory.Throttle span : guest.throttles) {
       Setting limit = night.steering.maxThrottle(guest.vm());
-      double atStart = limit.most(night.reactingSinceS(span.fromS()), span.fromS());
-      double atEnd = limit.most(night.reactingSinceS(span.toS()), span.toS());
-      // Only its agent can ease a throttle that was allowed when it was set.
-      boolean stuck = night.faultHit(guest, span.fromS(), span.toS());
-      double allowed = stuck ? atStart : Math.min(atStart, atEnd);
+      double allowed =
+          Math.min(
+              limit.most(span.fromS() - Night.REACTION_S, span.fromS()),
+              limit.most(span.toS() - Night.REACTION_S, span.toS()));
       if (span.throttle() > allowed + 1e-9) {
         findings.breach(
             "%s was throttled by %.0f%% from %.1f s, past its limit of %.0f%%",

@@ -27,7 +27,7 @@ final class WindowsCheck {
                 .toList();
         boolean held =
             move.lengthS() > Night.FAILOVER_S
-                && night.faultHit(guest, move.stopS(), move.resumeS());
+                && night.heldUpS(guest, move.from(), move.stopS(), move.resumeS()) > 0;
         if (move.moved()
             && !isOpen(night, alive, move.stopS(), held ? move.stopS() : move.resumeS())) {
           findings.breach(

@@ -94,7 +94,8 @@ final class Observer implements AutoCloseable {
             shrink,
             plan.world().site().limits().allowStaging(),
             plan.scale(),
-            plan.roundTripS()));
+            plan.roundTripS(),
+            cluster.sparePct() / 100));
   }
 
   /** Reads every VM's status, once the moves that are ending have been cleared away. */

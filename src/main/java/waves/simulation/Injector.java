@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,12 +46,26 @@ final class Injector {
 
   void storm(Network.Weather weather, double forS) {
     halls.network.storm(weather);
-    last("storm", Scope.NETWORK, List.of(), forS, () -> halls.network.storm(null));
+    last("storm", Scope.NETWORK, List.copyOf(halls.hosts.keySet()), forS, () -> halls.network.storm(null));
   }
 
   void partition(Network.Partition cut, double forS) {
-    halls.network.partitions.add(cut);
-    last("partition", Scope.NETWORK, List.of(), forS, () -> halls.network.partitions.remove(cut));
+    List<String> names = Sets.union(cut.one(), cut.other()).stream().map(node -> node.name).sorted().toList();
+    List<String> hosts = names.stream().filter(halls.hosts::containsKey).toList();
+    boolean partsLog = hasScheduler(cut.one()) && hasScheduler(cut.other());
+    if (partsLog || !hosts.isEmpty()) {
+      halls.network.partitions.add(cut);
+      last(
+          "partition",
+          Scope.NETWORK,
+          partsLog ? List.of() : hosts,
+          forS,
+          () -> halls.network.partitions.remove(cut));
+    }
+  }
+
+  private boolean hasScheduler(Set<Node> nodes) {
+    return log.replicas.stream().anyMatch(replica -> nodes.contains(replica.node));
   }
 
   /** The host loses its agent and its guests, and stays off until the result is run. */
@@ -88,7 +104,9 @@ final class Injector {
       last(word, Scope.NETWORK, List.of(), fault.forS(), () -> halls.network.hallCuts--);
     } else if (fault.target().kind().isScheduler()) {
       List<Replica> replicas = replicas(fault.target());
-      hit(fault, Scope.SCHEDULERS, replicas.stream().map(replica -> replica.node).toList());
+      boolean follower =
+          replicas.size() == 1 && log.leader() instanceof Replica leader && !replicas.contains(leader);
+      hit(fault, follower ? Scope.FOLLOWERS : Scope.SCHEDULERS, replicas.stream().map(replica -> replica.node).toList());
       if (fault.action() == Fault.Action.WIPE) {
         replicas.forEach(replica -> replica.rewind(0));
       } else if (fault.action() == Fault.Action.REWIND) {

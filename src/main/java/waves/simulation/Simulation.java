@@ -73,7 +73,8 @@ public final class Simulation {
             setup.shrink(),
             world.site().limits().allowStaging(),
             0,
-            setup.roundTripS()));
+            setup.roundTripS(),
+            0));
     halls = new Halls(scene, setup, scheduleCsv);
     log = new Log(halls, setup.tuning(), setup.schedulers());
     injector = new Injector(halls, log);

@@ -49,7 +49,7 @@ class AuditTest {
   @Test
   void aRecordCutShortOrMissingLeavesEveryVerdictUnknown() {
     assertThat(History.clean().judge(false).promises().values()).containsOnly(UNKNOWN);
-    History absent = History.clean().add(new Event.Run(0, List.of("link-0"), 1, false, 0, 0));
+    History absent = History.clean().add(new Event.Run(0, List.of("link-0"), 1, false, 0, 0, 0));
     assertThat(absent.judge().promises().values()).containsOnly(UNKNOWN);
   }
 

@@ -32,7 +32,7 @@ final class History {
   private List<Flow> traffic = List.of();
 
   History() {
-    add(new Event.Run(0, List.of("witness"), 1, false, 0, 0));
+    add(new Event.Run(0, List.of("witness"), 1, false, 0, 0, 0));
     add(new Event.LinkLoad(0, "link", 1000 * MB, 0, 0));
     add(new Event.Running(0, "solo", "a1", 0, 0));
     add(new Event.Running(0, "web", "a1", 0, 0));

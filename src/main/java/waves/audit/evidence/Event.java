@@ -58,6 +58,7 @@ public sealed interface Event {
    * @param witnesses every witness that must leave a record
    * @param bytesPerRealByte the lab's scale, or 0 in a simulation
    * @param roundTripS what the lab or the simulator added between the halls
+   * @param spareShare the share of each budget that the schedulers were told to leave unused
    */
   record Run(
       double atS,
@@ -65,7 +66,8 @@ public sealed interface Event {
       double shrink,
       boolean allowStaging,
       double bytesPerRealByte,
-      double roundTripS)
+      double roundTripS,
+      double spareShare)
       implements Event {}
 
   /**
@@ -256,11 +258,14 @@ public sealed interface Event {
 
   /** What a fault hit. Agents and hypervisors are named by their hosts. */
   enum Scope {
+    /** Any of them, so perhaps the leader. */
     SCHEDULERS,
+    /** One scheduler, while another was seen to lead. */
+    FOLLOWERS,
     AGENTS,
     /** Any copy that dies of it is recorded as {@link Crashed}, or its witness is killed. */
     HYPERVISORS,
-    /** The named links, or every path between the nodes if none is named. */
+    /** The paths of the named hosts, or any path between the nodes if no host is named. */
     NETWORK
   }
 }

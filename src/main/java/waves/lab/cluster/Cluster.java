@@ -95,7 +95,7 @@ public final class Cluster implements AutoCloseable {
           feeds.get(layout.links().indexOf(link)).tell(new LinkNews(null, Map.of(), null)));
     }
     for (Scheduler scheduler : layout.schedulersHere()) {
-      processes.start(nodes.scheduler(scheduler, cores != null && cores.exclusive()));
+      processes.start(nodes.scheduler(scheduler, sparePct()));
     }
     await("the hypervisors and links", () -> listening.stream().allMatch(each -> each.isDone()));
     startAgents(nodes);
@@ -140,6 +140,11 @@ public final class Cluster implements AutoCloseable {
     json.put(CONTROL, control().toString());
     json.put("processes", processes.list());
     Json.write(plan.folder().clusterFile(), json);
+  }
+
+  /** The share of each budget that its schedulers leave unused. */
+  public double sparePct() {
+    return cores != null && cores.exclusive() ? 0 : Nodes.sparePct(plan);
   }
 
   /** The socket on which a lab that is left running takes changes to its hall. */

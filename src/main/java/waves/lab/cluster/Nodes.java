@@ -59,6 +59,13 @@ public final class Nodes {
     Json.write(insideClusterFile, new ClusterFile(paths.schedulers(), plan.credentials()).toJson());
   }
 
+  /** For links with no cores of their own, which cannot say when a margin's worth of bytes came. */
+  static double sparePct(LabPlan plan) {
+    boolean waitsLonger =
+        Jvms.fewCores() || plan.layout().agentsHere().size() < plan.layout().agents().size();
+    return waitsLonger ? 2 * SPARE_PCT : SPARE_PCT;
+  }
+
   /** Runs a main class as this JVM was run, with the lab's tag. */
   public static List<String> java(String tag, List<String> options, String main) {
     return java(tag, Jvms.forServer(options), List.of("-cp", classPath()), main);
@@ -78,7 +85,7 @@ public final class Nodes {
     return command;
   }
 
-  Node scheduler(Scheduler scheduler, boolean linksHaveCores) throws IOException {
+  Node scheduler(Scheduler scheduler, double sparePct) throws IOException {
     String id = scheduler.id();
     List<String> options = new ArrayList<>(paths.resolver(scheduler, folder.setup()));
     options.addAll(Jvms.forScheduler(plan.world().site().vms().size()));
@@ -98,11 +105,8 @@ public final class Nodes {
       option(command, "--counters", "http://" + counters + LinkProcess.COUNTERS_PATH);
     }
 
-    if (!linksHaveCores) {
-      // A link that waits for a core cannot say when a margin's worth of bytes came.
-      boolean waitsLonger =
-          Jvms.fewCores() || plan.layout().agentsHere().size() < plan.layout().agents().size();
-      option(command, "--spare-pct", waitsLonger ? 2 * SPARE_PCT : SPARE_PCT);
+    if (sparePct > 0) {
+      option(command, "--spare-pct", sparePct);
     }
     if (Jvms.fewestCores() && plan.layout().agentsHere().size() == plan.layout().agents().size()) {
       command.add("--shared-cores");

@@ -224,7 +224,16 @@ public final class Injector implements AutoCloseable {
     return switch (fault.action()) {
       case CUT_HALLS -> Scope.NETWORK;
       case KILL_HYPERVISOR, KILL_LIBVIRT -> Scope.HYPERVISORS;
-      default -> fault.target().kind().isScheduler() ? Scope.SCHEDULERS : Scope.AGENTS;
+      // A disk's repair takes an election.
+      case WIPE, REWIND -> fault.target().kind().isScheduler() ? Scope.SCHEDULERS : Scope.AGENTS;
+      default -> scope(fault.target().kind());
+    };
+  }
+
+  private static Scope scope(Fault.Kind target) {
+    return switch (target) {
+      case FOLLOWER -> Scope.FOLLOWERS;
+      default -> target.isScheduler() ? Scope.SCHEDULERS : Scope.AGENTS;
     };
   }
 
