@@ -10,6 +10,7 @@ from typing import NamedTuple
 from . import hall, model
 
 ANSWERED = (0, 2, 3, 200, 409)
+RECOVERY_S = 5
 
 
 class Unknown(Exception):
@@ -129,10 +130,39 @@ class History:
             for event in self.raw["launcher"] if event["event"] == "FaultBegan" and event["id"] in rows]
 
     def faults_between(self, began, ended, hosts=()):
-        """Those that hit the schedulers, the network or one of these hosts. A wrong clock excuses nothing."""
-        return [fault for fault in self.faults if fault["began"] <= ended and fault["ended"] >= began
-                and not fault["action"].startswith("clock")
+        """Those that hit the leader, its majority, the halls' paths or one of these hosts."""
+        return [fault for fault in self.harms if fault["began"] <= ended and fault["ended"] >= began
                 and (not set(fault["names"]) & set(hall.HALL_OF) or set(fault["names"]) & set(hosts))]
+
+    @cached_property
+    def harms(self):
+        """A wrong clock excuses nothing, and nor does the loss of followers that the leader could do without."""
+        real = [fault for fault in self.faults if not fault["action"].startswith("clock")]
+        on_log = [fault for fault in real if not set(fault["names"]) & set(hall.HALL_OF)]
+        return [fault for fault in real if fault not in on_log or not self.spared_leader(fault, on_log)]
+
+    def spared_leader(self, fault, on_log):
+        """Whether a majority was left alone meanwhile, with one replica of it seen to lead one term throughout."""
+        meanwhile = [other for other in on_log if other["began"] <= fault["ended"] and other["ended"] >= fault["began"]]
+        hit = {name for other in meanwhile for name in other["names"]}
+        if 2 * len(hit) >= self.scenario.replicas or not all(other["names"] for other in meanwhile):
+            return False
+        led = [call for call in self.reads("/v1/replica")
+               if call["body"]["state"] == "LEADER" and call["replica"] not in hit]
+        return bool({call["body"]["term"] for call in led if call["done"] <= fault["began"]}
+                    & {call["body"]["term"] for call in led if call["sent"] >= fault["ended"] + RECOVERY_S})
+
+    def held_up_s(self, pause):
+        """How much of the pause passed under a fault on its own nodes, or in the recovery from one or a `resolve`."""
+        spans = [(fault["began"], fault["ended"])
+                 for fault in self.faults_between(pause.began, pause.ended, (pause.source, pause.receiver))]
+        spans += [(self.crash(pause) or pause.began, command["done"]) for command in self.resolves(pause)]
+        total, reached = 0, pause.began
+        for began, ended in sorted(spans):
+            until = min(ended + RECOVERY_S, pause.ended)
+            total += max(until - max(began, reached), 0)
+            reached = max(reached, until)
+        return total
 
     @cached_property
     def pauses(self):

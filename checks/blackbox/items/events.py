@@ -90,9 +90,6 @@ def event_racks(h):
     """To one who reads only the events, a safe rack owns no VM and is sent none, and the last ones are status's."""
     safe, owners = set(), {}
     for line in logged(h):
-        if line["event"] in ("FOUND", "LISTED"):
-            # Nobody sent it there. The same record of the log must take the answer back.
-            safe -= {each["rack"] for each in logged(h, "RACK_UNSAFE") if each["epoch_ms"] == line["epoch_ms"]}
         if line["vm"]:
             owners[line["vm"]] = line["host"]
         if line["event"] == "RACK_SAFE":

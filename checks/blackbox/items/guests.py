@@ -2,12 +2,13 @@
 import math
 
 from .. import hall
+from ..history import RECOVERY_S
 from ..item import item, unless
 
-RECOVERY_S = 5
 # Agents list their guests every 20 s.
 LISTED_S = 20 + RECOVERY_S
-OBEY_S, OBEY_IN_FAILOVER_S = 3, 10
+# How long a changed limit may take to hold.
+OBEY_S = 3
 # Forged events come before the lab has started, so that no true one falls among them.
 EARLY_S = 600
 
@@ -72,9 +73,15 @@ def pause_long(h):
     forge(h, "Running", "resident", "b-1", h.zero - EARLY_S + hall.PAUSE_LIMIT_S + 0.01)
 
 
-def grace(h, at):
-    """How long a changed limit may take to hold."""
-    return OBEY_IN_FAILOVER_S if h.faults_between(at - OBEY_IN_FAILOVER_S, at) else OBEY_S
+def pause_under(names, for_s):
+    """A pause of 8 s, with a fault that is too short for it or that hit a host which had no part in it."""
+    def doctor(h):
+        at = h.zero - EARLY_S
+        forge(h, "Stopped", "resident", "b-1", at)
+        forge(h, "Running", "resident", "b-1", at + 8)
+        h.raw["record"].append({"kind": "fault", "action": "freeze", "names": names,
+                                "began": at + 8 - for_s, "ended": at + 8})
+    return doctor
 
 
 def circumstances(h, pause, faults):
@@ -85,17 +92,12 @@ def circumstances(h, pause, faults):
                 yield f", and {start['name']} ran {start['ran_s']:.1f} s and queued {start['waited_s']:.1f} s"
 
 
-@item("pause", pause_long)
+@item("pause", pause_long, pause_under(["b-1"], 1), pause_under(["a-1"], 8))
 def pause_limit(h):
     for pause in h.pauses:
-        mates = [each for each in h.pauses if each.vm in h.hall.unit(pause.vm)
-                 and each.began <= pause.ended and each.ended >= pause.began]
-        hosts = [host for each in mates for host in (each.source, each.receiver)]
-        faults = h.faults_between(pause.began - RECOVERY_S, pause.ended, hosts)
-        ends = [fault["ended"] for fault in faults] + [command["done"] for command in h.resolves(pause)]
-        limit_s = max(now["limits"][pause.vm][0] for now in h.settings_between(pause.began - grace(h, pause.began),
-                                                                               pause.ended))
-        yield unless(pause.ended - pause.began <= limit_s or any(pause.ended <= end + RECOVERY_S for end in ends),
+        faults = h.faults_between(pause.began, pause.ended, (pause.source, pause.receiver))
+        limit_s = max(now["limits"][pause.vm][0] for now in h.settings_between(pause.began - OBEY_S, pause.ended))
+        yield unless(pause.ended - pause.began <= limit_s + h.held_up_s(pause),
                      lambda: f"{pause.vm} stood for {pause.ended - pause.began:.2f} s {h.when(pause.began)}"
                      + "".join(circumstances(h, pause, faults)))
 
@@ -126,7 +128,7 @@ def throttle(h):
                      lambda: f"{vm} was left throttled")
     for vm, share, began, ended in spells:
         for at in {began, ended} - {math.inf}:
-            limit = max(now["limits"][vm][1] for now in h.settings_between(at - grace(h, at), at))
+            limit = max(now["limits"][vm][1] for now in h.settings_between(at - OBEY_S, at))
             yield unless(share <= limit + 1e-9, lambda: f"{vm} was throttled by {share:.0%} {h.when(at)}")
 
 

@@ -1,7 +1,6 @@
 """Items on commits that are taken back, since the destination lost the guest or went silent."""
-from ..history import ANSWERED, taken
+from ..history import ANSWERED, RECOVERY_S, taken
 from ..item import item, unless
-from .guests import RECOVERY_S
 
 
 def lost_at(h, *steps):

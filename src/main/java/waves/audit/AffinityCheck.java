@@ -27,8 +27,12 @@ final class AffinityCheck {
     double limitS = night.site.limits().maxSplitS();
     Map<String, Tally> earlier = Map.copyOf(open);
     open.clear();
-    night.groups.forEach((group, members) -> {
-      for (Split split : Splits.of(night, members)) {
+    for (String group : night.groups.names()) {
+      for (Split split : Splits.of(night, group)) {
+        List<GuestHistory> members =
+            night.members(group).stream()
+                .filter(one -> night.groups.of(one.vm().name(), split.fromS(), split.toS()).contains(group))
+                .toList();
         var fresh = new Tally(0, split.inherited());
         Tally before = split.fromS() == night.startS ? earlier.getOrDefault(group, fresh) : fresh;
         double countedS = before.countedS + countedS(night, members, split, before.inherited);
@@ -42,7 +46,7 @@ final class AffinityCheck {
           findings.doubt("the records end while %s is split", group);
         }
       }
-    });
+    }
     return findings;
   }
 
@@ -75,6 +79,7 @@ final class AffinityCheck {
     return night.steering.paused().most(atS, atS) == 0
         && night.steering.startS().most(atS, atS) <= atS
         && members.stream()
+            .filter(member -> !member.diedBy(atS))
             .allMatch(member ->
                 night.steering.wanted(member.vm()).least(atS, atS) > 0 && !isBlocked(member, atS));
   }

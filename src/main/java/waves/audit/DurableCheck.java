@@ -16,14 +16,11 @@ final class DurableCheck {
     if (!night.acknowledged) {
       findings.doubt("no client recorded an acknowledged request");
     }
-    Setting paused = night.steering.paused();
+    night.guests().forEach(guest -> ObedienceCheck.check(night, guest, findings));
     for (GuestHistory guest : night.due()) {
       Setting wanted = night.steering.wanted(guest.vm());
       for (StatusRead read : guest.reads) {
         checkRead(night, guest, wanted, read, findings);
-      }
-      for (Event.Receiving start : guest.receivings) {
-        checkAllowed(night, guest, wanted, paused, start, findings);
       }
       StatusRead last = guest.lastRead();
       boolean movedSince =
@@ -87,48 +84,5 @@ final class DurableCheck {
       ownedFromS = stopS;
     }
     return false;
-  }
-
-  /** A split group is always finished. */
-  private static void checkAllowed(
-      Night night,
-      GuestHistory guest,
-      Setting wanted,
-      Setting paused,
-      Event.Receiving start,
-      Findings findings) {
-    double atS = start.atS();
-    if (night.behind(start.host())) {
-      return;
-    }
-    double sinceS = admittedSinceS(night, start);
-    String against;
-    if (night.steering.cordoned(start.host()).least(sinceS, atS) > 0) {
-      against = "its destination was cordoned";
-    } else if (wanted.most(sinceS, atS) == 0) {
-      against = "it was cancelled or never asked for";
-    } else if (paused.least(sinceS, atS) > 0) {
-      against = "the evacuation was paused";
-    } else if (night.steering.startS().least(sinceS, atS) > atS + Night.REACTION_S
-        && !night.faults.onSchedulersClock(sinceS, atS)) {
-      against = "the start time had not come";
-    } else {
-      return;
-    }
-    if (Splits.of(night, night.unitOf(guest)).stream().noneMatch(split -> split.covers(atS))) {
-      findings.lack("%s began to move at %.3f s though %s", start.vm(), night.since(atS), against);
-    }
-  }
-
-  /** The earliest that it can have been admitted, as faults may hold up the word of that. */
-  private static double admittedSinceS(Night night, Event.Receiving start) {
-    double sinceS = start.atS() - Night.REACTION_S;
-    for (Range<Double> held :
-        night.faults.heldUp(List.of(start.host()), night.worldZeroS, start.atS()).asDescendingSetOfRanges()) {
-      if (held.upperEndpoint() >= sinceS) {
-        sinceS -= held.upperEndpoint() - held.lowerEndpoint();
-      }
-    }
-    return sinceS;
   }
 }

@@ -69,7 +69,7 @@ final class Figures {
         round(chatterBytes() / 1e12, 4),
         round(crowdedBytes() / 1e9, 2),
         round(longestSplitS(), 2),
-        (int) night.groups.values().stream().filter(group -> Splits.staged(night, group)).count(),
+        (int) night.groups.names().stream().filter(group -> Splits.staged(night, night.members(group))).count(),
         aborts,
         night.peakMoves,
         round(peakBudgetShare, 4),
@@ -136,7 +136,7 @@ final class Figures {
   }
 
   private double longestSplitS() {
-    return night.groups.values().stream()
+    return night.groups.names().stream()
         .flatMap(group -> Splits.of(night, group).stream())
         .mapToDouble(Splits.Split::lengthS)
         .max()

@@ -38,7 +38,7 @@ public final class Night {
   final Faults faults;
   final Steering steering;
   final List<LinkHistory> links;
-  final Map<String, List<GuestHistory>> groups = new LinkedHashMap<>();
+  final Groups groups;
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
 
@@ -93,7 +93,8 @@ public final class Night {
     List<Event.Unwitnessed> unwitnessed = only(Event.Unwitnessed.class, events);
     gaps = run == null ? new Gaps(records, runs, began, unwitnessed) : run.gaps;
     faults = new Faults(began, only(Event.FaultEnded.class, events), hosts.keySet());
-    steering = new Steering(site, guests, requests, unwitnessed);
+    groups = run == null ? new Groups(site, requests, gaps) : run.groups;
+    steering = new Steering(site, guests, groups, requests, unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
     spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();
@@ -118,12 +119,7 @@ public final class Night {
                 LinkHistory.of(
                     link, share, steering.budgetBytesPerS(link), linkEvents.removeAll(link.name())))
             .toList();
-    for (GuestHistory guest : guests.values()) {
-      guest.close(endS);
-      if (!guest.vm().affinityGroup().isEmpty() && !guest.deleted()) {
-        groups.computeIfAbsent(guest.vm().affinityGroup(), _ -> new ArrayList<>()).add(guest);
-      }
-    }
+    guests.values().forEach(guest -> guest.close(endS));
     List<Event.Request> changes =
         run == null ? Evacuations.changes(site, requests, gaps) : List.of();
     evacuations = changes.isEmpty() ? List.of(this) : Evacuations.of(this, events, changes);
@@ -169,11 +165,22 @@ public final class Night {
     return Objects.requireNonNull(hosts.get(name), name);
   }
 
-  /** The guest with the rest of its declared group, if it has one. */
-  List<GuestHistory> unitOf(GuestHistory guest) {
-    return guest.deleted()
-        ? List.of(guest)
-        : groups.getOrDefault(guest.vm().affinityGroup(), List.of(guest));
+  /** The guest with those that were surely in its declared group throughout this time. */
+  List<GuestHistory> unitOf(GuestHistory guest, double fromS, double toS) {
+    return named(groups.sureUnit(guest.vm().name(), fromS, toS));
+  }
+
+  /** Every guest that was ever in the group. */
+  List<GuestHistory> members(String group) {
+    return named(
+        groups.groupings.stream()
+            .flatMap(grouping -> grouping.members().get(group).stream())
+            .distinct()
+            .toList());
+  }
+
+  private List<GuestHistory> named(Collection<String> vms) {
+    return vms.stream().map(guests::get).filter(Objects::nonNull).toList();
   }
 
   /** For how long faults held up the switchover in which the guest stopped there and then. */

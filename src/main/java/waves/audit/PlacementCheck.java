@@ -76,7 +76,6 @@ final class PlacementCheck {
   }
 
   private static boolean isSplit(Night night, GuestHistory guest, Pause move) {
-    return Splits.of(night, night.unitOf(guest)).stream()
-        .anyMatch(split -> split.covers(move.stopS()));
+    return Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
   }
 }

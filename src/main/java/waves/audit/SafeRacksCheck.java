@@ -85,8 +85,7 @@ final class SafeRacksCheck {
 
   /** Whether a command that can send the guest there may have been committed after the read. */
   private boolean mayBeAskedLater(RacksRead read, Copy copy) {
-    List<String> unit = namesFor(copy.guest.vm());
-
+    Set<String> unit = night.groups.possibleUnit(name(copy), read.sentS(), copy.stay.fromS);
     for (Request request : night.requests) {
       if (request.sentS() > copy.stay.fromS || !mayCommitAfter(request, read.sentS())) {
         continue;
@@ -103,16 +102,6 @@ final class SafeRacksCheck {
       }
     }
     return false;
-  }
-
-  /** Any member stands for its group, also one that a tenant deletes unknown to the cluster. */
-  private List<String> namesFor(Vm vm) {
-    return vm.affinityGroup().isEmpty()
-        ? List.of(vm.name())
-        : night.site.vms().stream()
-            .filter(mate -> mate.affinityGroup().equals(vm.affinityGroup()))
-            .map(Vm::name)
-            .toList();
   }
 
   private static boolean mayCommitAfter(Request request, double atS) {

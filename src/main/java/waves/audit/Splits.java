@@ -1,5 +1,11 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import waves.audit.evidence.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,69 +21,120 @@ final class Splits {
   /**
    * One stretch of being split.
    *
-   * @param inherited whether the group was split before the night began, or by a tenant who booted
-   *     a member in the other hall
+   * @param inherited whether the group was split before the night began, by files, or by a tenant who
+   *     booted a member in the other hall
    * @param open whether it was still split when the records ended
    */
   record Split(double fromS, double toS, boolean inherited, boolean open) {
     double lengthS() {
       return toS - fromS;
     }
-
-    boolean covers(double atS) {
-      return fromS <= atS && atS <= toS;
-    }
   }
 
-  /** A member runs on this host from now on, or on none until it is booted again. */
-  private record Change(double atS, GuestHistory member, @Nullable String host, boolean booted) {}
+  /** What a member's part in a split rests on. */
+  private static final class Member {
+    boolean declared;
+
+    /** Null while it runs nowhere. */
+    @Nullable String host;
+  }
+
+  private record Change(double atS, boolean byTheSystem, Runnable apply) {}
 
   private Splits() {}
 
-  static List<Split> of(Night night, List<GuestHistory> members) {
-    Map<GuestHistory, Boolean> behind = new HashMap<>();
-    members.forEach(member -> behind.put(member, night.behind(member.vm().host())));
-    boolean inherited = behind.containsValue(true) && behind.containsValue(false);
-    boolean split = inherited;
-    double fromS = night.startS;
-    List<Split> splits = new ArrayList<>();
-    for (Change change : changes(members)) {
-      behind.compute(
-          change.member, (_, _) -> change.host == null ? null : night.behind(change.host));
-      boolean stillSplit = behind.containsValue(true) && behind.containsValue(false);
-      if (split && !stillSplit) {
-        splits.add(new Split(fromS, change.atS, inherited, false));
-      } else if (!split) {
-        fromS = change.atS;
-        inherited = change.booted;
-      }
-      split = stillSplit;
-    }
-    if (split) {
-      splits.add(new Split(fromS, night.endS, inherited, true));
-    }
-    return splits;
+  static List<Split> of(Night night, String group) {
+    return of(night, group, run -> requireNonNull(run.end).atS());
   }
 
-  private static List<Change> changes(List<GuestHistory> members) {
+  private static List<Split> of(Night night, String group, ToDoubleFunction<Run> endsAtS) {
+    List<Member> members = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
-    for (GuestHistory member : members) {
-      member.pauses.forEach(
-          pause -> changes.add(new Change(pause.resumeS(), member, pause.to(), false)));
-      for (int i = 1; i < member.runs.size(); i++) {
-        Run before = member.runs.get(i - 1);
-        Run after = member.runs.get(i);
-        if (after.life > before.life && before.end != null) {
-          changes.add(new Change(before.end.atS(), member, null, false));
-          changes.add(new Change(after.start.atS(), member, after.start.host(), true));
-        }
-      }
-      if (member.died() && member.runs.getLast().end instanceof Event end) {
-        changes.add(new Change(end.atS(), member, null, false));
+    for (GuestHistory guest : night.members(group)) {
+      var member = new Member();
+      member.host = guest.vm().host();
+      members.add(member);
+      addMoves(guest, member, endsAtS, changes);
+      for (Groups.Grouping grouping : night.groups.groupings) {
+        boolean in = group.equals(grouping.byVm().get(guest.vm().name()));
+        double atS = in ? grouping.answeredS() : grouping.sentS();
+        changes.add(new Change(atS, false, () -> member.declared = in));
       }
     }
     changes.sort(Comparator.comparingDouble(Change::atS));
-    return changes;
+    List<Split> splits = new ArrayList<>();
+    Change began = null;
+    for (Change change : changes) {
+      change.apply.run();
+      if (isSplit(night, members)) {
+        began = began == null ? change : began;
+      } else if (began != null) {
+        splits.add(split(night, began, change.atS, false));
+        began = null;
+      }
+    }
+    if (began != null) {
+      splits.add(split(night, began, night.endS, true));
+    }
+    splits.removeIf(split -> split.lengthS() < 0);
+    return splits;
+  }
+
+  /**
+   * Those of any group that the guest may have been in then. They include one that a member's death
+   * has ended, for as long as the cluster need not know of that.
+   */
+  static Stream<Split> around(Night night, GuestHistory guest, double fromS, double toS) {
+    return night.groups.of(guest.vm().name(), fromS, toS).stream()
+        .flatMap(group -> Stream.concat(of(night, group).stream(), of(night, group, run -> noticedS(night, run)).stream()))
+        .filter(split -> split.fromS <= toS && fromS <= split.toS);
+  }
+
+  private static double noticedS(Night night, Run run) {
+    double endS = requireNonNull(run.end).atS();
+    double heardS = endS + Faults.lengthS(night.faults.heldUp(List.of(run.start.host()), endS, night.endS));
+    return heardS + GuestHistory.FOUND_WITHIN_S;
+  }
+
+  private static Split split(Night night, Change began, double toS, boolean open) {
+    double fromS = began.byTheSystem ? began.atS : Math.max(began.atS, night.startS);
+    return new Split(fromS, toS, !began.byTheSystem, open);
+  }
+
+  private static boolean isSplit(Night night, List<Member> members) {
+    Set<Boolean> behind = new HashSet<>();
+    for (Member member : members) {
+      if (member.declared && member.host != null) {
+        behind.add(night.behind(member.host));
+      }
+    }
+    return behind.size() > 1;
+  }
+
+  private static void addMoves(GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, List<Change> changes) {
+    for (Pause pause : guest.pauses) {
+      changes.add(new Change(pause.resumeS(), true, () -> member.host = pause.to()));
+    }
+    for (int i = 0; i < guest.runs.size(); i++) {
+      Run run = guest.runs.get(i);
+      Run next = i + 1 < guest.runs.size() ? guest.runs.get(i + 1) : null;
+      if (run.end != null && (next == null ? run.crashed : next.life > run.life)) {
+        double endS = endsAtS.applyAsDouble(run);
+        if (next == null || endS <= next.start.atS()) {
+          changes.add(new Change(endS, false, () -> member.host = null));
+        }
+        if (next != null) {
+          double movedS =
+              guest.pauses.stream()
+                  .mapToDouble(Pause::stopS)
+                  .filter(stopS -> stopS > next.start.atS())
+                  .findFirst()
+                  .orElse(Double.POSITIVE_INFINITY);
+          double bootS = Math.clamp(endS, next.start.atS(), movedS);
+          changes.add(new Change(bootS, false, () -> member.host = next.start.host()));
+        }
+      }
+    }
   }
 
   /** Whether one member already ran in the other hall before another made its last stop. */

@@ -1,5 +1,11 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import waves.audit.Groups.Grouping;
+import waves.site.Host;
+import java.util.EnumSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -30,17 +36,19 @@ final class Steering {
 
   private final Site site;
   private final List<Request> toAll = new ArrayList<>();
+  private final List<Request> ofHosts = new ArrayList<>();
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
-  private final ListMultimap<String, Request> byGroup = ArrayListMultimap.create();
+
+  /** For each VM, those that named it or a mate that it had then. */
+  private final ListMultimap<String, Request> byMember = ArrayListMultimap.create();
 
   Steering(
       Site site,
       Map<String, GuestHistory> guests,
+      Groups groups,
       List<Request> requests,
       List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
-    Map<String, String> groups = new HashMap<>();
-    site.vms().forEach(vm -> groups.put(vm.name(), vm.affinityGroup()));
     for (Event.Unwitnessed command : unwitnessed) {
       for (Action action : command.mayBe()) {
         // It may have raised any limit by any amount.
@@ -61,6 +69,9 @@ final class Steering {
       if (request.names().isEmpty()) {
         toAll.add(request);
       }
+      if (request.action() == Action.EVACUATE_HOSTS) {
+        ofHosts.add(request);
+      }
       Map<String, Request> touched = new LinkedHashMap<>();
       subjects(request, guests)
           .forEach((name, own) -> {
@@ -68,14 +79,64 @@ final class Steering {
             GuestHistory guest = guests.get(name);
             // The cluster may or may not still know where a dead guest ran, and so take its group.
             boolean dead = guest != null && guest.diedBy(request.atS());
-            touched.merge(
-                groups.getOrDefault(name, ""),
-                dead && request.action() == Action.EVACUATE_HOSTS ? inDoubt(own) : own,
-                BinaryOperator.minBy(STRONGEST));
+            Set<String> sure = groups.sureUnit(name, own.sentS(), own.atS());
+            boolean unknownHost = dead && request.action() == Action.EVACUATE_HOSTS;
+            for (String mate : groups.possibleUnit(name, own.sentS(), own.atS())) {
+              touched.merge(
+                  mate,
+                  sure.contains(mate) && !(unknownHost && sure.size() > 1) ? own : inDoubt(own),
+                  BinaryOperator.minBy(STRONGEST));
+            }
           });
-      touched.remove("");
-      touched.forEach(byGroup::put);
+      touched.forEach(byMember::put);
     }
+    for (int i = 1; i < groups.groupings.size(); i++) {
+      byMember.putAll(shared(groups.groupings.get(i - 1), groups.groupings.get(i), guests));
+    }
+  }
+
+  /**
+   * What VMs may take over from new mates, since a group moves as one. Files that would undo a
+   * command are to be refused.
+   */
+  private ListMultimap<String, Request> shared(
+      Grouping before, Grouping next, Map<String, GuestHistory> guests) {
+    ListMultimap<String, Request> shared = ArrayListMultimap.create();
+    double sentS = next.sentS();
+    double atS = next.answeredS();
+    Set<String> behind =
+        site.hosts().stream()
+            .filter(host -> host.hall().equals(site.evacuation().from()))
+            .map(Host::name)
+            .collect(toSet());
+    guests.forEach((name, guest) -> {
+      if (before.unitOf(name).containsAll(next.unitOf(name))) {
+        return;
+      }
+      boolean due =
+          wanted(guest.vm()).least(sentS, atS) > 0
+              && guest.firstOnS(behind, sentS) == sentS
+              && guest.firstOnS(behind, atS) == atS;
+      Set<Action> actions = EnumSet.noneOf(Action.class);
+      for (String other : next.unitOf(name)) {
+        Vm mate = requireNonNull(guests.get(other)).vm();
+        if (wanted(mate).most(sentS, atS) > 0) {
+          actions.add(Action.MOVE);
+        }
+        if (!due && wanted(mate).least(sentS, atS) == 0) {
+          actions.add(Action.CANCEL);
+        }
+        if (!due && wantedBack(mate).most(sentS, atS) > 0) {
+          actions.add(Action.MOVE_BACK);
+        }
+        if (!due && excluded(mate).most(sentS, atS) > 0) {
+          actions.add(Action.EXCLUDE);
+        }
+      }
+      actions.forEach(action ->
+          shared.put(name, new Request(sentS, atS, action, List.of(name), 0, Outcome.UNANSWERED)));
+    });
+    return shared;
   }
 
   private static Request inDoubt(Request sure) {
@@ -100,7 +161,10 @@ final class Steering {
     Map<String, Request> subjects = new LinkedHashMap<>();
     guests.forEach((name, guest) -> {
       double boundS = Math.max(request.atS(), guest.firstOnS(hosts, request.sentS()));
-      if (Double.isFinite(boundS)) {
+      if (boundS > request.atS() && guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())) {
+        // The cluster may know it only by the host of an earlier life.
+        subjects.put(name, inDoubt(request));
+      } else if (Double.isFinite(boundS)) {
         subjects.put(
             name,
             new Request(
@@ -120,13 +184,9 @@ final class Steering {
    * cancellation.
    */
   Setting wanted(Vm vm) {
-    List<Request> requests = new ArrayList<>(toAll);
-    requests.addAll(
-        vm.affinityGroup().isEmpty() ? byName.get(vm.name()) : byGroup.get(vm.affinityGroup()));
-    requests.sort(Comparator.comparingDouble(Request::sentS));
     List<Setting.Change> changes = new ArrayList<>();
     boolean cancelled = false;
-    for (Request request : requests) {
+    for (Request request : bearingOn(vm)) {
       boolean certain = request.outcome() == Outcome.ACKNOWLEDGED;
       switch (request.action()) {
         case EVACUATE, EVACUATE_HOSTS -> changes.add(change(request, certain && !cancelled, 1));
@@ -139,8 +199,48 @@ final class Steering {
         }
         default -> {}
       }
+      if (request.action() == Action.MOVE_BACK) {
+        // Emptying the host that it is bound for calls that off.
+        ofHosts.stream()
+            .filter(later -> later.atS() >= request.sentS())
+            .forEach(later -> changes.add(change(later, false, 1)));
+      }
     }
     return new Setting(0, changes);
+  }
+
+  /** Whether the VM is to go back into the hall. */
+  Setting wantedBack(Vm vm) {
+    List<Setting.Change> changes = new ArrayList<>();
+    for (Request request : bearingOn(vm)) {
+      boolean certain = request.outcome() == Outcome.ACKNOWLEDGED;
+      switch (request.action()) {
+        case MOVE_BACK -> changes.add(change(request, certain, 1));
+        case MOVE, CANCEL, EVACUATE -> changes.add(change(request, certain, 0));
+        default -> {}
+      }
+    }
+    return new Setting(0, changes);
+  }
+
+  Setting excluded(Vm vm) {
+    return new Setting(
+        0,
+        bearingOn(vm).stream()
+            .filter(request -> request.action() == Action.EXCLUDE || request.action() == Action.INCLUDE)
+            .map(request ->
+                change(
+                    request,
+                    request.outcome() == Outcome.ACKNOWLEDGED,
+                    is(Action.EXCLUDE).applyAsDouble(request)))
+            .toList());
+  }
+
+  private List<Request> bearingOn(Vm vm) {
+    List<Request> requests = new ArrayList<>(toAll);
+    requests.addAll(byMember.get(vm.name()));
+    requests.sort(Comparator.comparingDouble(Request::sentS));
+    return requests;
   }
 
   Setting paused() {

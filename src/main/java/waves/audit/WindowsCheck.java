@@ -18,11 +18,10 @@ final class WindowsCheck {
   static Findings check(Night night) {
     var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS));
     for (GuestHistory guest : night.guests()) {
-      List<GuestHistory> bound =
-          night.unitOf(guest).stream().filter(mate -> mate.vm().rules().hasWindow()).toList();
-      for (Pause move : bound.isEmpty() ? List.<Pause>of() : guest.pauses) {
+      for (Pause move : guest.pauses) {
         List<GuestHistory> alive =
-            bound.stream()
+            night.unitOf(guest, move.stopS(), move.resumeS()).stream()
+                .filter(mate -> mate.vm().rules().hasWindow())
                 .filter(mate -> mate.equals(guest) || !mate.diedBy(move.resumeS()))
                 .toList();
         boolean held =

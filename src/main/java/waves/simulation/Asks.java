@@ -1,5 +1,9 @@
 package waves.simulation;
 
+import waves.control.proto.VmSpec;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -88,7 +92,26 @@ public final class Asks {
     Set<String> listed = given.getHostsList().stream().map(HostSpec::getName).collect(toSet());
     List<String> others =
         site.get().hosts().stream().map(Host::name).filter(host -> !listed.contains(host)).toList();
-    return others.isEmpty() ? List.of(halls) : List.of(halls, new Ask(Action.LEAVE_OUT, others, 0));
+    List<Ask> asks = new ArrayList<>(List.of(halls));
+    if (!others.isEmpty()) {
+      asks.add(new Ask(Action.LEAVE_OUT, others, 0));
+    }
+    regrouped(given, site.get())
+        .forEach((vm, group) -> asks.add(new Ask(Action.REGROUP, List.of(group, vm), 0)));
+    return asks;
+  }
+
+  /** The site's VMs that the inventory puts in another declared group, each with that group. */
+  private static Map<String, String> regrouped(Inventory given, Site site) {
+    Map<String, String> groups = new HashMap<>();
+    site.vms().forEach(vm -> groups.put(vm.name(), vm.affinityGroup()));
+    Map<String, String> changed = new LinkedHashMap<>();
+    for (VmSpec vm : given.getVmsList()) {
+      if (!groups.getOrDefault(vm.getName(), vm.getAffinityGroup()).equals(vm.getAffinityGroup())) {
+        changed.put(vm.getName(), vm.getAffinityGroup());
+      }
+    }
+    return changed;
   }
 
   private static List<Ask> one(Action action, List<String> names) {

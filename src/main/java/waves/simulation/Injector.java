@@ -72,7 +72,6 @@ final class Injector {
   Runnable cutPower(String name) {
     SimulatedHost host = halls.host(name);
     Runnable restart = killed(host.node);
-    host.dropSockets();
     Runnable end = begin("power-cut", Scope.HYPERVISORS, List.of(name), restart);
     host.hypervisor.losePower();
     return end;

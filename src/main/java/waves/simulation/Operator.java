@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.site.Site;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -42,6 +43,9 @@ final class Operator {
   /** Racks are read at most this often for each read of every VM, as they cost about as much. */
   private static final int RACK_READS_A_HALL = 100;
 
+  /** The site with the groups that the cluster has been given. */
+  Site files;
+
   private final Scene scene;
   private final Network network;
   private final Log log;
@@ -54,6 +58,7 @@ final class Operator {
     this.log = log;
     scene = halls.scene;
     network = halls.network;
+    files = scene.world.site();
     node = new Node("operator", scene.world.site().evacuation().to(), scene, new Node.Program() {});
   }
 
@@ -65,6 +70,7 @@ final class Operator {
   void ask(Command.Builder body, double patienceS, Consumer<@Nullable Reply> then) {
     Command command = body.setId("command-" + ++commands).setUser(node.name).build();
     double sentS = scene.nowS();
+    Site asKnown = files;
     var once =
         new Consumer<@Nullable Reply>() {
           boolean done;
@@ -73,7 +79,7 @@ final class Operator {
           public void accept(@Nullable Reply reply) {
             if (!done) {
               done = true;
-              for (Asks.Ask ask : Asks.of(command, scene.world::site)) {
+              for (Asks.Ask ask : Asks.of(command, () -> asKnown)) {
                 scene.record(ask.at(sentS, scene.nowS(), outcome(reply), Scene.EPOCH_MS / 1e3));
               }
               then.accept(reply);

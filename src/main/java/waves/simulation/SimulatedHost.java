@@ -63,7 +63,6 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   @Override
   public void start() {
-    dropSockets();
     HostEffects effects = halls.parts.agent(node.name, this);
     agent =
         new HostAgent(
@@ -73,19 +72,6 @@ final class SimulatedHost implements HostEffects, Node.Program {
       agent.start(node.nowS());
       virtualSwitch.deliver(agent);
     });
-  }
-
-  /**
-   * Drops what the kernel held for a dead agent. A real one does so at the death, since lanes are
-   * set to reset. Here that takes until the leases count on it: the next agent's start, or loss of
-   * power.
-   */
-  void dropSockets() {
-    for (Stream stream : List.copyOf(halls.streams)) {
-      if (stream.source.equals(this)) {
-        stream.close();
-      }
-    }
   }
 
   @Override
@@ -115,7 +101,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
     agent = null;
     incoming.clear();
     halls.streams.forEach(Stream::checkAdmission);
-    List.copyOf(outgoing).forEach(Stream::abandon);
+    // Lanes are set to reset, so the kernel drops what it held for them.
+    List.copyOf(outgoing).forEach(Stream::close);
     outgoing.clear();
   }
 
@@ -161,6 +148,17 @@ final class SimulatedHost implements HostEffects, Node.Program {
     if (outgoing(attempt) != null || (receiving && admits(attempt))) {
       closeStream(attempt);
       fail(attempt, "the hypervisor died");
+    }
+  }
+
+  /** As its tenant does, whether or not it is being copied. */
+  void shutDown(String vm) {
+    hypervisor.delete(vm);
+    for (Stream stream : List.copyOf(outgoing)) {
+      if (stream.attempt.getVm().equals(vm)) {
+        closeStream(stream.attempt);
+        fail(stream.attempt, "the guest was shut down");
+      }
     }
   }
 

@@ -220,12 +220,6 @@ final class Stream {
   void close() {
     pass();
     close(List.copyOf(lanes));
-    abandon();
-  }
-
-  /** Ends the stream as the death of its agent does: the kernel still sends what it holds. */
-  void abandon() {
-    pass();
     if (copy != null && phase != Phase.CLOSED) {
       String vm = attempt.getVm();
       scene.record(new Event.Sent(scene.nowS(), vm, attempt.getSource(), copy.sentBytes));

@@ -193,6 +193,23 @@ class AuditTest {
     }
 
     @Test
+    void aFaultExcusesOnlyItsOwnLengthAndARecovery() {
+      holds(pausedFor(9).fault(10, 14, Scope.AGENTS, "b1"));
+      breaks("one-host", pausedFor(9).fault(17, 18, Scope.AGENTS, "b1"));
+      breaks("one-host", pausedFor(2).fault(8, 9, Scope.AGENTS, "b1"));
+    }
+
+    @Test
+    void othersPathsOneFollowerAndClocksExcuseNothing() {
+      holds(pausedFor(2).fault(10, 11, Scope.NETWORK, "a1"));
+      breaks("one-host", pausedFor(2).fault(10, 11, Scope.NETWORK, "a2", "b2"));
+      breaks("one-host", pausedFor(2).fault("clock-jump", 10, 11, Scope.AGENTS, "a1"));
+      History history = pausedFor(2).fault(10, 11, Scope.FOLLOWERS, "scheduler-1");
+      breaks("one-host", history);
+      holds(history.fault(10, 11, Scope.FOLLOWERS, "scheduler-2"));
+    }
+
+    @Test
     void itSaysHowItBrokeAndWhatFaultsExcuse() {
       Summary twice = History.clean().add(new Event.Running(15, "solo", "a1", 1, 42)).judge();
       assertThat(twice.oneHost().twoCopies()).isEqualTo(1);
@@ -237,6 +254,21 @@ class AuditTest {
       holds(lowered(Outcome.REFUSED).flow(2, 30, 600));
     }
 
+    @Test
+    void aFailoverGivesALoweredBudgetNoMoreTime() {
+      breaks("budget", lowered(Outcome.ACKNOWLEDGED).flow(2, 9, 600).fault(5, 6, Scope.SCHEDULERS, "scheduler-0"));
+    }
+
+    @Test
+    void whatALabSparesIsNoRoomForAnOverrun() {
+      History spared =
+          History.clean()
+              .without(event -> event instanceof Event.Run)
+              .add(new Event.Run(0, List.of("witness"), 1, false, 0, 0, 0.01));
+      holds(spared.flow(5, 7, 693));
+      breaks("budget", spared.flow(10, 12, 695));
+    }
+
     private History lowered(Outcome outcome) {
       return History.clean().ask(5, Action.BUDGET, 300 * MB, outcome, "link");
     }
@@ -278,6 +310,46 @@ class AuditTest {
     }
 
     @Test
+    void aSwitchoverHasNoGraceAndOnlyItsOwnFaultsDelayAStart() {
+      breaks("durable", History.clean().ask(19.9, Action.PAUSE, 0));
+      History early = History.clean().ask(11, Action.PAUSE, 0).ask(19, Action.RESUME, 0);
+      breaks("durable", early.fault(12, 14, Scope.AGENTS, "a1"));
+      holds(early.fault(12, 14, Scope.SCHEDULERS, "scheduler-0"));
+    }
+
+    @Test
+    void anExclusionOutlastsALaterEvacuation() {
+      History night = History.clean().ask(2, Action.EXCLUDE, 0, "web").ask(3, Action.EVACUATE, 0);
+      breaks("durable", night);
+      holds(night.ask(4, Action.INCLUDE, 0, "db"));
+    }
+
+    @Test
+    void aMoveBackMustBeAskedFor() {
+      History night =
+          History.clean()
+              .add(new Event.Stopped(30, "solo", "b1", 1, 42))
+              .add(new Event.Running(30.1, "solo", "a1", 2, 42))
+              .ask(25, Action.CANCEL, 0, "solo")
+              .read(31, "solo", "a1", Standing.UNREQUESTED);
+      breaks("durable", night);
+      holds(night.ask(26, Action.MOVE_BACK, 0, "solo"));
+    }
+
+    @Test
+    void aCommandBindsTheMatesThatAVmHadThen() {
+      holds(dbStays().ask(2, Action.REGROUP, 0, "", "db").ask(3, Action.CANCEL, 0, "db"));
+      breaks("durable", dbStays().ask(2, Action.CANCEL, 0, "db").ask(3, Action.REGROUP, 0, "", "db"));
+    }
+
+    private History dbStays() {
+      return new History()
+          .move("solo", "a1", "b1", 10, 0.05)
+          .move("web", "a1", "b1", 20, 0.05)
+          .read(30, "db", "a2", Standing.UNREQUESTED);
+    }
+
+    @Test
     void withNoReadsItIsUnknown() {
       assertThat(History.clean().without(event -> event instanceof Event.StatusRead).failures())
           .isEqualTo(Map.of("durable", UNKNOWN));
@@ -289,6 +361,7 @@ class AuditTest {
     @Test
     void aBlockedGuestMustReallyBeUnableToMove() {
       breaks("progress", left(30, Standing.BLOCKED).soloWrites(600 * MB));
+      breaks("progress", left(30, Standing.BLOCKED).soloWrites(1100 * MB));
       holds(left(30, Standing.BLOCKED).soloWrites(1500 * MB));
       holds(left(30, Standing.BLOCKED).ask(2, Action.BUDGET, 0, "link"));
     }
@@ -350,6 +423,26 @@ class AuditTest {
       holds(splitFor(610).fault(30, 600, Scope.AGENTS, "a2"));
     }
 
+    @Test
+    void aFailedNodeExcusesOnlyItsOwnTime() {
+      breaks("affinity", splitFor(610).fault(30, 31, Scope.AGENTS, "a2"));
+      breaks("affinity", splitFor(610).fault(30, 600, Scope.AGENTS, "a1"));
+      breaks("affinity", splitFor(610).add(new Event.Crashed(700, "web", "b1")));
+    }
+
+    @Test
+    void aSplitIsFollowedIntoTheNextEvacuation() {
+      History night =
+          History.clean()
+              .add(new Event.Deleted(30, "db", "b2"))
+              .add(new Event.Created(31, "db", "a2", 1, 1, 0))
+              .add(new Event.Running(31, "db", "a2", 0, 0))
+              .ask(33, Action.HALLS, 0, "b", "a")
+              .read(2000, "db", "a2", Standing.UNREQUESTED);
+      assertThat(night.failures()).doesNotContainKey("affinity");
+      assertThat(night.ask(34, Action.EVACUATE, 0).failures()).containsEntry("affinity", BROKEN);
+    }
+
     private History splitFor(double splitS) {
       return new History()
           .move("solo", "a1", "b1", 10, 0.05)
@@ -394,6 +487,21 @@ class AuditTest {
           History.clean()
               .ask(2, Action.MAX_THROTTLE, 0.9, "solo")
               .add(new Event.Throttled(6, "solo", "a1", 0.9)));
+    }
+
+    @Test
+    void noFaultKeepsAThrottleAboveALoweredLimit() {
+      History night =
+          History.clean()
+              .add(new Event.Throttled(5, "solo", "a1", 0.5))
+              .ask(6, Action.MAX_THROTTLE, 0.1, "solo");
+      breaks("tenants", night.fault(6, 9, Scope.SCHEDULERS, "scheduler-0"));
+    }
+
+    @Test
+    void onlyAFaultOfTheLeaderGivesTenSeconds() {
+      breaks("tenants", surge().flow(2, 12, 600).fault(5, 6, Scope.FOLLOWERS, "scheduler-1"));
+      breaks("tenants", surge().flow(2, 12, 600).fault(5, 6, Scope.NETWORK, "a1"));
     }
 
     private History surge() {

@@ -112,8 +112,12 @@ final class History {
   }
 
   History fault(double fromS, double toS, Scope scope, String... names) {
+    return fault("kill", fromS, toS, scope, names);
+  }
+
+  History fault(String action, double fromS, double toS, Scope scope, String... names) {
     int id = events.size();
-    add(new Event.FaultBegan(fromS, id, "kill", scope, List.of(names), List.of()));
+    add(new Event.FaultBegan(fromS, id, action, scope, List.of(names), List.of()));
     return add(new Event.FaultEnded(toS, id));
   }
 

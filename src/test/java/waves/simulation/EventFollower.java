@@ -79,6 +79,7 @@ final class EventFollower {
               safe.add(rack)
                   && hosts.values().stream().noneMatch(host -> rack.equals(rackKeys.get(host)));
           case RACK_UNSAFE -> safe.remove(rack);
+          case FOUND, LISTED -> !safe.contains(rackKeys.getOrDefault(event.getHost(), ""));
           default -> true;
         };
     if (!follows) {

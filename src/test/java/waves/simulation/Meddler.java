@@ -85,7 +85,7 @@ final class Meddler {
 
   /** Gives any other command, or has the hall or the cluster change under the operator. */
   void upset() {
-    switch (random.nextInt(23)) {
+    switch (random.nextInt(25)) {
       case 0, 1, 2 -> ask(Command.newBuilder().setSurvey(files.rewritten()));
       case 3, 4 -> evacuate();
       case 5 -> swapHalls();
@@ -97,8 +97,15 @@ final class Meddler {
       case 20 -> upheavals.cutPowerAtNextResume();
       case 21 -> upheavals.cutStorage();
       case 22 -> upheavals.rebootAMovingGuest();
+      case 23, 24 -> regroup();
       default -> ask(rareCommand());
     }
+  }
+
+  /** Files of the old groups must not overtake these, so the operator waits for every answer. */
+  private void regroup() {
+    awaitAnswers();
+    files.regroup(inventory -> insist(Command.newBuilder().setSurvey(inventory)));
   }
 
   private void evacuate() {
@@ -162,7 +169,7 @@ final class Meddler {
 
   private Command.Builder rareCommand() {
     Command.Builder command = Command.newBuilder();
-    Vm vm = any(site.vms());
+    Vm vm = any(simulation.operator.files.vms());
     switch (random.nextInt(12)) {
       case 0, 1 -> {
         Link link = any(site.crossings());
@@ -216,6 +223,9 @@ final class Meddler {
           .filter(files::everLeftOut)
           .forEach(host -> ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host))));
     }
+    // A VM that joined an excluded group stays excluded when the others have left it.
+    Exclude.Builder all = Exclude.newBuilder().addAllVms(site.vms().stream().map(Vm::name).toList());
+    ask(Command.newBuilder().setExclude(all));
     ask(Command.newBuilder().setSetPaused(false));
     SetSchedule.Builder now = SetSchedule.newBuilder().setStartEpochMs(inS(0));
     ask(Command.newBuilder().setSetSchedule(now.setDeadlineEpochMs(inS(3600))));

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,13 +32,12 @@ final class SiteFiles {
 
   private final Simulation simulation;
   private final SplittableRandom random;
-  private final Site site;
   private final Map<String, String> lastHosts = new HashMap<>();
   private final Hearsay hearsay;
   private final Set<String> misreported = new HashSet<>();
   private final Set<String> everLeftOut = new HashSet<>();
   private final Set<String> vmsEverLeftOut = new HashSet<>();
-  private final Set<String> hidden = new HashSet<>();
+  private Site site;
   private int eventsRead;
   private Evacuation halls;
 
@@ -51,6 +51,48 @@ final class SiteFiles {
 
   Evacuation halls() {
     return halls;
+  }
+
+  /**
+   * Files in which one to three VMs have joined another group or a new one, or left theirs. If the
+   * cluster takes them, all later files say the same.
+   */
+  void regroup(Predicate<Inventory> taken) {
+    List<String> groups = new ArrayList<>(List.of("", "regrouped"));
+    site.vms().stream().map(Vm::affinityGroup).distinct().forEach(groups::add);
+    Map<String, String> changes = new HashMap<>();
+    for (int left = random.nextInt(3); left >= 0; left--) {
+      changes.put(any(site.vms()).name(), any(groups));
+    }
+    Site before = site;
+    site =
+        site.withVms(
+            site.vms().stream()
+                .map(vm -> inGroup(vm, changes.getOrDefault(vm.name(), vm.affinityGroup())))
+                .toList());
+    if (!taken.test(random.nextBoolean() ? stale() : fresh())) {
+      site = before;
+    }
+    simulation.operator.files = site;
+  }
+
+  private static Vm inGroup(Vm vm, String group) {
+    return new Vm(
+        vm.name(),
+        vm.host(),
+        vm.memoryBytes(),
+        vm.vcpus(),
+        vm.app(),
+        group,
+        vm.spreadGroup(),
+        vm.maxDowntimeS(),
+        vm.maxThrottle(),
+        vm.dirtyBytesPerS(),
+        vm.hotBytes(),
+        vm.ips(),
+        vm.coldMoveReason(),
+        vm.compression(),
+        vm.rules());
   }
 
   void swapHalls() {
@@ -92,11 +134,6 @@ final class SiteFiles {
 
   boolean anyMisreported() {
     return !misreported.isEmpty() || !vmsEverLeftOut.isEmpty();
-  }
-
-  /** Whether the cluster has been kept from a group or a limit that only the files could tell. */
-  boolean haveHidden(Vm vm) {
-    return hidden.contains(vm.name());
   }
 
   boolean everLeftOut(String host) {
@@ -201,9 +238,6 @@ final class SiteFiles {
     for (Vm vm : site.vms()) {
       if (!listed.contains(vm.name())) {
         vmsEverLeftOut.add(vm.name());
-        if (!isPlain(vm) && !wasListed(vm)) {
-          hidden.add(vm.name());
-        }
         hearsay.leftOut(vm.name(), simulation.scene.nowS());
       }
     }

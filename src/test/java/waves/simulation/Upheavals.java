@@ -168,6 +168,7 @@ final class Upheavals {
   void end() {
     over = true;
     hostsOff().forEach(this::restorePower);
+    endOutdatedCopies();
   }
 
   private void noteDeath(Ledger ledger, Vm vm) {
@@ -192,24 +193,32 @@ final class Upheavals {
     }
   }
 
-  /** A tenant shuts down a guest that is at rest, or boots one that no longer runs. */
+  /** A tenant shuts down a guest, in a move or not, or boots one that no longer runs. */
   void stopOrBootAGuest() {
     Ledger ledger = simulation.ledger();
     Vm vm = any(site.vms());
-    if (ledger == null || !ledger.attempts().ofVm(vm.name()).isEmpty()) {
+    if (ledger == null) {
       return;
     }
     Host host = any(site.hosts());
-    if (files.anyCopyOf(vm)) {
+    if (hypervisor(files.lastHost(vm)).running().contains(vm.name())) {
       noteDeath(ledger, vm);
-      hypervisor(files.lastHost(vm)).delete(vm.name());
-    } else {
+      noteUnheard(ledger, files.lastHost(vm), vm);
+      simulation.halls.host(files.lastHost(vm)).shutDown(vm.name());
+    } else if (!files.anyCopyOf(vm)) {
       boot(ledger, vm, host);
     }
   }
 
+  private void noteUnheard(Ledger ledger, String host, Vm vm) {
+    ledger.attempts().ofVm(vm.name()).stream()
+        .filter(attempt -> attempt.getDestination().equals(host))
+        .filter(attempt -> hypervisor(host).holding(attempt).equals(Holding.own(GuestState.RUNNING)))
+        .forEach(diedUnheard::add);
+  }
+
   private void boot(Ledger ledger, Vm vm, Host host) {
-    if (!files.haveHidden(vm) && !off.containsKey(host.name()) && !files.everLeftOut(host.name())) {
+    if (!off.containsKey(host.name())) {
       hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(

@@ -236,7 +236,9 @@ public sealed interface Event {
     /** Swap the halls, unless the last change was such a swap, and move back the VMs that left. */
     RETURN,
     /** The inventory that came with {@link #HALLS} leaves out the named hosts. */
-    LEAVE_OUT
+    LEAVE_OUT,
+    /** It puts a VM, the second name, in the declared group of the first. An empty one is none. */
+    REGROUP
   }
 
   /** An unanswered request may or may not have taken effect. */

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.Host;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -173,8 +174,19 @@ public final class EventRecords {
     return vm != null && vm.present() ? vm.host().name() : "";
   }
 
+  /** No reader is to hear of a guest in a rack that it still takes to be safe. */
+  private boolean entersSafeRack(EventRecord.Builder event) {
+    return ledger.format().atLeast(Format.V3)
+        && (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
+        && ledger.fleet().findHost(event.getHost()) instanceof Host host
+        && history.safeRacks().contains(host.rack());
+  }
+
   private void add(EventRecord.Builder event) {
     if (history.hasBegun()) {
+      if (entersSafeRack(event)) {
+        review();
+      }
       event
           .setEpochMs(epochMs)
           .setReason(Ascii.truncate(event.getReason(), MOST_REASON_CHARS, "..."));

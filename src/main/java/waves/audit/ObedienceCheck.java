@@ -1,0 +1,85 @@
+package waves.audit;
+
+import java.util.List;
+import com.google.common.collect.Range;
+import org.jspecify.annotations.Nullable;
+import waves.audit.GuestHistory.Pause;
+import waves.audit.evidence.Event;
+import waves.site.Vm;
+
+/**
+ * Holds the acknowledged commands against what then moved, in either direction. A commit falls
+ * within its pause, and has no grace. A group that is split may go on, or turn back.
+ */
+final class ObedienceCheck {
+  private ObedienceCheck() {}
+
+  static void check(Night night, GuestHistory guest, Findings findings) {
+    Vm vm = guest.vm();
+    for (Event.Receiving start : guest.receivings) {
+      double sinceS = admittedSinceS(night, start);
+      if (against(night, guest, start.host(), sinceS, start.atS()) instanceof String command) {
+        findings.lack(
+            "%s began to move at %.3f s though %s", vm.name(), night.since(start.atS()), command);
+      }
+    }
+    for (Pause move : guest.pauses) {
+      if (move.moved()
+          && against(night, guest, move.to(), move.stopS(), move.resumeS()) instanceof String command) {
+        findings.lack(
+            "%s switched over at %.3f s though %s", vm.name(), night.since(move.stopS()), command);
+      }
+    }
+  }
+
+  /** What forbade a move to that host throughout this time, if anything did. */
+  private static @Nullable String against(
+      Night night, GuestHistory guest, String to, double fromS, double toS) {
+    Steering steering = night.steering;
+    Vm vm = guest.vm();
+    if (steering.excluded(vm).least(fromS, toS) > 0) {
+      return "it was excluded";
+    } else if (steering.cordoned(to).least(fromS, toS) > 0) {
+      return "its destination was cordoned";
+    } else if (Splits.around(night, guest, fromS, toS).anyMatch(split -> isUnderWay(split, toS))) {
+      return null;
+    } else if ((night.behind(to) ? steering.wantedBack(vm) : steering.wanted(vm)).most(fromS, toS) == 0) {
+      return "it was cancelled or never asked for";
+    } else if (steering.paused().least(fromS, toS) > 0) {
+      return "the evacuation was paused";
+    } else if (isBeforeStart(night, fromS, toS)) {
+      return "the start time had not come";
+    }
+    return null;
+  }
+
+  /** By the leader's wall clock, which must have been right since that start was set. */
+  private static boolean isBeforeStart(Night night, double fromS, double toS) {
+    Setting start = night.steering.startS();
+    double setS =
+        start.changes().stream()
+            .filter(change -> change.answeredS() <= fromS)
+            .mapToDouble(Setting.Change::sentS)
+            .max()
+            .orElse(fromS);
+    return start.least(fromS, toS) > toS + Night.REACTION_S
+        && !night.faults.onSchedulersClock(setS, toS);
+  }
+
+  /** A group that was found split is held like any other. */
+  private static boolean isUnderWay(Splits.Split split, double atS) {
+    return !split.inherited() && split.fromS() < atS;
+  }
+
+  /** The earliest that it can have been admitted, as faults may hold up the word of that. */
+  private static double admittedSinceS(Night night, Event.Receiving start) {
+    double sinceS = start.atS() - Night.REACTION_S;
+    for (Range<Double> held :
+        night.faults.heldUp(List.of(start.host()), night.worldZeroS, start.atS()).asDescendingSetOfRanges()) {
+      if (held.upperEndpoint() >= sinceS) {
+        sinceS -= held.upperEndpoint() - held.lowerEndpoint();
+      }
+    }
+    return sinceS;
+  }
+}
