@@ -1,5 +1,7 @@
 package waves.audit;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.collect.RangeSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,7 +54,7 @@ final class AffinityCheck {
 
   private static double countedS(
       Night night, List<GuestHistory> members, Split split, boolean inherited) {
-    RangeSet<Double> failed = night.faults.failed(hosts(members, split), split.fromS(), split.toS());
+    RangeSet<Double> failed = failed(night, members, split);
     if (!inherited) {
       return split.lengthS() - Faults.lengthS(failed);
     }
@@ -63,15 +65,16 @@ final class AffinityCheck {
     return countedS;
   }
 
-  /** Those that held a copy of a member during the split. */
-  private static Set<String> hosts(List<GuestHistory> members, Split split) {
-    Set<String> hosts = new HashSet<>();
+  /** When a host had failed that held a copy of a member. */
+  private static RangeSet<Double> failed(Night night, List<GuestHistory> members, Split split) {
+    RangeSet<Double> failed = TreeRangeSet.create();
     for (GuestHistory member : members) {
-      member.stays.stream()
-          .filter(stay -> stay.fromS <= split.toS() && stay.toS >= split.fromS())
-          .forEach(stay -> hosts.add(stay.host));
+      for (GuestHistory.Stay stay : member.stays) {
+        double fromS = Math.max(split.fromS(), stay.fromS);
+        failed.addAll(night.faults.failed(stay.host, fromS, Math.min(split.toS(), stay.toS)));
+      }
     }
-    return hosts;
+    return failed.subRangeSet(Range.closed(split.fromS(), split.toS()));
   }
 
   /** A group found split is not the system's doing while it cannot move, or is not asked to. */

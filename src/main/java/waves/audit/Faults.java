@@ -99,23 +99,23 @@ final class Faults {
     return spans.stream().anyMatch(span -> span.overlaps(fromS, toS) && span.onNodeOf(hosts));
   }
 
-  /** The parts of this time in which one of these hosts had failed, or was recovering. */
-  RangeSet<Double> failed(Collection<String> hosts, double fromS, double toS) {
-    return covered(span -> span.onNodeOf(hosts), fromS, toS);
+  /** The whole of each failure that the host had in this time, with its recovery. */
+  RangeSet<Double> failed(String host, double fromS, double toS) {
+    return covered(span -> span.onNodeOf(List.of(host)), fromS, toS);
   }
 
-  /** The same for all that a move between these hosts needs: they, their paths and a leader. */
+  /** The parts of this time in which a move between these hosts lacked them, a path or a leader. */
   RangeSet<Double> heldUp(Collection<String> hosts, double fromS, double toS) {
-    return covered(span -> span.names(hosts) || leaderless.contains(span), fromS, toS);
+    return covered(span -> span.names(hosts) || leaderless.contains(span), fromS, toS)
+        .subRangeSet(Range.closed(fromS, Math.max(fromS, toS)));
   }
 
-  /** A fault that was over before this time covers none of it. */
+  /** A fault that was over before this time does not count. */
   private RangeSet<Double> covered(Predicate<Span> counts, double fromS, double toS) {
     RangeSet<Double> covered = TreeRangeSet.create();
     for (Span span : spans) {
       if (fromS <= toS && span.overlaps(fromS, toS) && counts.test(span)) {
-        covered.add(
-            Range.closed(Math.max(fromS, span.began.atS()), Math.min(toS, span.endS + RECOVERY_S)));
+        covered.add(Range.closed(span.began.atS(), span.endS + RECOVERY_S));
       }
     }
     return covered;

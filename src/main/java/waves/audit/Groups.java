@@ -22,7 +22,7 @@ final class Groups {
       Map<String, String> byVm,
       ImmutableListMultimap<String, String> members) {
     Grouping(double sentS, double answeredS, Map<String, String> byVm) {
-      this(sentS, answeredS, byVm, Multimaps.index(byVm.keySet(), byVm::get));
+      this(sentS, answeredS, byVm, Multimaps.index(byVm.keySet(), vm -> byVm.getOrDefault(vm, "")));
     }
 
     /** The VM with the rest of its group, if it has one. */

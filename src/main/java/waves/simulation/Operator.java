@@ -53,6 +53,8 @@ final class Operator {
   private final Map<String, StatusCache> statusCaches = new HashMap<>();
   private int commands;
   private int vmsReadSinceRacks;
+  private double racksAskedAtS;
+  private double racksReadOfS;
 
   Operator(Halls halls, Log log) {
     this.log = log;
@@ -136,6 +138,11 @@ final class Operator {
         .reader(view, replica.epochMs());
   }
 
+  /** Whether the latest read of the racks has no answer yet. */
+  boolean awaitsRacks() {
+    return racksReadOfS < racksAskedAtS;
+  }
+
   private void readRacks(Replica replica, SchedulerCore core, int vmsRead) {
     vmsReadSinceRacks += vmsRead;
     if (vmsReadSinceRacks < scene.world.site().vms().size() / RACK_READS_A_HALL) {
@@ -143,9 +150,11 @@ final class Operator {
     }
     vmsReadSinceRacks = 0;
     double sentS = scene.nowS();
+    racksAskedAtS = sentS;
     core.readRacks(
         answer ->
             answer.ifPresent(view -> {
+              racksReadOfS = Math.max(racksReadOfS, sentS);
               Status status = reader(replica, view).snapshot().status();
               scene.record(
                   new Event.RacksRead(

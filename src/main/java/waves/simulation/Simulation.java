@@ -151,6 +151,9 @@ public final class Simulation {
     do {
       pass(0.1);
     } while (answers.isEmpty() && scene.nowS() < giveUpS);
+    while (operator.awaitsRacks() && scene.nowS() < giveUpS) {
+      pass(0.1);
+    }
     halls.schedule.flush();
     scene.record(new Event.Closed(scene.nowS(), WITNESS, scene.evidence.size() - 1));
     return scene.evidence;

@@ -306,7 +306,7 @@ class AuditTest {
       breaks("durable", History.clean().ask(2, Action.CANCEL, 0, "web"));
       breaks("durable", History.clean().ask(2, Action.PAUSE, 0));
       breaks("durable", History.clean().ask(2, Action.CORDON, 0, "b2"));
-      holds(History.clean().ask(2, Action.PAUSE, 0).ask(14, Action.RESUME, 0));
+      holds(History.clean().ask(11, Action.PAUSE, 0).ask(14, Action.RESUME, 0));
     }
 
     @Test

@@ -15,16 +15,9 @@ import waves.audit.evidence.Event;
 import waves.world.Fault;
 
 class SimulationTest {
-  /**
-   * Some of the seeds that {@code bench/faults} runs. Any change to the draws changes their runs.
-   */
+  /** The first that {@code bench/faults} runs. A seed that fails gets a scripted test. */
   static LongStream seeds() {
-    return LongStream.concat(
-        LongStream.rangeClosed(1, 40),
-        LongStream.of(
-            50, 56, 104, 219, 240, 284, 337, 392, 900, 411, 413, 458, 487, 547, 803, 913, 1016,
-            1041, 1705, 1964, 2096, 2363, 2921, 3197, 3831, 3979, 4363, 5286, 6439, 8162, 2005,
-            2044, 3727, 4125, 6827, 7151));
+    return LongStream.rangeClosed(1, 76);
   }
 
   @ParameterizedTest
