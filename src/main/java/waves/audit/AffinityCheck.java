@@ -1,13 +1,11 @@
 package waves.audit;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import waves.audit.Splits.Split;
 import waves.audit.evidence.Event;
 
@@ -18,33 +16,32 @@ import waves.audit.evidence.Event;
 final class AffinityCheck {
   private static final double STEP_S = 0.25;
 
-  /** A split so far: the time that counts, and whether the system did not cause it. */
-  private record Tally(double countedS, boolean inherited) {}
-
-  private final Map<String, Tally> open = new HashMap<>();
+  /** By group, the time that counts of a split that the last evacuation left. */
+  private final Map<String, Double> open = new HashMap<>();
 
   /** Takes a run's evacuations in order. */
   Findings check(Night night) {
     var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
     double limitS = night.site.limits().maxSplitS();
-    Map<String, Tally> earlier = Map.copyOf(open);
+    Map<String, Double> earlier = Map.copyOf(open);
     open.clear();
     for (String group : night.groups.names()) {
       for (Split split : Splits.of(night, group)) {
         List<GuestHistory> members =
             night.members(group).stream()
-                .filter(one -> night.groups.of(one.vm().name(), split.fromS(), split.toS()).contains(group))
+                .filter(one ->
+                    night.groups.of(one.vm().name(), split.fromS(), split.toS()).contains(group))
                 .toList();
-        var fresh = new Tally(0, split.inherited());
-        Tally before = split.fromS() == night.startS ? earlier.getOrDefault(group, fresh) : fresh;
-        double countedS = before.countedS + countedS(night, members, split, before.inherited);
+        double beforeS = split.fromS() == night.startS ? earlier.getOrDefault(group, 0.0) : 0;
+        double countedS = beforeS + countedS(night, members, split);
         if (countedS > limitS) {
           findings.lack(
               "%s was split for %.0f s from %.0f s, over the limit of %.0f s",
               group, countedS, night.since(split.fromS()), limitS);
         } else if (split.open() && night.closed) {
-          open.put(group, new Tally(countedS, before.inherited));
-        } else if (split.open() && (!before.inherited || isToBeJoined(night, members, night.endS))) {
+          open.put(group, countedS);
+        } else if (split.open()
+            && (!split.inherited() || isToBeJoined(night, members, night.endS))) {
           findings.doubt("the records end while %s is split", group);
         }
       }
@@ -52,10 +49,9 @@ final class AffinityCheck {
     return findings;
   }
 
-  private static double countedS(
-      Night night, List<GuestHistory> members, Split split, boolean inherited) {
+  private static double countedS(Night night, List<GuestHistory> members, Split split) {
     RangeSet<Double> failed = failed(night, members, split);
-    if (!inherited) {
+    if (!split.inherited()) {
       return split.lengthS() - Faults.lengthS(failed);
     }
     double countedS = 0;

@@ -90,7 +90,9 @@ final class BudgetCheck {
   private String describe(Peak peak) {
     return "%.1f MB in the second from %.3f s, over its budget of %.1f MB%s"
         .formatted(
-            peak.bytes() / Units.MB, night.since(peak.fromS()), peak.budgetBytes() / Units.MB,
- night.spareShare > 0 ? ", less what was to be spared" : "");
+            peak.bytes() / Units.MB,
+            night.since(peak.fromS()),
+            peak.budgetBytes() / Units.MB,
+            night.spareShare > 0 ? ", less what was to be spared" : "");
   }
 }

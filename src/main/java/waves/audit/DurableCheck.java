@@ -1,9 +1,7 @@
 package waves.audit;
 
-import com.google.common.collect.Range;
 import java.util.List;
 import waves.audit.GuestHistory.Run;
-import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Standing;
 import waves.audit.evidence.Event.StatusRead;
 
@@ -41,25 +39,10 @@ final class DurableCheck {
       findings.breach("at %.3f s status said that %s had moved, and it had not", atS, read.vm());
     } else if (read.standing() == Standing.UNREQUESTED
         && night.behind(read.host())
-        && !wasDead(guest, read)
+        && !guest.wasDead(read.sentS(), read.atS())
         && wanted.least(read.sentS(), read.atS()) > 0) {
       findings.lack("at %.3f s status had lost the acknowledged request for %s", atS, read.vm());
     }
-  }
-
-  /** Whether the guest had died, and had not been booted again, at some time during the read. */
-  private static boolean wasDead(GuestHistory guest, StatusRead read) {
-    for (int i = 0; i < guest.runs.size(); i++) {
-      Run run = guest.runs.get(i);
-      Run next = i + 1 < guest.runs.size() ? guest.runs.get(i + 1) : null;
-      if (run.crashed
-          && run.end != null
-          && run.end.atS() <= read.atS()
-          && (next == null || (next.life > run.life && next.start.atS() >= read.sentS()))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The commit falls within the pause, so during one either end may be the owner. */
@@ -76,7 +59,8 @@ final class DurableCheck {
         boolean reverted =
             stopS <= read.atS()
                 && guest.destinationAt(stopS).equals(read.host())
-                && (i + 1 == guest.runs.size() || night.faults.onNodes(List.of(read.host()), stopS, nextRunS));
+                && (i + 1 == guest.runs.size()
+                    || night.faults.onNodes(List.of(read.host()), stopS, nextRunS));
         if (ranThere || reverted) {
           return true;
         }

@@ -69,7 +69,10 @@ final class Figures {
         round(chatterBytes() / 1e12, 4),
         round(crowdedBytes() / 1e9, 2),
         round(longestSplitS(), 2),
-        (int) night.groups.names().stream().filter(group -> Splits.staged(night, night.members(group))).count(),
+        (int)
+            night.groups.names().stream()
+                .filter(group -> Splits.staged(night, night.members(group)))
+                .count(),
         aborts,
         night.peakMoves,
         round(peakBudgetShare, 4),

@@ -159,6 +159,21 @@ public final class GuestHistory {
     return !runs.isEmpty() && runs.getLast().crashed;
   }
 
+  /** Whether it had died, and had not been booted again, at some time in this span. */
+  boolean wasDead(double fromS, double toS) {
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      Run next = i + 1 < runs.size() ? runs.get(i + 1) : null;
+      if (run.crashed
+          && run.end != null
+          && run.end.atS() <= toS
+          && (next == null || (next.life > run.life && next.start.atS() >= fromS))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean diedBy(double atS) {
     Event end = died() ? runs.getLast().end : null;
     return end != null && end.atS() <= atS;
@@ -185,6 +200,11 @@ public final class GuestHistory {
             last.deleted
                 ? new Event.Deleted(atS, vm.name(), host())
                 : new Event.Crashed(atS, vm.name(), host()));
+        if (last.end instanceof Event.Stopped) {
+          // It may have been committed to a destination that never ran it.
+          events.add(new Event.Receiving(atS, vm.name(), destinationAt(atS)));
+          events.add(new Event.Crashed(atS, vm.name(), destinationAt(atS)));
+        }
       }
     }
     return events;

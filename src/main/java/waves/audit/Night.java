@@ -185,7 +185,8 @@ public final class Night {
 
   /** For how long faults held up the switchover in which the guest stopped there and then. */
   double heldUpS(GuestHistory guest, String source, double stopS, double untilS) {
-    return Faults.lengthS(faults.heldUp(List.of(source, guest.destinationAt(stopS)), stopS, untilS));
+    return Faults.lengthS(
+        faults.heldUp(List.of(source, guest.destinationAt(stopS)), stopS, untilS));
   }
 
   private void file(Event event) {

@@ -1,7 +1,7 @@
 package waves.audit;
 
-import java.util.List;
 import com.google.common.collect.Range;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
@@ -9,7 +9,8 @@ import waves.site.Vm;
 
 /**
  * Holds the acknowledged commands against what then moved, in either direction. A commit falls
- * within its pause, and has no grace. A group that is split may go on, or turn back.
+ * within its pause, and has no grace. A split group with a member that has crossed may go on, or
+ * turn back. Any other split group may go either way, but only while it is asked to move.
  */
 final class ObedienceCheck {
   private ObedienceCheck() {}
@@ -18,14 +19,16 @@ final class ObedienceCheck {
     Vm vm = guest.vm();
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
-      if (against(night, guest, start.host(), sinceS, start.atS()) instanceof String command) {
+      if (!guest.wasDead(start.atS(), start.atS())
+          && against(night, guest, start.host(), sinceS, start.atS()) instanceof String command) {
         findings.lack(
             "%s began to move at %.3f s though %s", vm.name(), night.since(start.atS()), command);
       }
     }
     for (Pause move : guest.pauses) {
       if (move.moved()
-          && against(night, guest, move.to(), move.stopS(), move.resumeS()) instanceof String command) {
+          && against(night, guest, move.to(), move.stopS(), move.resumeS())
+              instanceof String command) {
         findings.lack(
             "%s switched over at %.3f s though %s", vm.name(), night.since(move.stopS()), command);
       }
@@ -41,9 +44,16 @@ final class ObedienceCheck {
       return "it was excluded";
     } else if (steering.cordoned(to).least(fromS, toS) > 0) {
       return "its destination was cordoned";
-    } else if (Splits.around(night, guest, fromS, toS).anyMatch(split -> isUnderWay(split, toS))) {
+    }
+    List<Splits.Split> splits =
+        Splits.around(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();
+    double out = steering.wanted(vm).most(fromS, toS);
+    double back = steering.wantedBack(vm).most(fromS, toS);
+    boolean asked = (night.behind(to) ? back : out) > 0;
+    boolean mayTurnRound = !splits.isEmpty();
+    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)) {
       return null;
-    } else if ((night.behind(to) ? steering.wantedBack(vm) : steering.wanted(vm)).most(fromS, toS) == 0) {
+    } else if (!asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
     } else if (steering.paused().least(fromS, toS) > 0) {
       return "the evacuation was paused";
@@ -66,16 +76,14 @@ final class ObedienceCheck {
         && !night.faults.onSchedulersClock(setS, toS);
   }
 
-  /** A group that was found split is held like any other. */
-  private static boolean isUnderWay(Splits.Split split, double atS) {
-    return !split.inherited() && split.fromS() < atS;
-  }
-
   /** The earliest that it can have been admitted, as faults may hold up the word of that. */
   private static double admittedSinceS(Night night, Event.Receiving start) {
     double sinceS = start.atS() - Night.REACTION_S;
     for (Range<Double> held :
-        night.faults.heldUp(List.of(start.host()), night.worldZeroS, start.atS()).asDescendingSetOfRanges()) {
+        night
+            .faults
+            .heldUp(List.of(start.host()), night.worldZeroS, start.atS())
+            .asDescendingSetOfRanges()) {
       if (held.upperEndpoint() >= sinceS) {
         sinceS -= held.upperEndpoint() - held.lowerEndpoint();
       }

@@ -109,7 +109,8 @@ final class OneHostCheck {
     if (pause.lengthS() <= limitS) {
       return;
     }
-    if (pause.lengthS() <= limitS + night.heldUpS(guest, pause.from(), pause.stopS(), pause.resumeS())) {
+    if (pause.lengthS()
+        <= limitS + night.heldUpS(guest, pause.from(), pause.stopS(), pause.resumeS())) {
       excusedPauses++;
       longestExcusedS = Math.max(longestExcusedS, pause.lengthS());
     } else {

@@ -32,7 +32,10 @@ final class ProgressCheck {
     boolean stalled = stalled(night);
     double calmSinceS = calmSinceS(night);
     for (GuestHistory guest : night.due()) {
-      List<GuestHistory> unit = night.unitOf(guest, night.endS, night.endS).stream().filter(mate -> mate.equals(guest) || !mate.deleted()).toList();
+      List<GuestHistory> unit =
+          night.unitOf(guest, night.endS, night.endS).stream()
+              .filter(mate -> mate.equals(guest) || !mate.deleted())
+              .toList();
       if (!night.behind(guest.host())
           || night.steering.wanted(guest.vm()).least(night.endS, night.endS) == 0
           || unit.stream().anyMatch(GuestHistory::died)) {

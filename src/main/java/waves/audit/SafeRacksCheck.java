@@ -14,7 +14,6 @@ import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.RacksRead;
 import waves.audit.evidence.Event.Request;
 import waves.site.Host;
-import waves.site.Vm;
 
 /** A rack that is called safe holds no guest, and nothing already asked for puts one there. */
 final class SafeRacksCheck {

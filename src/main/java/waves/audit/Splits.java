@@ -2,16 +2,13 @@ package waves.audit;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import waves.audit.evidence.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.GuestHistory.Run;
@@ -21,11 +18,11 @@ final class Splits {
   /**
    * One stretch of being split.
    *
-   * @param inherited whether the group was split before the night began, by files, or by a tenant who
-   *     booted a member in the other hall
+   * @param inherited whether the night found it so, or files or a tenant's boot made it so
+   * @param crossingFromS since when it has had a member that a move put where it is, or infinity
    * @param open whether it was still split when the records ended
    */
-  record Split(double fromS, double toS, boolean inherited, boolean open) {
+  record Split(double fromS, double toS, boolean inherited, double crossingFromS, boolean open) {
     double lengthS() {
       return toS - fromS;
     }
@@ -34,9 +31,15 @@ final class Splits {
   /** What a member's part in a split rests on. */
   private static final class Member {
     boolean declared;
+    boolean moved;
 
     /** Null while it runs nowhere. */
     @Nullable String host;
+
+    void put(@Nullable String on, boolean byAMove) {
+      host = on;
+      moved = byAMove;
+    }
   }
 
   private record Change(double atS, boolean byTheSystem, Runnable apply) {}
@@ -64,17 +67,22 @@ final class Splits {
     changes.sort(Comparator.comparingDouble(Change::atS));
     List<Split> splits = new ArrayList<>();
     Change began = null;
+    double crossingFromS = Double.POSITIVE_INFINITY;
     for (Change change : changes) {
       change.apply.run();
       if (isSplit(night, members)) {
         began = began == null ? change : began;
+        if (members.stream().anyMatch(member -> member.declared && member.moved)) {
+          crossingFromS = Math.min(crossingFromS, change.atS);
+        }
       } else if (began != null) {
-        splits.add(split(night, began, change.atS, false));
+        splits.add(split(night, began, crossingFromS, change.atS, false));
         began = null;
+        crossingFromS = Double.POSITIVE_INFINITY;
       }
     }
     if (began != null) {
-      splits.add(split(night, began, night.endS, true));
+      splits.add(split(night, began, crossingFromS, night.endS, true));
     }
     splits.removeIf(split -> split.lengthS() < 0);
     return splits;
@@ -86,19 +94,23 @@ final class Splits {
    */
   static Stream<Split> around(Night night, GuestHistory guest, double fromS, double toS) {
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
-        .flatMap(group -> Stream.concat(of(night, group).stream(), of(night, group, run -> noticedS(night, run)).stream()))
+        .flatMap(group ->
+            Stream.concat(
+                of(night, group).stream(), of(night, group, run -> noticedS(night, run)).stream()))
         .filter(split -> split.fromS <= toS && fromS <= split.toS);
   }
 
   private static double noticedS(Night night, Run run) {
     double endS = requireNonNull(run.end).atS();
-    double heardS = endS + Faults.lengthS(night.faults.heldUp(List.of(run.start.host()), endS, night.endS));
+    double heardS =
+        endS + Faults.lengthS(night.faults.heldUp(List.of(run.start.host()), endS, night.endS));
     return heardS + GuestHistory.FOUND_WITHIN_S;
   }
 
-  private static Split split(Night night, Change began, double toS, boolean open) {
+  private static Split split(
+      Night night, Change began, double crossingFromS, double toS, boolean open) {
     double fromS = began.byTheSystem ? began.atS : Math.max(began.atS, night.startS);
-    return new Split(fromS, toS, !began.byTheSystem, open);
+    return new Split(fromS, toS, !began.byTheSystem, crossingFromS, open);
   }
 
   private static boolean isSplit(Night night, List<Member> members) {
@@ -111,9 +123,12 @@ final class Splits {
     return behind.size() > 1;
   }
 
-  private static void addMoves(GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, List<Change> changes) {
+  private static void addMoves(
+      GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, List<Change> changes) {
     for (Pause pause : guest.pauses) {
-      changes.add(new Change(pause.resumeS(), true, () -> member.host = pause.to()));
+      changes.add(
+          new Change(
+              pause.resumeS(), true, () -> member.put(pause.to(), member.moved || pause.moved())));
     }
     for (int i = 0; i < guest.runs.size(); i++) {
       Run run = guest.runs.get(i);
@@ -121,7 +136,7 @@ final class Splits {
       if (run.end != null && (next == null ? run.crashed : next.life > run.life)) {
         double endS = endsAtS.applyAsDouble(run);
         if (next == null || endS <= next.start.atS()) {
-          changes.add(new Change(endS, false, () -> member.host = null));
+          changes.add(new Change(endS, false, () -> member.put(null, false)));
         }
         if (next != null) {
           double movedS =
@@ -131,7 +146,7 @@ final class Splits {
                   .findFirst()
                   .orElse(Double.POSITIVE_INFINITY);
           double bootS = Math.clamp(endS, next.start.atS(), movedS);
-          changes.add(new Change(bootS, false, () -> member.host = next.start.host()));
+          changes.add(new Change(bootS, false, () -> member.put(next.start.host(), false)));
         }
       }
     }

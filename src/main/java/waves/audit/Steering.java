@@ -3,15 +3,12 @@ package waves.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import waves.audit.Groups.Grouping;
-import waves.site.Host;
-import java.util.EnumSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,10 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.ToDoubleFunction;
+import waves.audit.Groups.Grouping;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Request;
+import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
@@ -35,6 +34,7 @@ final class Steering {
           .thenComparingDouble(Request::atS);
 
   private final Site site;
+  private final Set<String> behind;
   private final List<Request> toAll = new ArrayList<>();
   private final List<Request> ofHosts = new ArrayList<>();
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
@@ -49,6 +49,11 @@ final class Steering {
       List<Request> requests,
       List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
+    behind =
+        site.hosts().stream()
+            .filter(host -> host.hall().equals(site.evacuation().from()))
+            .map(Host::name)
+            .collect(toSet());
     for (Event.Unwitnessed command : unwitnessed) {
       for (Action action : command.mayBe()) {
         // It may have raised any limit by any amount.
@@ -104,11 +109,6 @@ final class Steering {
     ListMultimap<String, Request> shared = ArrayListMultimap.create();
     double sentS = next.sentS();
     double atS = next.answeredS();
-    Set<String> behind =
-        site.hosts().stream()
-            .filter(host -> host.hall().equals(site.evacuation().from()))
-            .map(Host::name)
-            .collect(toSet());
     guests.forEach((name, guest) -> {
       if (before.unitOf(name).containsAll(next.unitOf(name))) {
         return;
@@ -154,15 +154,12 @@ final class Steering {
     }
     Set<String> hosts = new HashSet<>(request.names());
     if (request.action() == Action.EVACUATE_HOSTS) {
-      site.hosts().stream()
-          .filter(host -> !host.hall().equals(site.evacuation().from()))
-          .forEach(host -> hosts.remove(host.name()));
+      hosts.retainAll(behind);
     }
     Map<String, Request> subjects = new LinkedHashMap<>();
     guests.forEach((name, guest) -> {
       double boundS = Math.max(request.atS(), guest.firstOnS(hosts, request.sentS()));
-      if (boundS > request.atS() && guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())) {
-        // The cluster may know it only by the host of an earlier life.
+      if (boundS > request.atS() && mayBindAnyway(request, hosts, guest)) {
         subjects.put(name, inDoubt(request));
       } else if (Double.isFinite(boundS)) {
         subjects.put(
@@ -177,6 +174,18 @@ final class Steering {
       }
     });
     return subjects;
+  }
+
+  /**
+   * The cluster may know a guest only by the host of an earlier life. And one that has left the
+   * hall from these hosts is followed by a mate that turns up.
+   */
+  private boolean mayBindAnyway(Request request, Set<String> hosts, GuestHistory guest) {
+    return guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())
+        || (request.action() == Action.EVACUATE_HOSTS
+            && guest.firstOnS(behind, request.sentS()) > request.sentS()
+            && guest.stays.stream()
+                .anyMatch(stay -> stay.fromS <= request.atS() && hosts.contains(stay.host)));
   }
 
   /**
@@ -227,7 +236,8 @@ final class Steering {
     return new Setting(
         0,
         bearingOn(vm).stream()
-            .filter(request -> request.action() == Action.EXCLUDE || request.action() == Action.INCLUDE)
+            .filter(
+                request -> request.action() == Action.EXCLUDE || request.action() == Action.INCLUDE)
             .map(request ->
                 change(
                     request,

@@ -1,13 +1,12 @@
 package waves.simulation;
 
-import waves.control.proto.VmSpec;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import waves.audit.evidence.Event;
@@ -20,6 +19,7 @@ import waves.control.proto.Inventory;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.VmSpec;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;

@@ -1,9 +1,9 @@
 package waves.simulation;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
@@ -46,11 +46,17 @@ final class Injector {
 
   void storm(Network.Weather weather, double forS) {
     halls.network.storm(weather);
-    last("storm", Scope.NETWORK, List.copyOf(halls.hosts.keySet()), forS, () -> halls.network.storm(null));
+    last(
+        "storm",
+        Scope.NETWORK,
+        List.copyOf(halls.hosts.keySet()),
+        forS,
+        () -> halls.network.storm(null));
   }
 
   void partition(Network.Partition cut, double forS) {
-    List<String> names = Sets.union(cut.one(), cut.other()).stream().map(node -> node.name).sorted().toList();
+    List<String> names =
+        Sets.union(cut.one(), cut.other()).stream().map(node -> node.name).sorted().toList();
     List<String> hosts = names.stream().filter(halls.hosts::containsKey).toList();
     boolean partsLog = hasScheduler(cut.one()) && hasScheduler(cut.other());
     if (partsLog || !hosts.isEmpty()) {
@@ -104,8 +110,13 @@ final class Injector {
     } else if (fault.target().kind().isScheduler()) {
       List<Replica> replicas = replicas(fault.target());
       boolean follower =
-          replicas.size() == 1 && log.leader() instanceof Replica leader && !replicas.contains(leader);
-      hit(fault, follower ? Scope.FOLLOWERS : Scope.SCHEDULERS, replicas.stream().map(replica -> replica.node).toList());
+          replicas.size() == 1
+              && log.leader() instanceof Replica leader
+              && !replicas.contains(leader);
+      hit(
+          fault,
+          follower ? Scope.FOLLOWERS : Scope.SCHEDULERS,
+          replicas.stream().map(replica -> replica.node).toList());
       if (fault.action() == Fault.Action.WIPE) {
         replicas.forEach(replica -> replica.rewind(0));
       } else if (fault.action() == Fault.Action.REWIND) {

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.site.Site;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -31,6 +30,7 @@ import waves.planner.Waits;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
+import waves.site.Site;
 
 /**
  * The client. It asks every scheduler, again and again until one answers, and records every answer.

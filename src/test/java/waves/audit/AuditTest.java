@@ -256,7 +256,11 @@ class AuditTest {
 
     @Test
     void aFailoverGivesALoweredBudgetNoMoreTime() {
-      breaks("budget", lowered(Outcome.ACKNOWLEDGED).flow(2, 9, 600).fault(5, 6, Scope.SCHEDULERS, "scheduler-0"));
+      breaks(
+          "budget",
+          lowered(Outcome.ACKNOWLEDGED)
+              .flow(2, 9, 600)
+              .fault(5, 6, Scope.SCHEDULERS, "scheduler-0"));
     }
 
     @Test
@@ -339,7 +343,8 @@ class AuditTest {
     @Test
     void aCommandBindsTheMatesThatAVmHadThen() {
       holds(dbStays().ask(2, Action.REGROUP, 0, "", "db").ask(3, Action.CANCEL, 0, "db"));
-      breaks("durable", dbStays().ask(2, Action.CANCEL, 0, "db").ask(3, Action.REGROUP, 0, "", "db"));
+      breaks(
+          "durable", dbStays().ask(2, Action.CANCEL, 0, "db").ask(3, Action.REGROUP, 0, "", "db"));
     }
 
     private History dbStays() {

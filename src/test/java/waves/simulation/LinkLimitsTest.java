@@ -102,6 +102,16 @@ class LinkLimitsTest {
   }
 
   @Test
+  void aBudgetThatIsRaisedAgainWaitsForNoSilentDestination() {
+    Drill drill = new Drill(ofLargeGuests(1)).evacuate().pass(5);
+    String destination = drill.ledger().attempts().all().iterator().next().getDestination();
+    askBudget(drill.fault(Fault.Action.PAUSE, destination, 15), 0);
+    List<Reply> replies = askBudget(drill.pass(4), 28);
+    drill.pass(1);
+    assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
+  }
+
+  @Test
   void aBudgetOfNothingIsAcknowledgedWithinASecondWhereAllAnswer() {
     Drill drill = new Drill(ofLargeGuests(2)).evacuate().pass(5);
     List<Reply> replies = askBudget(drill, 0);

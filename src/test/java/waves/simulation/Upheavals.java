@@ -213,7 +213,8 @@ final class Upheavals {
   private void noteUnheard(Ledger ledger, String host, Vm vm) {
     ledger.attempts().ofVm(vm.name()).stream()
         .filter(attempt -> attempt.getDestination().equals(host))
-        .filter(attempt -> hypervisor(host).holding(attempt).equals(Holding.own(GuestState.RUNNING)))
+        .filter(
+            attempt -> hypervisor(host).holding(attempt).equals(Holding.own(GuestState.RUNNING)))
         .forEach(diedUnheard::add);
   }
 

@@ -80,6 +80,7 @@ final class LoweredBudgets {
     for (LinkAccount link : leases.crossings()) {
       if (link.budgetBytesPerS >= SMALL_SHARE * link.link.bytesPerS()) {
         resetUnderBytesPerS.remove(link.name);
+        resets.values().forEach(reset -> reset.links.remove(link.name));
       } else if (fits(link)) {
         // Not before the sources have let go, since they could still draw more replies.
         Long before = resetUnderBytesPerS.put(link.name, link.budgetBytesPerS);

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.Host;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -9,6 +8,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
+import waves.site.Host;
 
 /**
  * Adds the events of one entry to the history. Each that is about a VM names its owner, if it has
