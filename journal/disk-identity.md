@@ -19,7 +19,8 @@ Only the chosen design was built. The others were rejected by the arguments give
 
 Chosen: each disk draws a number, and takes in the numbers of all that it meets. Once it has one from every member it is
 **sealed**, and a disk that shares none is a stranger. The sets only grow, so the order of meetings does not matter and
-no agreement is needed. An empty disk takes the first sealed set that it meets, and drops it if it starts empty again.
+no agreement is needed. An empty disk takes the set of the first peer that has entries, and drops it if it starts empty
+again or [all the others do](bugs/new-cluster-inherits-old-identity.md).
 
 Waiting for every member, and not a majority, is what makes the upgrade need no step: no member can be left without a
 number. The price is that a cluster with a dead member is not protected until that one is back or replaced, and that a
@@ -40,8 +41,9 @@ a candidate whose table lacks anything of its own, and a candidate shows one tab
 no such rule, since a leader of a later term was elected under it, and refusing them would stall commits during each
 repair.
 
-Two live processes with one id would take it from each other for ever. So a scheduler takes a new generation from an
-incoming poll only while nothing answers at that id's address.
+Two live processes with one id would take it from each other for ever. So a scheduler takes a member's new
+generation only from an answer at that member's address. A first version also took it from an incoming poll while
+nothing answered there, which [let an old machine in at any restart](bugs/old-machine-stops-a-sound-majority.md).
 
 The lineage travels in a spare field of each Ratis request. Judging a peer by its last poll would have been simpler, and
 wrong for a peer that had restarted on another disk since.

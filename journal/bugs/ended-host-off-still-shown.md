@@ -10,7 +10,8 @@ agents or `resolve`.
 **Fix.** The preview tells new files from a repeat by a digest, and blocks such a VM with the reason. The reply says
 that the word has ended. The cache rereads the hosts that are off.
 
-**Test.** `NewFilesTest.filesThatEndTheWordOnAHostSaySoEverywhere`.
+**Test.** `NewFilesTest.filesThatEndTheWordOnAHostSaySoEverywhere` and
+`StatusCacheTest.aHostIsNoLongerCalledOffOnceFilesHaveEndedThatWord`.
 
 **Cost.** `/v1/measurements` gains `groundwork`. The preview still repeats rules of the log; to apply the files to a
 copy of the ledger would end that, but would move the work of every `plan` to the leader.

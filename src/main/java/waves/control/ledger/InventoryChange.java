@@ -297,6 +297,7 @@ final class InventoryChange {
           .setTriedEarlier(LeftOut.wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
           .clearCalledOff()
+          .clearBackBeforeEvacuate()
           .clearTurnedUp()
           .clearWindowsFromEpochMs()
           .clearLeftHost()

@@ -66,6 +66,29 @@ final class Requests {
     }
   }
 
+  /** After {@link #send}. Where the other moves back will land is not known until they begin. */
+  void markMovesBack() {
+    Fleet fleet = ledger.fleet();
+    String hall = fleet.inventory().getFromHall();
+    fleet.copyOfAll().stream()
+        .filter(vm -> vm.state().getGoalHall().equals(hall))
+        .forEach(vm -> fleet.update(vm.name(), state -> state.setBackBeforeEvacuate(true)));
+  }
+
+  /** Calls off a move back to a host that was since asked to be empty, and says whether it did. */
+  boolean callOffIfOutranked(Tracked vm, String destination) {
+    boolean outranked =
+        vm.state().getBackBeforeEvacuate()
+            && !destination.equals(vm.state().getHome())
+            && Inbound.isAskedInto(vm, ledger.fleet().inventory().getFromHall())
+            && ledger.settings().getEmptyingHostsList().contains(destination);
+    if (outranked) {
+      send(List.of(vm));
+      ledger.revise();
+    }
+    return outranked;
+  }
+
   private static boolean mayRevert(Attempt attempt) {
     return attempt.getOutcome() == Outcome.COMMITTED;
   }
@@ -138,6 +161,7 @@ final class Requests {
                     .setGoalHall(hall)
                     .clearCancelled()
                     .clearCalledOff()
+                    .clearBackBeforeEvacuate()
                     .setPriority(Math.max(priority, state.getPriority()));
               });
     }

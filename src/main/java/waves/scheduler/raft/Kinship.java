@@ -47,11 +47,18 @@ final class Kinship {
   }
 
   /**
-   * Whether a poll counts. A new disk's claim to an id waits while another process answers at that
-   * id's address, or the two would take it from each other for ever.
+   * Whether a poll counts. A member's new disk is believed only once it answers at that member's
+   * address, since a machine that the id has left can still poll.
    */
-  boolean takesPoll(String peer, Lineage heard, boolean addressAnswers) {
-    return meet(peer, heard, !addressAnswers, false);
+  boolean takesPoll(String peer, Lineage heard) {
+    return meet(peer, heard, !guard.members().containsKey(peer), false);
+  }
+
+  /** Whether it is of this cluster, and not the disk that this replica knows under its id. */
+  boolean isOtherDisk(String peer, Lineage heard) {
+    return !Lineages.isMissing(heard)
+        && Lineages.areOfOneCluster(own(), heard)
+        && Lineages.generation(heard, peer) != Lineages.generation(own(), peer);
   }
 
   /** Whether a report counts. A replica stops once a sound majority is of another cluster. */

@@ -34,6 +34,9 @@ final class Peers implements AutoCloseable {
 
   private static final Duration LONG_OUTAGE = Duration.ofSeconds(2);
 
+  /** Longer than a peer takes to find that this id's former process has gone. */
+  private static final Duration LONG_TAKEN = Duration.ofSeconds(6);
+
   private final ReplicaConfig config;
   private final Guard guard;
   private final Elections elections;
@@ -48,6 +51,9 @@ final class Peers implements AutoCloseable {
 
   /** The peers whose last poll was answered. */
   private final Set<String> answering = ConcurrentHashMap.newKeySet();
+
+  /** By peer, since when each of its answers has said that another disk has this replica's id. */
+  private final Map<String, Long> takenSinceMs = new ConcurrentHashMap<>();
 
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, ClusterFile.Scheduler> known = new ConcurrentHashMap<>();
@@ -121,6 +127,14 @@ final class Peers implements AutoCloseable {
     return link;
   }
 
+  /** Whether a majority has long been reaching another machine under this replica's id. */
+  boolean hasLostItsId() {
+    long nowMs = PeerHealth.nowMs();
+    long peers =
+        takenSinceMs.values().stream().filter(ms -> nowMs - ms > LONG_TAKEN.toMillis()).count();
+    return peers > 0 && peers > guard.members().size() / 2;
+  }
+
   /** The highest term in which some restarted peer will take no part. */
   long refusedTerm() {
     return refusedTerm;
@@ -140,7 +154,7 @@ final class Peers implements AutoCloseable {
 
   private void answer(Poll poll, StreamObserver<Report> reply) {
     String sender = poll.getSender();
-    if (kinship.takesPoll(sender, poll.getLineage(), answering.contains(sender))) {
+    if (kinship.takesPoll(sender, poll.getLineage())) {
       synchronized (this) {
         refusedTerm = Math.max(refusedTerm, poll.getRefusedTerm());
       }
@@ -153,7 +167,10 @@ final class Peers implements AutoCloseable {
               Report.Builder full =
                   report.toBuilder()
                       .setAgentAddress(own.agent().toString())
-                      .setApiAddress(own.api().toString());
+                      .setApiAddress(own.api().toString())
+                      .setIdIsTaken(
+                          answering.contains(sender)
+                              && kinship.isOtherDisk(sender, poll.getLineage()));
               revocations.tell(poll, full);
               reply.onNext(full.build());
               reply.onCompleted();
@@ -174,6 +191,11 @@ final class Peers implements AutoCloseable {
                 .setLineage(kinship.own())
                 .setRevokedDigest(revocations.digest())
                 .build());
+    if (report.getIdIsTaken()) {
+      takenSinceMs.putIfAbsent(id, PeerHealth.nowMs());
+    } else {
+      takenSinceMs.remove(id);
+    }
     if (!kinship.takesReport(id, report)) {
       throw Status.UNAVAILABLE
           .withDescription("its disk is another cluster's, or has been replaced")
@@ -217,6 +239,7 @@ final class Peers implements AutoCloseable {
           heardNanos = System.nanoTime();
         } catch (StatusException e) {
           answering.remove(id);
+          takenSinceMs.remove(id);
           if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
             peerHealth.refused(id, PeerHealth.nowMs());
           }

@@ -332,6 +332,11 @@ public final class RatisLog implements ReplicatedLog {
       if (guard.isReplaced()) {
         throw new IOException("it has been replaced, and is no longer a member");
       }
+      if (peers.hasLostItsId()) {
+        throw new IOException(
+            "the other schedulers reach another machine as %s. If this is its old machine, disable its service"
+                .formatted(id));
+      }
       stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());
       revocations.shutOut();
       peers.follow(guard.members());

@@ -100,6 +100,22 @@ class StandingRequestsTest {
     assertThat(List.of("spare", "late")).allMatch(vm -> log.get(vm).due());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyALaterMoveBackLandsOnAHostThatIsToBeEmpty(boolean later) {
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addHosts("a2")));
+    log.cross("spare", "b2", false);
+    if (later) {
+      log.move("lone", true);
+    }
+
+    assertThat(log.admit("lone", "a2", false) != 0).isEqualTo(later);
+    assertThat(log.get("lone").due()).isEqualTo(later);
+  }
+
   @Test
   void aRevertOfANewMemberSendsNoGroupBackToTheHostsThatItHadLeft() {
     evacuate();

@@ -9,8 +9,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.net.Credentials;
+import waves.net.Identity;
 import waves.scheduler.raft.ReplicaHealth.State;
 import waves.scheduler.raft.wire.Lineage;
+import waves.scheduler.raft.wire.Poll;
 
 /** Disks that look sound from inside, and are not this member's. */
 class IdentityIT {
@@ -95,6 +98,46 @@ class IdentityIT {
 
       await().until(cluster.journal("s0").failure::isDone);
       assertThat(cluster.journal("s0").failure.join()).hasMessageContaining("is from before");
+    }
+  }
+
+  @Test
+  void aMachineThatIsNotAtItsIdsAddressDoesNotTakeTheIdWhileItsOwnerRestarts() throws Exception {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(10);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      cluster.start("s1");
+      Lineage real = lineage(cluster, "s2");
+      long later = Lineages.generation(real, "s2") + 1;
+      var claim =
+          Poll.newBuilder()
+              .setSender("s2")
+              .setLineage(real.toBuilder().putGenerations("s2", later));
+      var own = Credentials.load(cluster.network.credentials(), Identity.scheduler("s2"));
+      try (var old = new PeerLink("s1", cluster.network.address("s2", "s1"), own)) {
+        await().ignoreExceptions().until(() -> old.poll(claim.build()).getCaughtUp());
+      }
+
+      cluster.start("s2");
+
+      cluster.write(10);
+    }
+  }
+
+  @Test
+  void aSecondMachineWithAnIdThatIsInUseStops() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(1);
+      cluster.awaitAgreement();
+      var journal = new Journal();
+
+      try (var _ = RatisLog.start(cluster.network.beside("s2", cluster.ids), journal)) {
+        await().until(journal.failure::isDone);
+      }
+
+      assertThat(journal.failure.join()).hasMessageContaining("reach another machine as s2");
+      assertThat(cluster.journal("s2").failure).isNotDone();
     }
   }
 

@@ -52,11 +52,22 @@ final class Network implements AutoCloseable {
 
   /** The settings of a replica about to start on a free port, to which its relays now lead. */
   ReplicaConfig plugIn(String id, List<String> members) throws IOException {
+    ReplicaConfig config = config(id, members, disk(id), runtime(id));
+    relaysTo(id).forEach(relay -> relay.leadTo(config.listen()));
+    return config;
+  }
+
+  /** Those of a second machine with this id, which reaches the others and which none reaches. */
+  ReplicaConfig beside(String id, List<String> members) throws IOException {
+    return config(id, members, disk("second-" + id), runtime("second-" + id));
+  }
+
+  private ReplicaConfig config(String id, List<String> members, Path disk, Path runtime)
+      throws IOException {
     Address listen;
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       listen = new Address("127.0.0.1", probe.getLocalPort());
     }
-    relaysTo(id).forEach(relay -> relay.leadTo(listen));
     List<ClusterFile.Scheduler> schedulers =
         members.stream()
             .map(to -> new ClusterFile.Scheduler(to, address(id, to), listen, listen))
@@ -65,8 +76,8 @@ final class Network implements AutoCloseable {
         new ClusterFile(schedulers, credentials()),
         Credentials.load(credentials(), Identity.scheduler(id)),
         listen,
-        disk(id),
-        runtime(id));
+        disk,
+        runtime);
   }
 
   void unplug(String id) {

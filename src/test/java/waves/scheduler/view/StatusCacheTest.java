@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Tuning;
@@ -31,6 +33,7 @@ import waves.planner.dispatch.WaveDispatcher;
 import waves.scheduler.api.Measurements.CountedLink;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Vm;
 import waves.world.generate.Generator;
 import waves.world.generate.Recipe;
 
@@ -86,6 +89,29 @@ class StatusCacheTest implements SchedulerEffects {
 
   private static Host changed(Host host, String name, String rack, int cores) {
     return new Host(name, host.hall(), rack, host.memoryBytes(), cores, host.migrationBytesPerS());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostIsNoLongerCalledOffOnceFilesHaveEndedThatWord(boolean hostsChange) {
+    Site site = Generator.generate(new Recipe(60, 1, Set.of())).site();
+    var statusCache = new StatusCache("s0");
+    core.becameLeader(1, 0);
+    survey(site, false);
+    var off = Command.newBuilder().setResolveHostOff(site.vms().getFirst().host());
+    core.applied(
+        0, Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(off).build(), 0);
+    assertThat(statusCache.reader(read(), 0).snapshot().status().hosts().off()).hasSize(1);
+
+    List<Vm> vms = new ArrayList<>(site.vms());
+    vms.set(1, vms.get(1).withLimits(9, 0));
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    if (hostsChange) {
+      hosts.add(changed(hosts.getLast(), "new", "new", 8));
+    }
+    survey(site.withVms(vms).withHosts(hosts), false);
+
+    assertThat(statusCache.reader(read(), 0).snapshot().status().hosts().off()).isEmpty();
   }
 
   private void survey(Site site, boolean prepared) {
