@@ -24,5 +24,9 @@ looking at the copy and resuming it. With two attempts and two faults it holds i
 A rescue and a restarted agent can attach in either order. If the rescue is later, it resumes the guest, and the agent starts
 over 2 s afterwards. If it is earlier, the agent finishes the job by the log.
 
+The first version lost the length of such a pause, and of any other that its host was holding, since a new incarnation has timed
+nothing. The outside check caught that in a night with a frozen source. `PauseTimes` now outlives incarnations, and the rescue notes
+when it resumed the guest. A pause that outlasts the agent's process is still reported as not timed.
+
 A wrong guess: that the rescue could find its driver by the URI's scheme. The stand-in's is not listed outside a lab, so
 the first run resumed nothing. The driver's class is passed instead.

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,7 +35,8 @@ final class Deputy implements Closeable {
 
   private final Function<Path, List<String>> rescue;
   private final Set<Long> out = new HashSet<>();
-  private Shell shell;
+  private final PauseTimes pauses = new PauseTimes(this::rescuedAt);
+  private volatile Shell shell;
   private double beatAtS;
 
   /** {@code rescue} gives the command for a folder of tickets. */
@@ -57,6 +60,15 @@ final class Deputy implements Closeable {
             .redirectError(Redirect.INHERIT)
             .start();
     return new Shell(process, new Tickets(folder));
+  }
+
+  /** Those of all this agent's incarnations, with the rescues. */
+  PauseTimes pauses() {
+    return pauses;
+  }
+
+  private Optional<Instant> rescuedAt(long attempt) {
+    return shell.tickets().resumedAt(attempt);
   }
 
   /** Comes before the stop, which must not be made if this fails. */

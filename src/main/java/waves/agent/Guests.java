@@ -109,15 +109,21 @@ final class Guests {
         resume ? "kept" : "released",
         () -> {
           try {
-            machinery.turn(
-                vm,
-                attempt.getId(),
-                () -> {
-                  hypervisor.cancel(vm);
-                  if (resume) {
-                    hypervisor.resume(vm, attempt.getId());
-                  }
-                });
+            machinery
+                .turn(
+                    vm,
+                    attempt.getId(),
+                    () -> {
+                      hypervisor.cancel(vm);
+                      if (resume) {
+                        hypervisor.resume(vm, attempt.getId());
+                      }
+                    })
+                .ifPresent(at -> machinery.pauses().resumed(attempt.getId(), at));
+            machinery
+                .pauses()
+                .length(attempt.getId())
+                .ifPresent(pause -> loop.post((core, _) -> core.timed(attempt.getId(), pause)));
           } catch (IOException e) {
             throw stateOf(vm) == GuestState.ABSENT ? new ForeignCopyException(vm + " is gone") : e;
           }
@@ -131,7 +137,8 @@ final class Guests {
         "resumed",
         () -> {
           try {
-            machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId()));
+            var _ =
+                machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId()));
           } catch (ResumeRefusedException refusal) {
             try {
               passOnProof(attempt);
@@ -153,6 +160,7 @@ final class Guests {
   }
 
   void settle(Attempt attempt, Ending ending) {
+    machinery.pauses().forget(attempt.getId());
     carryOut(attempt, "settled", () -> hypervisor.settle(attempt.getVm(), attempt.getId(), ending));
   }
 

@@ -81,7 +81,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     this.streams = streams;
     this.loop = loop;
     this.deputy = deputy;
-    machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers);
+    machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers, deputy.pauses());
     collector = new Collector(settings.compression().buffers());
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
     guests = new Guests(machinery);

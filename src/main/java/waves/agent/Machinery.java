@@ -3,12 +3,22 @@ package waves.agent;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import waves.agent.hypervisor.Hypervisor;
 
 /** What every effect works with: it queues calls to the hypervisor, and answers on the loop. */
-record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop, Uplink schedulers) {
-  /** Runs a stop or a resume, and tells the loop when within that call it took effect. */
-  void turn(String vm, long attempt, CommandQueues.Command command) throws IOException {
+record Machinery(
+    Hypervisor hypervisor,
+    CommandQueues commands,
+    Loop loop,
+    Uplink schedulers,
+    PauseTimes pauses) {
+  /**
+   * Runs a stop or a resume, and tells the loop and the caller when within that call it took
+   * effect.
+   */
+  Optional<Instant> turn(String vm, long attempt, CommandQueues.Command command)
+      throws IOException {
     Instant began = Instant.now();
     double beganS = loop.clock().nowS();
     command.run();
@@ -16,6 +26,8 @@ record Machinery(Hypervisor hypervisor, CommandQueues commands, Loop loop, Uplin
     if (turned.isAfter(began)) {
       double atS = beganS + (double) Duration.between(began, turned).toNanos() / 1e9;
       loop.post((core, nowS) -> core.turned(attempt, Math.min(nowS, atS)));
+      return Optional.of(turned);
     }
+    return Optional.empty();
   }
 }

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -44,7 +45,8 @@ public final class Rescue {
   }
 
   public static void main(String[] args) throws IOException, ReflectiveOperationException {
-    Map<Long, String> stopped = new Tickets(Path.of(args[0])).takeAll();
+    var tickets = new Tickets(Path.of(args[0]));
+    Map<Long, String> stopped = tickets.takeAll();
     if (!stopped.isEmpty()) {
       HypervisorDriver driver =
           Class.forName(args[1]).asSubclass(HypervisorDriver.class).getConstructor().newInstance();
@@ -52,7 +54,8 @@ public final class Rescue {
       String host = URLDecoder.decode(args[3], UTF_8);
       try (Hypervisor hypervisor = driver.attach(uri, host, () -> {});
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        stopped.forEach((attempt, vm) -> threads.execute(() -> resume(hypervisor, vm, attempt)));
+        stopped.forEach(
+            (attempt, vm) -> threads.execute(() -> resume(hypervisor, vm, attempt, tickets)));
       } catch (IOException e) {
         LOG.warn("the deputy cannot reach the hypervisor cause=\"{}\"", e.toString());
       }
@@ -60,11 +63,15 @@ public final class Rescue {
     System.exit(0);
   }
 
-  private static void resume(Hypervisor hypervisor, String vm, long attempt) {
+  private static void resume(Hypervisor hypervisor, String vm, long attempt, Tickets tickets) {
     try {
       if (hypervisor.owns(vm, attempt)) {
         hypervisor.cancel(vm);
+        Instant began = Instant.now();
         hypervisor.resume(vm, attempt);
+        if (hypervisor.turnedAt(vm).orElse(null) instanceof Instant at && at.isAfter(began)) {
+          tickets.noteResume(attempt, at);
+        }
         LOG.warn("kept by the deputy of a dead or frozen agent vm={} attempt={}", vm, attempt);
       }
     } catch (IOException e) {

@@ -3,6 +3,7 @@ package waves.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +136,12 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void stop() {
     stopping = true;
     stream.hurry();
-    inOrder(() -> host.turn(id.vm(), id.attempt(), () -> host.hypervisor().stopAndFinish(id.vm())));
+    inOrder(() -> {
+      // The answer may be lost with the attachment.
+      host.pauses().stopped(id.attempt(), Instant.now());
+      host.turn(id.vm(), id.attempt(), () -> host.hypervisor().stopAndFinish(id.vm()))
+          .ifPresent(at -> host.pauses().stopped(id.attempt(), at));
+    });
   }
 
   @Override

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -33,7 +36,7 @@ record Tickets(Path folder) {
   Map<Long, String> takeAll() throws IOException {
     List<Path> files;
     try (Stream<Path> listed = Files.list(folder)) {
-      files = listed.toList();
+      files = listed.filter(file -> !file.getFileName().toString().startsWith(".")).toList();
     }
     Map<Long, String> taken = new TreeMap<>();
     for (Path file : files) {
@@ -49,6 +52,23 @@ record Tickets(Path folder) {
       }
     }
     return taken;
+  }
+
+  /** Leaves word for the agent, should it wake, in a hidden file. */
+  void noteResume(long attempt, Instant at) throws IOException {
+    Files.writeString(note(attempt), at.toString());
+  }
+
+  Optional<Instant> resumedAt(long attempt) {
+    try {
+      return Optional.of(Instant.parse(Files.readString(note(attempt))));
+    } catch (IOException | DateTimeParseException none) {
+      return Optional.empty();
+    }
+  }
+
+  private Path note(long attempt) {
+    return folder.resolve(".resumed-" + attempt);
   }
 
   private Path file(long attempt) {

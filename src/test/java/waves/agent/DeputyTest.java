@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,5 +66,17 @@ class DeputyTest {
     }
     await().atMost(PATIENCE).until(() -> Files.notExists(folders.getLast()));
     assertThat(taken.resolve("1")).hasContent("vm");
+  }
+
+  @Test
+  void aPauseThatARescueEndedIsStillTimed() throws Exception {
+    try (Deputy deputy = deputy()) {
+      deputy.pauses().stopped(1, Instant.EPOCH);
+      assertThat(deputy.pauses().length(1)).isEmpty();
+      var tickets = new Tickets(folders.getFirst());
+      tickets.noteResume(1, Instant.ofEpochMilli(1730));
+      assertThat(deputy.pauses().length(1)).contains(Duration.ofMillis(1730));
+      assertThat(tickets.takeAll()).isEmpty();
+    }
   }
 }

@@ -32,7 +32,8 @@ class PageSamplerTest {
             hypervisor,
             new CommandQueues(),
             new Loop(ProcessClock.machine()),
-            Reflection.newProxy(Uplink.class, (_, _, _) -> null));
+            Reflection.newProxy(Uplink.class, (_, _, _) -> null),
+            new PauseTimes(_ -> Optional.empty()));
     var sampler = new PageSampler(machinery, new CompressionStage(1), () -> {});
     for (int i = 0; i < 300; i++) {
       sampler.sample("vm-" + i % 100);

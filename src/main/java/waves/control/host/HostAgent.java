@@ -2,6 +2,7 @@ package waves.control.host;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -385,6 +386,13 @@ public final class HostAgent {
     Side side = sides.get(attempt);
     if (side != null) {
       side.turned(atS);
+    }
+  }
+
+  /** How long the attempt's guest stood, by a record that outlives incarnations. */
+  public void timed(long attempt, Duration pause) {
+    if (sides.get(attempt) instanceof Source source) {
+      source.timed((double) pause.toNanos() / 1e9);
     }
   }
 

@@ -48,6 +48,7 @@ final class Source extends Side {
   private boolean asksFirst;
   private double confirmedAtS = NEVER;
   private boolean ready;
+  private double timedPauseS = NEVER;
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
   private double watchAtS = Double.NEGATIVE_INFINITY;
@@ -414,6 +415,10 @@ final class Source extends Side {
     }
   }
 
+  void timed(double pauseS) {
+    timedPauseS = pauseS;
+  }
+
   private void released(double nowS) {
     released = true;
     var _ = effects.dismissDeputy(attempt);
@@ -520,6 +525,9 @@ final class Source extends Side {
     }
     if (stoppedAtS < NEVER) {
       report.setStopLagS(turnedAtS < NEVER ? Math.max(0, turnedAtS - stoppedAtS) : 0);
+    }
+    if (adopted && timedPauseS < NEVER) {
+      report.setAdoptedPauseS(timedPauseS);
     }
     if (confirmedAtS < NEVER) {
       report.setConfirmed(asksFirst);

@@ -238,7 +238,10 @@ final class Flights {
     if (part.getStep() == Step.DONE && !part.getUnsure() && !flight.sourceSettling) {
       flight.sourceSettling = true;
       boolean resumed = part.getOutcome() != Outcome.LANDED;
-      double pauseS = Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
+      double pauseS =
+          part.hasAdoptedPauseS()
+              ? part.getAdoptedPauseS()
+              : Math.max(0, flight.stoppedForS(nowS) - part.getStopLagS());
       boolean adopted = report.getIncarnation() != flight.attempt.getSourceIncarnation();
       // Nobody saw when a stopped copy died, nor whether the guest ran at its destination
       // meanwhile.
@@ -247,7 +250,10 @@ final class Flights {
           flight.cost().toBuilder()
               .setPauseS(resumed && !died ? pauseS : 0)
               .setPauseUnknown(
-                  resumed && (adopted ? !flight.pause.neverBegan(flight) : died && pauseS > 0))
+                  resumed
+                      && (adopted && !part.hasAdoptedPauseS()
+                          ? !flight.pause.neverBegan(flight)
+                          : died && pauseS > 0))
               .setCopyUndercounted(
                   adopted
                       && part.getOutcome() == Outcome.ABORTED
