@@ -350,6 +350,16 @@ class ImportCommandTest {
   }
 
   @Test
+  void aRecordOfAWholeDayCountsAtItsOwnRateInAShortCapture() throws IOException {
+    writeWorkbook();
+    waves(RVTOOLS + "old");
+    String day = "2030-03-16 17:05:00,86400,10.0.0.1,fd00::3," + Math.round(86_400 * 100 * MBPS);
+    write("flows.csv", FLOW_HEADER + tenMinutesOn(17) + day);
+    assertThat(waves("import flows @flows.csv --site @site")).isZero();
+    assertThat(site().traffic()).containsExactly(new Flow("web-vm-1", "db", 200 * MBPS));
+  }
+
+  @Test
   void theDaysBetweenTwoCapturesDoNotThinItEither() throws IOException {
     writeWorkbook();
     waves(RVTOOLS + "old");

@@ -197,6 +197,13 @@ public final class Fleet {
     return leavers.get(host).stream().map(this::get).filter(this::isAway);
   }
 
+  /** Whether its group has been split ever since it crossed, and so has kept the host it left. */
+  boolean crossedInThisSplit(Tracked vm) {
+    return isAway(vm)
+        && splits.get(vm.group()) instanceof SplitState split
+        && vm.state().getSwitchedEpochMs() >= split.getSinceEpochMs();
+  }
+
   /** Whether it has crossed, and the rest of its group has not. */
   boolean isAway(Tracked vm) {
     SplitState split = splits.get(vm.group());

@@ -25,8 +25,9 @@ final class Newcomers {
   }
 
   /**
-   * A VM that is found on a host, or that files put there, has no way back, and begins the
-   * evacuation where it is. A move back that it had finished before is over.
+   * A VM that is found on a host, or that files put there, begins the evacuation where it is. It
+   * has no way back, unless one has been kept for it all along. A move back that it had finished
+   * before is over.
    *
    * @param before as the ledger had it until now, if it did
    */
@@ -39,10 +40,17 @@ final class Newcomers {
         before != null
             && !before.pending()
             && before.state().getGoalHall().equals(fleet.inventory().getFromHall());
+    boolean keepsWayBack =
+        before != null
+            && before.host().hall().equals(fleet.get(vm).host().hall())
+            && fleet.crossedInThisSplit(before);
     fleet.update(
         vm,
         state -> {
-          state.setTurnedUp(true).clearLeftHost();
+          state.setTurnedUp(true);
+          if (!keepsWayBack) {
+            state.clearLeftHost();
+          }
           if (fleet.isBeingEmptied(host) || hasNotCrossed) {
             state.setHome(host);
           }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * under way and which are far longer than the usual one. The stretches add up, as captures from
  * different times, but for those that are put down to a wrong clock.
  *
- * @param strayRecords how many records' times were not believed
+ * @param strayRecords how many records' times were not believed, or were far longer than the rest
  */
 record CoveredTime(double seconds, int stretches, int strayRecords) {
   private static final double LEAST_BREAK_S = 300;
@@ -36,6 +36,11 @@ record CoveredTime(double seconds, int stretches, int strayRecords) {
   record Span(double startS, double endS) {
     double seconds() {
       return endS - startS;
+    }
+
+    /** Whether no exporter has cut it, so that it may be far longer than the capture. */
+    boolean isUncut() {
+      return seconds() > LONGEST_USUAL_RECORD_S && seconds() < YEAR_S;
     }
   }
 

@@ -63,11 +63,14 @@ public final class FlowRecords {
 
   private record Pair(String from, String to) {}
 
+  private record UncutRecord(Pair pair, double bytes, double seconds) {}
+
   private final Problems problems = new Problems();
   private final SetMultimap<InetAddress, String> vmsByAddress = HashMultimap.create();
   private final Map<Pair, Double> bytesByPair = new LinkedHashMap<>();
   private final @Nullable Double overS;
   private final List<CoveredTime.Span> spans = new ArrayList<>();
+  private final List<UncutRecord> uncut = new ArrayList<>();
   private long used;
   private long foreign;
   private long ambiguous;
@@ -109,7 +112,10 @@ public final class FlowRecords {
       notes.accept("%,d records were multiplied by their sampling rate.".formatted(sampled));
     }
     double spanS = overS != null ? overS : coveredS(notes);
-    return bytesByPair.entrySet().stream()
+    Map<Pair, Double> inSpan = new LinkedHashMap<>(bytesByPair);
+    uncut.forEach(one ->
+        inSpan.merge(one.pair(), one.bytes() * Math.min(1, spanS / one.seconds()), Double::sum));
+    return inSpan.entrySet().stream()
         .map(entry ->
             new Flow(
                 entry.getKey().from(), entry.getKey().to(), Math.round(entry.getValue() / spanS)))
@@ -133,7 +139,7 @@ public final class FlowRecords {
                 covered.stretches() > 1 ? ", in " + covered.stretches() + " stretches" : ""));
     if (covered.strayRecords() > 0) {
       notes.accept(
-          "%,d records' times were put down to a wrong clock. Their bytes count, and their time does not."
+          "%,d records add no time, being unusually long or put down to a wrong clock."
               .formatted(covered.strayRecords()));
     }
     return covered.seconds();
@@ -148,9 +154,7 @@ public final class FlowRecords {
       return;
     }
     summaryRowsLeft = 0;
-    if (overS == null) {
-      noteTimes(row, dialect);
-    }
+    CoveredTime.Span span = overS == null ? noteTimes(row, dialect) : null;
     Set<String> from = vmsAt(row, dialect.source());
     Set<String> to = vmsAt(row, dialect.destination());
     if (from.size() > 1 || to.size() > 1) {
@@ -162,9 +166,10 @@ public final class FlowRecords {
       var pair = new Pair(from.iterator().next(), to.iterator().next());
       double rate = samplingRate(row);
       sampled += rate > 1 ? 1 : 0;
-      count(row, pair, rate * row.whole(dialect.bytes()));
+      count(row, span, pair, rate * row.whole(dialect.bytes()));
       count(
           row,
+          span,
           new Pair(pair.to(), pair.from()),
           row.text(dialect.bytesBack()).isEmpty() ? 0 : rate * row.whole(dialect.bytesBack()));
     }
@@ -178,24 +183,30 @@ public final class FlowRecords {
         .reduce(1, Math::max);
   }
 
-  private void count(Row row, Pair pair, double bytes) {
+  private void count(Row row, CoveredTime.@Nullable Span span, Pair pair, double bytes) {
     if (bytes < 0) {
       problems.add(row.place(), "bytes must not be negative");
     }
-    bytesByPair.merge(pair, bytes, Double::sum);
+    if (span != null && span.isUncut()) {
+      uncut.add(new UncutRecord(pair, bytes, span.seconds()));
+    } else {
+      bytesByPair.merge(pair, bytes, Double::sum);
+    }
   }
 
-  private void noteTimes(Row row, Dialect dialect) {
+  private CoveredTime.@Nullable Span noteTimes(Row row, Dialect dialect) {
     if (row.text(dialect.start()).isEmpty()) {
-      return;
+      return null;
     }
     try {
       double startS = Times.epochMs(row.text(dialect.start())) / 1000.0;
       String end = row.text(dialect.end());
       double endS = end.isEmpty() ? startS + durationS(row, dialect) : Times.epochMs(end) / 1000.0;
       spans.add(new CoveredTime.Span(startS, endS));
+      return spans.getLast();
     } catch (BadInput e) {
       problems.add(row.place(), e.getMessage() + "; with --over, times are not read");
+      return null;
     }
   }
 

@@ -31,6 +31,21 @@ class TurningBackTest {
   }
 
   @Test
+  void aMemberThatIsBootedAgainKeepsItsWayBackOnlyIfItsGroupWasSplitMeanwhile() {
+    log.survey(with(SITE, vm("spare", "a2", "db", "")));
+    split();
+    log.cross("spare", "b2", true);
+    log.list("b1");
+    log.list("b1", row("db1"));
+    assertThat(log.get("db1").state().getLeftHost()).isEqualTo("a1");
+
+    log.list("b1");
+    log.list("b2");
+    log.list("b1", row("db1"));
+    assertThat(log.get("db1").state().getLeftHost()).isEmpty();
+  }
+
+  @Test
   void filesDoNotChangeWhoIsInASplitGroup() {
     split();
     log.cross("spare", "b2", false);
@@ -57,14 +72,17 @@ class TurningBackTest {
   }
 
   @Test
-  void aMemberThatRunsAgainHasNoClaimOnTheHostThatItLeft() {
-    log.survey(with(with(SITE, vm("lone", "a1", "db", "")), row("spare").on("b2")));
-    split();
+  void aMemberThatRunsAgainHasNoClaimOnAHostThatItLeftBeforeThisSplit() {
+    log.survey(with(with(SITE, host("a3", "old")), vm("lone", "a3", "db", "")));
+    log.restart("a3");
+    log.evacuate(Evacuate.newBuilder().setAllowStaging(true));
     log.cross("lone", "b1", true);
-    log.list("b1", row("db1"));
+    log.list("b1");
+    log.cross("db1", "b1", true);
     log.list("b1", row("db1"), row("lone"));
     log.apply(Entry.newBuilder().setRetreat("db"));
-    assertThat(log.admit("lone", "a1", true)).isZero();
+    assertThat(log.admit("lone", "a3", true)).isZero();
+    assertThat(log.admit("db1", "a1", true)).isNotZero();
   }
 
   @Test
