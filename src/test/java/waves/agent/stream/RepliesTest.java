@@ -44,6 +44,7 @@ class RepliesTest {
   private IncomingStream incoming;
   private Relay link;
   private Address entrance;
+  private Address sideDoor;
 
   @BeforeEach
   void open() throws IOException {
@@ -52,14 +53,18 @@ class RepliesTest {
         new StreamSettings(Credentials.load(folder, Identity.agent("b")), null, 1, this::clock);
     server = new StreamServer(settings, new Address("127.0.0.1", 0));
     incoming = server.expect(ID, "a", hypervisor, ZstdCodec::new, _ -> {});
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      entrance = new Address("127.0.0.1", free.getLocalPort());
+    try (var one = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var two = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      entrance = new Address("127.0.0.1", one.getLocalPort());
+      sideDoor = new Address("127.0.0.1", two.getLocalPort());
     }
+    var uncut =
+        new Wiring.Route(sideDoor, new Address("127.0.0.1", server.port()), "c", "d", false);
     var route =
         new Wiring.Route(entrance, new Address("127.0.0.1", server.port()), "a", "b", false);
     link =
         new Relay(
-            new Wiring(List.of(route), Map.of(), Wiring.Distance.NONE),
+            new Wiring(List.of(route, uncut), Map.of(), Wiring.Distance.NONE),
             (back, bytes, _) -> {
               landedBytes.addAndGet(back ? bytes : 0);
               return bytes;
@@ -88,7 +93,7 @@ class RepliesTest {
       holdAReply(source);
       long landedBefore = landedBytes.get();
       server.reset(List.of("north"));
-      await().during(SETTLED).until(() -> incoming.laneCount() == 0);
+      awaitRelay();
       link.cut(List.of());
       assertThatIOException().isThrownBy(source::receive);
       assertThat(landedBytes).hasValue(landedBefore);
@@ -142,9 +147,17 @@ class RepliesTest {
 
   private void holdAReply(TlsChannel source) throws IOException {
     link.cut(List.of(new Cut(Set.of("b"), Set.of("a"))));
-    await().during(SETTLED).until(() -> true);
+    awaitRelay();
     sendAByte(source);
     await().during(SETTLED).until(() -> hypervisor.keptBytes() == 1);
+  }
+
+  /** Returns once the relay has seen to all that happened before. No byte passes. */
+  private void awaitRelay() throws IOException {
+    try (var caller = SocketChannel.open(sideDoor.resolve())) {
+      caller.shutdownOutput();
+      assertThatIOException().isThrownBy(() -> caller.read(ByteBuffer.allocate(1)));
+    }
   }
 
   private static void sendAByte(TlsChannel source) throws IOException {
