@@ -40,6 +40,10 @@ With the agent and the watchdog both frozen, nothing read the stream, and the gu
 | a kernel timer that wakes the watchdog with `SIGCONT` | Not built. It undoes a `SIGSTOP`, and no other way to stall. |
 | **the watchdog relays the stream, and a kernel timer kills it** | The socket closes, however the process was stalled. A dead agent no longer breaks the stream either. |
 
+The first relay gave up on an idle guest with a lease of 20 kB/s, which had lasted before. It gathered QEMU's empty sections
+until they filled its socket, and a blocked write wakes only once most of that is read. It now keeps that socket small while
+only scraps pass (`QemuHazardsIT.aThrottledCopyThatHasCaughtUpLastsOnATrickle`).
+
 The agent's own watch for a stall was first taken out as needless. A watchdog that waits for a frozen libvirtd outlives its
 stream, though, so an agent that was not reading never learned of the end. [One case is left](bugs/frozen-qemu-loses-agent-and-watchdog.md).
 

@@ -14,5 +14,5 @@ closed socket ends the migration before QEMU's timer looks.
 
 **Cost.** A copy that may be throttled waits for a JVM to start, and its bytes, those of its pause too, cross one more
 process at ordinary priority. In six copies of 390 MiB to a reader that discards them, on three shared cores, the median start
-went from 39 to 352 ms, and the median rate from 2.4 to 1.1 GB/s. Other copies are as before.
+went from 37 to 372 ms, and the median rate from 2.8 to 1.8 GB/s. Other copies are as before.
 The watchdog's death now breaks the stream at once, where the agent used to drain it.

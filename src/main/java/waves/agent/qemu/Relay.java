@@ -1,5 +1,7 @@
 package waves.agent.qemu;
 
+import static java.net.StandardSocketOptions.SO_SNDBUF;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +26,12 @@ final class Relay {
   /** QEMU can look for dirty pages once it has sent this much more. */
   private static final int STRETCH_BYTES = 256 << 10;
 
+  /**
+   * A read shorter than this is of a QEMU that has caught up, and looks between any two writes. A
+   * socket full of such scraps would take a small lease many seconds to free, so it is made small.
+   */
+  private static final int SCRAPS_BYTES = 16 << 10;
+
   private static final Duration SLICE = Duration.ofMillis(50);
 
   /** A tick that came due while QEMU was frozen is over once it has sent in this many slices. */
@@ -45,6 +53,8 @@ final class Relay {
   private long writeBeganNanos;
   private boolean writing;
   private int passedBytes;
+
+  private boolean passesScraps;
 
   private Relay(SocketChannel qemu, SocketChannel agent, DeadMansSwitch deadMan) {
     this.qemu = qemu;
@@ -110,6 +120,10 @@ final class Relay {
   private void pass(ByteBuffer bytes) {
     beginWrite();
     try {
+      if (passesScraps != (bytes.remaining() < SCRAPS_BYTES)) {
+        passesScraps = !passesScraps;
+        agent.setOption(SO_SNDBUF, passesScraps ? SCRAPS_BYTES / 4 : STRETCH_BYTES / 2);
+      }
       while (bytes.hasRemaining()) {
         agent.write(bytes);
       }
@@ -166,7 +180,7 @@ final class Relay {
     writing = false;
     waitedNanos += System.nanoTime() - writeBeganNanos;
     passedBytes += bytes;
-    if (passedBytes >= STRETCH_BYTES) {
+    if (passedBytes >= STRETCH_BYTES || bytes < SCRAPS_BYTES) {
       passedBytes = 0;
       waitedNanos = 0;
     }

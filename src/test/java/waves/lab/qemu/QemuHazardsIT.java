@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -335,6 +337,24 @@ final class QemuHazardsIT extends OrdinaryQemus {
     } finally {
       watchdog.destroyForcibly();
     }
+  }
+
+  /** An idle guest that waits for its turn sends only empty sections, and needs little lease. */
+  @Test
+  void aThrottledCopyThatHasCaughtUpLastsOnATrickle() throws Exception {
+    byte[] halts = new byte[64 << 10];
+    Arrays.fill(halts, (byte) 0xf4);
+    Files.writeString(root.resolve("a.late"), "-bios " + Files.write(root.resolve("bios"), halts));
+    boot(PLAIN, 32 * MIB);
+    source.expectThrottle(VM);
+    InputStream out = Channels.newInputStream(source.startSending(VM, 1));
+    // More than all of its pages.
+    assertThat(out.readNBytes(400_000)).hasSize(400_000);
+    for (int step = 0; step < 160; step++) {
+      assertThat(out.readNBytes(1000)).hasSize(1000);
+      Thread.sleep(50);
+    }
+    assertThat(migration().path("status").asText()).isEqualTo("active");
   }
 
   /** As when libvirt's daemon is frozen. */
