@@ -32,8 +32,10 @@ final class Guests {
   private final Hypervisor hypervisor;
   private final CommandQueues commands;
   private final Loop loop;
+  private final WithheldAutostarts autostarts;
 
-  Guests(Machinery machinery) {
+  Guests(Machinery machinery, WithheldAutostarts autostarts) {
+    this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
     this.commands = machinery.commands();
@@ -161,14 +163,22 @@ final class Guests {
 
   void settle(Attempt attempt, Ending ending) {
     machinery.pauses().forget(attempt.getId());
-    carryOut(attempt, "settled", () -> hypervisor.settle(attempt.getVm(), attempt.getId(), ending));
+    carryOut(attempt, "settled", () -> settle(attempt.getVm(), attempt.getId(), ending));
+  }
+
+  /** A guest that is due to start does so first, or its host could be called empty meanwhile. */
+  private void settle(String vm, long attempt, Ending ending) throws IOException {
+    hypervisor.settle(vm, attempt, ending);
+    if (ending == Ending.STAYED || ending == Ending.ARRIVED) {
+      autostarts.review(vm);
+    }
   }
 
   /** The log no longer waits for this, so it is repeated from here. */
   void settleArrival(String vm, long attempt) {
     commands.inOrder(
         vm,
-        () -> hypervisor.settle(vm, attempt, Ending.ARRIVED),
+        () -> settle(vm, attempt, Ending.ARRIVED),
         failure -> {
           LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
           later(() -> settleArrival(vm, attempt));

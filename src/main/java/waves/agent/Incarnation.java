@@ -3,6 +3,7 @@ package waves.agent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
+import waves.control.proto.Belongs;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Lane;
@@ -52,6 +54,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final Uplink schedulers;
   private final Deputy deputy;
   private final Guests guests;
+  private final WithheldAutostarts autostarts;
   private final Machinery machinery;
   private final StreamSettings settings;
   private final StreamServer streams;
@@ -62,7 +65,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final HostAgent core;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
-  private @Nullable Thread watch;
+  private final List<Thread> watches = new ArrayList<>();
 
   Incarnation(
       String host,
@@ -84,7 +87,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers, deputy.pauses());
     collector = new Collector(settings.compression().buffers());
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
-    guests = new Guests(machinery);
+    autostarts =
+        new WithheldAutostarts(hypervisor, question -> loop.post((agent, _) -> agent.ask(question)));
+    guests = new Guests(machinery, autostarts);
     boolean real =
         addresses.values().stream()
             .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
@@ -96,7 +101,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   End run() throws InterruptedException {
     schedulers.listen(this);
     core.start(clock.nowS());
-    watch = GuestWatch.start(machinery);
+    watches.add(GuestWatch.start(machinery));
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
       deputy.beatIfDue(clock.nowS());
@@ -154,9 +159,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.close();
     transfers.values().forEach(Transfer::close);
     SecureSocket.closeQuietly(machinery.hypervisor());
-    if (watch != null) {
-      watch.interrupt();
-    }
+    watches.forEach(Thread::interrupt);
   }
 
   @Override
@@ -351,6 +354,12 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void joined() {
     guests.settleEarlierArrivals();
+    watches.add(autostarts.watch());
+  }
+
+  @Override
+  public void answered(Belongs answer) {
+    autostarts.answered(answer);
   }
 
   private Sending sending(Attempt attempt) {

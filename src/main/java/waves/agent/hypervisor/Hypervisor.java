@@ -199,6 +199,26 @@ public interface Hypervisor extends Closeable {
     return Map.of();
   }
 
+  /**
+   * Whether it still keeps this host from starting the VM by itself. {@link #settle} leaves it so
+   * if the attempt's own copy is gone, since the guest may have been booted elsewhere.
+   */
+  default boolean withholdsAutostart(String vm) throws IOException {
+    return false;
+  }
+
+  /** All such VMs, those of earlier agents and earlier boots included. */
+  default Set<String> withheldAutostarts() throws IOException {
+    return Set.of();
+  }
+
+  /**
+   * Takes the log's present word on such a VM. If it belongs here, it is started in place of an
+   * autostart that this boot has missed, and has its autostart back once it runs. The first word of
+   * a boot, either way, is that boot's only chance to start it.
+   */
+  default void reviewAutostart(String vm, boolean belongsHere) throws IOException {}
+
   /** Detaches. Guests stay as they are. */
   @Override
   void close() throws IOException;

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Definitions.Label;
+import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.libvirt.Note.Stage;
 import waves.agent.qemu.Disks;
@@ -24,7 +25,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     var definitions = new Definitions(libvirt);
     Optional<Label> earlier = definitions.label(domain);
     if (earlier.isPresent()) { // The log sends it from here, so that move left it here.
-      definitions.keep(domain, earlier.get().owed(), false);
+      definitions.keep(domain, earlier.get().owed());
     }
     var settings = MigrationSettings.of(libvirt.monitor(domain));
     notes.write(new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings));
@@ -116,8 +117,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     if (domain != null && (ending == Ending.LEFT || ending == Ending.TURNED_BACK)) {
       new Definitions(libvirt).drop(domain, attempt);
     } else if (domain != null) {
-      keepDefinition(domain, attempt, note);
-      if (note != null && domain.isActive() && owns(domain, attempt)) {
+      boolean own = note != null && domain.isActive() && owns(domain, attempt);
+      keepDefinition(domain, attempt, note, own);
+      if (note != null && own) {
         tidy(domain, note);
       }
     }
@@ -126,16 +128,57 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
 
   /**
    * A label with no note has outlived a reboot. A note with no label has outlived a redefinition.
+   *
+   * @param own the attempt's copy is still here, so its outcome still says where the guest is
    */
-  private void keepDefinition(Domain domain, long attempt, @Nullable Note note) throws IOException {
+  private void keepDefinition(Domain domain, long attempt, @Nullable Note note, boolean own)
+      throws IOException {
     var definitions = new Definitions(libvirt);
     Label label = definitions.label(domain).filter(found -> found.isOf(attempt)).orElse(null);
-    if (label != null) {
-      definitions.keep(domain, label.owed(), note == null && !label.equals(Label.BLANK));
-    } else if (note != null
+    Autostart owed;
+    if (label != null && label.origin() != Origin.WITHHELD) {
+      owed = label.owed();
+    } else if (label == null
+        && note != null
         && note.domain() instanceof Domain noted
         && noted.uuid().equals(domain.uuid())) {
-      definitions.keep(domain, note.owed(), false);
+      owed = note.owed();
+    } else {
+      return;
+    }
+    if (own || !owed.starts() || !libvirt.isStored(domain)) {
+      definitions.keep(domain, owed);
+      return;
+    }
+    if (note != null || Label.BLANK.equals(label)) {
+      var _ = notes.spendBoot(vm);
+    }
+    definitions.withhold(domain, attempt, owed);
+    LOG.info("autostart stays off until the guest runs here, and belongs here vm={}", vm);
+  }
+
+  boolean withholdsAutostart() throws IOException {
+    return libvirt.find(vm).orElse(null) instanceof Domain domain
+        && new Definitions(libvirt).withheld(domain).isPresent();
+  }
+
+  /**
+   * A shut-off domain keeps its label, since whoever ended it saw autostart off and may boot it on
+   * any host. Its next boot here then goes by the log too.
+   */
+  void reviewAutostart(boolean belongsHere) throws IOException {
+    var definitions = new Definitions(libvirt);
+    Domain domain = libvirt.find(vm).orElse(null);
+    Autostart owed = domain == null ? null : definitions.withheld(domain).orElse(null);
+    if (domain == null || owed == null) {
+      return;
+    }
+    boolean booted = notes.spendBoot(vm);
+    if (belongsHere && booted && !domain.isActive()) {
+      definitions.start(domain);
+    }
+    if (belongsHere && libvirt.state(domain) != State.OFF) {
+      definitions.keep(domain, new Autostart(owed.always(), owed.once() && !booted));
     }
   }
 

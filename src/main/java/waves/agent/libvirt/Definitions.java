@@ -31,7 +31,12 @@ record Definitions(Libvirt libvirt) {
      */
     STAND_IN,
     /** The destination already had one for this guest, so it stays whatever the outcome. */
-    FOUND
+    FOUND,
+    /**
+     * The attempt left the guest here, but its copy was gone by then. Autostart stays off until the
+     * log says that the guest belongs here.
+     */
+    WITHHELD
   }
 
   /**
@@ -93,7 +98,7 @@ record Definitions(Libvirt libvirt) {
   /** Whether the domain has a stored definition that no earlier attempt has merely left behind. */
   boolean isHostsOwn(Domain domain) throws IOException {
     return libvirt.isStored(domain)
-        && label(domain).filter(label -> label.origin() != Origin.FOUND).isEmpty();
+        && label(domain).filter(label -> label.origin() != Origin.FOUND && label.origin() != Origin.WITHHELD).isEmpty();
   }
 
   /** At the destination, before the commit. */
@@ -110,7 +115,7 @@ record Definitions(Libvirt libvirt) {
   void inherit(String xml, boolean resumed) throws IOException {
     Domain domain = libvirt.define(xml);
     if (resumed && label(domain).isPresent()) {
-      keep(domain, Label.BLANK.owed(), false);
+      keep(domain, Label.BLANK.owed());
     }
   }
 
@@ -121,12 +126,16 @@ record Definitions(Libvirt libvirt) {
     }
   }
 
-  /**
-   * The guest is this host's.
-   *
-   * @param boot whether the host has booted while autostart was held back
-   */
-  void keep(Domain domain, Autostart owed, boolean boot) throws IOException {
+  void withhold(Domain domain, long attempt, Autostart owed) throws IOException {
+    write(domain, new Label(attempt, Origin.WITHHELD, owed, "", false));
+  }
+
+  Optional<Autostart> withheld(Domain domain) throws IOException {
+    return label(domain).filter(label -> label.origin() == Origin.WITHHELD).map(Label::owed);
+  }
+
+  /** The guest is this host's. */
+  void keep(Domain domain, Autostart owed) throws IOException {
     if (!libvirt.isStored(domain)) {
       return;
     }
@@ -135,10 +144,7 @@ record Definitions(Libvirt libvirt) {
       libvirt.undefine(domain);
       return;
     }
-    if (boot && owed.starts() && !domain.isActive()) {
-      start(domain);
-    }
-    new Autostart(owed.always(), owed.once() && !boot).turn(libvirt, domain, true);
+    owed.turn(libvirt, domain, true);
     if (label != null) {
       Mark.MOVE.write(libvirt, domain, null);
     }
@@ -167,7 +173,7 @@ record Definitions(Libvirt libvirt) {
   }
 
   /** Like libvirt's own autostart, it tries once. */
-  private void start(Domain domain) throws IOException {
+  void start(Domain domain) throws IOException {
     try {
       libvirt.start(domain);
       LOG.info("started a guest whose autostart was held back vm={}", domain.name());

@@ -338,6 +338,19 @@ final class LibvirtGuest {
     }
   }
 
+  boolean withholdsAutostart() throws IOException {
+    return custody().withholdsAutostart();
+  }
+
+  void reviewAutostart(boolean belongsHere) throws IOException {
+    jobs.lock();
+    try {
+      custody().reviewAutostart(belongsHere);
+    } finally {
+      jobs.unlock();
+    }
+  }
+
   /** Null if the VM has no copy here. */
   private @Nullable Domain ownCopy(long attempt) throws IOException {
     Domain domain = active();

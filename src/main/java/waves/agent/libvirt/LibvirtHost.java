@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
+import waves.agent.libvirt.Definitions.Label;
+import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.site.Json;
@@ -233,23 +236,41 @@ final class LibvirtHost implements Hypervisor, Handshake {
   @Override
   public Map<String, Long> unsettledArrivals() throws IOException {
     Map<String, Long> arrivals = new TreeMap<>();
-    var definitions = new Definitions(attachment.daemon);
-    for (Domain domain : attachment.daemon.stored()) {
-      try {
-        definitions
-            .label(domain)
-            .filter(Definitions.Label::resumed)
-            .ifPresent(label -> arrivals.put(domain.name(), label.attempt()));
-      } catch (Refused e) {
-        LOG.warn("cannot read the definition of vm={} cause=\"{}\"", domain.name(), e.getMessage());
-      }
-    }
+    labels(Label::resumed).forEach((vm, label) -> arrivals.put(vm, label.attempt()));
     for (Note note : attachment.notes.all()) {
       if (note.arriving() && !note.neverRan()) {
         arrivals.put(note.vm(), note.attempt());
       }
     }
     return arrivals;
+  }
+
+  @Override
+  public boolean withholdsAutostart(String vm) throws IOException {
+    return of(vm).withholdsAutostart();
+  }
+
+  @Override
+  public Set<String> withheldAutostarts() throws IOException {
+    return labels(label -> label.origin() == Origin.WITHHELD).keySet();
+  }
+
+  @Override
+  public void reviewAutostart(String vm, boolean belongsHere) throws IOException {
+    of(vm).reviewAutostart(belongsHere);
+  }
+
+  private Map<String, Label> labels(Predicate<Label> wanted) throws IOException {
+    Map<String, Label> labels = new TreeMap<>();
+    var definitions = new Definitions(attachment.daemon);
+    for (Domain domain : attachment.daemon.stored()) {
+      try {
+        definitions.label(domain).filter(wanted).ifPresent(label -> labels.put(domain.name(), label));
+      } catch (Refused e) {
+        LOG.warn("cannot read the definition of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+      }
+    }
+    return labels;
   }
 
   @Override

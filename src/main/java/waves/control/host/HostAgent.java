@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
+import waves.control.proto.Belongs;
 import waves.control.proto.Compressibility;
 import waves.control.proto.CompressionSampled;
 import waves.control.proto.FlowSummary;
@@ -93,6 +94,13 @@ public final class HostAgent {
     return sides.get(attempt) == null && guestsAtJoin.contains(vm);
   }
 
+  /** Asks the leader that was heard last, if any. See {@link HostEffects#answered}. */
+  public void ask(Belongs question) {
+    if (member != null) {
+      member.reporter().tell(ToScheduler.newBuilder().setBelongs(question).build());
+    }
+  }
+
   public boolean idle() {
     return sides.all().isEmpty();
   }
@@ -142,6 +150,7 @@ public final class HostAgent {
         effects.sampleCompression(message.getSampleCompression().getVm());
         return;
       }
+      case BELONGS -> effects.answered(message.getBelongs());
       case BODY_NOT_SET -> {}
     }
     advance(nowS);

@@ -2,6 +2,7 @@ package waves.control.host;
 
 import java.util.List;
 import waves.control.proto.Attempt;
+import waves.control.proto.Belongs;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
@@ -143,4 +144,7 @@ public interface HostEffects {
    * earlier incarnation may not have lived to say so.
    */
   default void joined() {}
+
+  /** The answer to {@link HostAgent#ask}. It may be late, or never come. */
+  default void answered(Belongs answer) {}
 }

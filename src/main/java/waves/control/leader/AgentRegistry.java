@@ -11,11 +11,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
+import waves.control.ledger.Belonging;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
+import waves.control.proto.Belongs;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
 import waves.control.proto.Join;
@@ -195,6 +197,24 @@ final class AgentRegistry {
     }
     effects.send(session.host, ToAgent.newBuilder().setWelcome(welcome).build());
     announceTo(session);
+  }
+
+  /** Until every agent has had its chance to list the guest, it says nothing. */
+  void answer(String host, Belongs question) {
+    if (isCallingRoll() || !ledger.hasInventory()) {
+      return;
+    }
+    Map<String, Listing> listings = new LinkedHashMap<>();
+    for (Session session : sessions.values()) {
+      if (session.listing instanceof Listing listing) {
+        listings.put(session.host, listing);
+      }
+    }
+    Belonging found = Belonging.of(ledger, question.getVm(), host, listings);
+    if (found != Belonging.UNSURE) {
+      Belongs.Builder answer = question.toBuilder().setHere(found == Belonging.HERE);
+      effects.send(host, ToAgent.newBuilder().setBelongs(answer).build());
+    }
   }
 
   /** Follows the log to a host's new incarnation. Returns whether there was one. */

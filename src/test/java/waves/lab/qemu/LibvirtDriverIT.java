@@ -350,8 +350,36 @@ final class LibvirtDriverIT extends HypervisorContract {
     source = reboot(SOURCE);
     assertThat(definition(SOURCE)).isEqualTo("manual");
     source.settle(VM, 1, Ending.STAYED);
+    assertThat(states(source)).as("the guests, on the outcome alone").isEmpty();
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    source.reviewAutostart(VM, true);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(source.withheldAutostarts()).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aCopyThatWasEndedByHandGetsItsAutostartBackOnlyWhereItRunsAndBelongs() throws IOException {
+    copyWhole(source, destination);
+    administer(SOURCE, Libvirt::destroy);
+    source.settle(VM, 1, Ending.STAYED);
+    source.reviewAutostart(VM, true);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    assertThat(states(source)).isEmpty();
+
+    source = loseNotes(SOURCE);
+    assertThat(source.withheldAutostarts()).containsExactly(VM);
+    source.reviewAutostart(VM, false);
+    source.reviewAutostart(VM, true);
+    assertThat(states(source)).as("the guests, once the boot's chance has passed").isEmpty();
+
+    administer(SOURCE, Libvirt::startPaused);
+    source.reviewAutostart(VM, false);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    source.reviewAutostart(VM, true);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(source.withholdsAutostart(VM)).isFalse();
   }
 
   @Test
@@ -363,6 +391,8 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination = reboot(DESTINATION);
     assertThat(destination.unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
     land();
+    assertThat(states(destination)).as("the guests, on the outcome alone").isEmpty();
+    destination.reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("none");
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
@@ -570,6 +600,7 @@ final class LibvirtDriverIT extends HypervisorContract {
         "</name>",
         "</name><metadata><waves:autostart xmlns:waves='urn:waves:move'/></metadata>");
     source.settle(VM, 7, Ending.STAYED);
+    source.reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
 
     destination.close();
@@ -867,6 +898,10 @@ final class LibvirtDriverIT extends HypervisorContract {
   /** Leaves a host as a boot would, before any autostart: with no guest, and no notes. */
   private Hypervisor reboot(String host) throws IOException {
     administer(host, Libvirt::destroy);
+    return loseNotes(host);
+  }
+
+  private Hypervisor loseNotes(String host) throws IOException {
     (host.equals(SOURCE) ? source : destination).close();
     MoreFiles.deleteDirectoryContents(hosts.daemon(host).home.resolve("notes"));
     return attach(host, () -> {});
