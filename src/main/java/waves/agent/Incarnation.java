@@ -88,7 +88,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     collector = new Collector(settings.compression().buffers());
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
     autostarts =
-        new WithheldAutostarts(hypervisor, question -> loop.post((agent, _) -> agent.ask(question)));
+        new WithheldAutostarts(
+            hypervisor, question -> loop.post((agent, _) -> agent.ask(question)));
     guests = new Guests(machinery, autostarts);
     boolean real =
         addresses.values().stream()

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.stream.StreamId;
 import waves.control.proto.Attempt;
 import waves.control.proto.Letter;
@@ -66,7 +67,13 @@ abstract sealed class Transfer permits Sending, Receiving {
   public final void failed(IOException cause) {
     if (!closed && !failed.getAndSet(true)) {
       String why = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-      host.loop().post((core, nowS) -> core.failed(id.attempt(), why, nowS));
+      host.loop()
+          .post((core, nowS) -> {
+            if (cause instanceof GuestRefusedException) {
+              core.refusedGuest(id.attempt());
+            }
+            core.failed(id.attempt(), why, nowS);
+          });
       LOG.warn("failed {} cause=\"{}\"", id, why);
     }
   }

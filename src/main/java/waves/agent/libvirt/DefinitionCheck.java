@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 import org.w3c.dom.NamedNodeMap;
+import waves.agent.hypervisor.GuestRefusedException;
 
 /**
  * Refuses a definition that would reach into this host. libvirt does whatever one says, as root, so
@@ -62,7 +63,11 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
   private static final String NETWORK_POOLS = "netfs|rbd|gluster|iscsi|iscsi-direct|vstorage";
   private static final String HARMLESS = "/dev/(null|u?random|hwrng|net/tun|vhost-net)";
 
-  /** libvirt makes these anew for each QEMU. */
+  /** Before a channel's name, this is the path that libvirt makes anew for each QEMU. */
+  private static final String MADE_CHANNEL =
+      ".*/libvirt/qemu/(run/)?channel/(target/)?(domain-)?\\d+-[^/]+/";
+
+  /** Wherever libvirt may keep a guest's sockets. */
   private static final String OWN_SOCKETS = ".*/libvirt/qemu/((run/)?channel|(lib/)?domain-\\d).*";
 
   /** The only arguments that pass: a further monitor, which dials a socket and takes no calls. */
@@ -178,7 +183,10 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
    */
   private void checkStream(Element source, String type, String place) throws IOException {
     String path = source.getAttribute("path");
-    if (type.equals("unix") && !path.isEmpty() && !path.matches(OWN_SOCKETS)) {
+    Element target = Xml.child(parent(source), "target");
+    boolean made =
+        target != null && path.matches(MADE_CHANNEL + Pattern.quote(target.getAttribute("name")));
+    if (type.equals("unix") && !path.isEmpty() && !made) {
       throw refusal("the socket " + path, place);
     }
     source.removeAttribute("path");
@@ -243,7 +251,7 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
   }
 
   private IOException refusal(String what, String line) {
-    return new IOException(
+    return new GuestRefusedException(
         "the definition of %s would reach into this host with %s. If that is meant, add \"%s\" to %s"
             .formatted(vm, what, line, places.list));
   }

@@ -98,7 +98,9 @@ record Definitions(Libvirt libvirt) {
   /** Whether the domain has a stored definition that no earlier attempt has merely left behind. */
   boolean isHostsOwn(Domain domain) throws IOException {
     return libvirt.isStored(domain)
-        && label(domain).filter(label -> label.origin() != Origin.FOUND && label.origin() != Origin.WITHHELD).isEmpty();
+        && label(domain)
+            .filter(label -> label.origin() != Origin.FOUND && label.origin() != Origin.WITHHELD)
+            .isEmpty();
   }
 
   /** At the destination, before the commit. */

@@ -38,6 +38,7 @@ final class LibvirtGuest {
   private final ReentrantLock jobs = new ReentrantLock();
 
   private @Nullable Libvirt client;
+  private boolean clientUsed;
   private Description.@Nullable Answer answer;
   private volatile @Nullable Departure departure;
   private @Nullable Departure ended;
@@ -216,6 +217,16 @@ final class LibvirtGuest {
   }
 
   Description.Answer prepare(long attempt, Description description) throws IOException {
+    jobs.lock();
+    try {
+      return beginArrival(attempt, description);
+    } finally {
+      jobs.unlock();
+    }
+  }
+
+  private Description.Answer beginArrival(long attempt, Description description)
+      throws IOException {
     Libvirt libvirt = client();
     if (active() != null) {
       throw new IOException("this host already has a copy of " + vm);
@@ -414,7 +425,23 @@ final class LibvirtGuest {
     return domain == null ? State.OFF : client().state(domain);
   }
 
+  /** For each listing that lacks the VM. A connection that is idle from one to the next ends. */
+  synchronized void noteAbsent() {
+    if (jobs.tryLock()) {
+      try {
+        if (client != null && !clientUsed && departure == null && arrival == null) {
+          client.close();
+          client = null;
+        }
+        clientUsed = false;
+      } finally {
+        jobs.unlock();
+      }
+    }
+  }
+
   private synchronized Libvirt client() throws IOException {
+    clientUsed = true;
     if (client == null || !client.connection.isOpen()) {
       client = attachment.connect();
     }

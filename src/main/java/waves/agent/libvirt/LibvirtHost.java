@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
@@ -59,6 +60,8 @@ final class LibvirtHost implements Hypervisor, Handshake {
     for (Domain domain : attachment.daemon.active()) {
       examine(domain.name(), objection).ifPresent(found::add);
     }
+    Set<String> present = found.stream().map(Guest::vm).collect(Collectors.toSet());
+    Maps.filterKeys(guests, vm -> !present.contains(vm)).values().forEach(LibvirtGuest::noteAbsent);
     found.sort(Comparator.comparing(Guest::vm));
     found.addAll(undriven.list(process -> isDriven(process, found)));
     return found;
@@ -265,7 +268,10 @@ final class LibvirtHost implements Hypervisor, Handshake {
     var definitions = new Definitions(attachment.daemon);
     for (Domain domain : attachment.daemon.stored()) {
       try {
-        definitions.label(domain).filter(wanted).ifPresent(label -> labels.put(domain.name(), label));
+        definitions
+            .label(domain)
+            .filter(wanted)
+            .ifPresent(label -> labels.put(domain.name(), label));
       } catch (Refused e) {
         LOG.warn("cannot read the definition of vm={} cause=\"{}\"", domain.name(), e.getMessage());
       }

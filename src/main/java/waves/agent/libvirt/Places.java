@@ -74,7 +74,7 @@ final class Places {
     try {
       Path real = real(path);
       for (Path folder : folders) {
-        if (Files.exists(folder) && real.startsWith(folder.toRealPath())) {
+        if (isUnder(real, folder)) {
           return true;
         }
       }
@@ -93,9 +93,17 @@ final class Places {
   }
 
   private static boolean isOnNetwork(Path real) throws IOException {
-    var store = Files.getFileStore(existing(real));
-    return NETWORK_FILE_SYSTEM.matcher(store.type()).matches()
-        && !store.equals(Files.getFileStore(Path.of("/")));
+    long device = Mounts.device(existing(real));
+    return NETWORK_FILE_SYSTEM.matcher(Mounts.OWN.typeOf(device).orElse("")).matches()
+        && device != Mounts.device(Path.of("/"));
+  }
+
+  private static boolean isUnder(Path real, Path line) {
+    try {
+      return real.startsWith(real(line));
+    } catch (IOException hiddenOrDangling) {
+      return false;
+    }
   }
 
   /** libvirt makes some files, such as logs, so the last names need not exist. */

@@ -3,6 +3,7 @@ package waves.agent.libvirt;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.libvirt.Definitions.Origin;
 
 /**
@@ -91,15 +92,15 @@ final class Reception {
 
   private void requireHarmless(Domain present) throws IOException {
     if (!present.uuid().equals(expected.uuid())) {
-      throw new IOException(
+      throw new GuestRefusedException(
           "this host has another domain named %s, with the UUID %s: rename or undefine it"
               .formatted(vm, present.uuid()));
     } else if (Autostart.of(libvirt, present).starts()) {
-      throw new IOException(
+      throw new GuestRefusedException(
           "this host would autostart a second copy of %s: undefine it here, or turn that off"
               .formatted(vm));
     } else if (libvirt.hasSavedImage(present)) {
-      throw new IOException(
+      throw new GuestRefusedException(
           "this host has a saved image of %s, whose old memory its next start would restore: run"
                   .formatted(vm)
               + " `virsh managedsave-remove` here");

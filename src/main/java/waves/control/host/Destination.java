@@ -19,6 +19,7 @@ final class Destination extends Side {
   private String refusal = "";
   private double doneAtS = NEVER;
   private boolean foundRunning;
+  private boolean refusedGuest;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
@@ -30,6 +31,10 @@ final class Destination extends Side {
     if (step == Step.ASSIGNED) {
       step = Step.PREPARED;
     }
+  }
+
+  void refusedGuest() {
+    refusedGuest = true;
   }
 
   void neverResumed() {
@@ -173,6 +178,7 @@ final class Destination extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setAnswersCalls(true)
+            .setRefusedGuest(refusedGuest)
             .setFoundRunning(foundRunning)
             .setDoneForS(Math.max(0, nowS - doneAtS));
     report.setArrived(arrivedAtS < NEVER);

@@ -382,6 +382,13 @@ public final class HostAgent {
     }
   }
 
+  /** The failure that follows is no fault of this host. */
+  public void refusedGuest(long attempt) {
+    if (sides.get(attempt) instanceof Destination destination) {
+      destination.refusedGuest();
+    }
+  }
+
   public void failed(long attempt, String why, double nowS) {
     answer(attempt, side -> side.failed(why, nowS), nowS);
   }

@@ -140,7 +140,7 @@ final class ImpedimentTracker {
       return;
     }
     if (destinationFailure(flight, nowS) instanceof String reason) {
-      if (!guests.isSuspect(vm)) {
+      if (!guests.isSuspect(vm) && !flight.reports.destination().getRefusedGuest()) {
         boolean receivesOthers =
             others.stream()
                 .anyMatch(other ->

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.hypervisor.GuestRefusedException;
 
 /** In the definitions, SHARED stands for a folder that the host declares to be shared. */
 final class DefinitionCheckTest {
@@ -63,6 +64,7 @@ final class DefinitionCheckTest {
               <console type='pty' tty='/dev/pts/4'><source path='/dev/pts/4'/></console>
               <channel type='unix'>
                 <source mode='bind' path='/run/libvirt/qemu/channel/7-web/org.qemu.guest_agent.0'/>
+                <target type='virtio' name='org.qemu.guest_agent.0'/>
               </channel>
               <tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>
               <graphics type='vnc' listen='127.0.0.1'><listen type='address' address='127.0.0.1'/></graphics>
@@ -153,6 +155,7 @@ final class DefinitionCheckTest {
         "<filesystem type='mount'><source dir='/srv'/></filesystem>",
         "<disk type='block'><source dev='/dev/guests/web'/></disk>",
         "<emulator>/opt/qemu</emulator>",
+        "<serial type='file'><source path='SHARED-not-yet/web.log'/></serial>",
         "<channel type='unix'><source mode='bind' path='/run/agents/web'/></channel>"
       })
   void aRefusalNamesTheLineThatWouldAllowIt(String device) throws IOException {
@@ -161,12 +164,31 @@ final class DefinitionCheckTest {
     String refusal =
         assertThatIOException()
             .isThrownBy(() -> admit(devices))
+            .isInstanceOf(GuestRefusedException.class)
             .withMessageEndingWith(list.toString())
             .actual()
             .toString();
     Files.writeString(list, refusal.split("\"", -1)[1] + "\r\n");
     assertThat(admit(devices)).contains("<devices>");
     assertThatIOException().isThrownBy(() -> admit("<devices><hostdev/></devices>"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/var/lib/libvirt/qemu/channels/web.mon",
+        "/run/libvirt/qemu/channel/mon",
+        "/run/libvirt/qemu/channel/7-web/other",
+        "/var/lib/libvirt/qemu/domain-7-web/mon"
+      })
+  void aSocketThatItsOwnerNamedIsRefusedOrKept(String path) throws IOException {
+    String devices =
+        "<devices><channel type='unix'><source path='%s'/><target name='mon'/></channel></devices>"
+            .formatted(path);
+    assertThatIOException().isThrownBy(() -> admit(devices)).withMessageContaining(path);
+    Path list = Files.createDirectories(root.resolve("etc/waves")).resolve("libvirt-allowed");
+    Files.writeString(list, "devices/channel/source");
+    assertThat(admit(devices)).contains(path);
   }
 
   private String admit(String sections) throws IOException {

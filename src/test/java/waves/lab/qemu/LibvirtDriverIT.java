@@ -118,6 +118,21 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
+  void theConnectionsOfAbsentGuestsAreClosed() throws IOException {
+    int absent = 20;
+    Path files = Path.of("/proc/%d/fd".formatted(process(SOURCE, "/libvirtd").pid()));
+    int before = MoreFiles.listFiles(files).size();
+    for (int i = 0; i < absent; i++) {
+      assertThat(source.guest("absent-" + i)).isEmpty();
+    }
+    await()
+        .atMost(LIMIT)
+        .until(() ->
+            source.guests().size() == 1 && MoreFiles.listFiles(files).size() < before + absent / 2);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void anAbortedMoveLeavesTheGuestAsItWas() throws IOException {
     String before = migrationSettings();
     source.expectThrottle(VM);

@@ -1,0 +1,12 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+
+/** A destination will not take this one guest, which says nothing of whether it takes others. */
+public final class GuestRefusedException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public GuestRefusedException(String why) {
+    super(why);
+  }
+}

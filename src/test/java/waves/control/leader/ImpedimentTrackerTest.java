@@ -1,0 +1,30 @@
+package waves.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.Ledger;
+import waves.control.proto.Attempt;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Outcome;
+import waves.control.proto.Step;
+import waves.site.Vm;
+
+final class ImpedimentTrackerTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failuresCloseADestinationUnlessItOnlyRefusedThoseGuests(boolean refused) {
+    var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
+    for (String vm : List.of("one", "two", "three")) {
+      Flight flight = FlightTest.flight();
+      flight.vm = new Vm(vm, "a0", 1, 1, "", "", "", 1, 0, null, null, List.of());
+      flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
+      flight.reports.hearDestination(
+          AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(refused).build());
+      tracker.decided(flight, List.of(), 0);
+    }
+    assertThat(tracker.current().hosts().containsKey("b0")).isEqualTo(!refused);
+  }
+}
