@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import waves.KnownBug;
@@ -35,12 +36,18 @@ class StoppedGuestsTest {
     return pauseS;
   }
 
+  /** Its stream from the source goes on. */
+  private void cutFromSchedulers(String host) {
+    Node node = drill.simulation.halls.host(host).node;
+    var cut = new Network.Partition(Set.of(node), drill.schedulers());
+    drill.simulation.halls.network.partitions.add(cut);
+    node.after(FAULT_S, () -> drill.simulation.halls.network.partitions.remove(cut));
+  }
+
   @Test
   void aGuestIsNotCommittedToAHostThatNoLongerHearsTheLeader() {
     assertThat(
-            pauseWith(
-                Fault.Step.RECEIVED,
-                attempt -> drill.fault(Fault.Action.CUT_IN, attempt.getDestination(), FAULT_S)))
+            pauseWith(Fault.Step.RECEIVED, attempt -> cutFromSchedulers(attempt.getDestination())))
         .isLessThan(LIMIT_S);
   }
 
