@@ -25,6 +25,9 @@ final class Advice {
   /** Chatter is named once it takes this share of the room. */
   private static final double NOTABLE_LOSS = 0.03;
 
+  /** A move that waits for others may wait this share longer. */
+  private static final double WAIT_DOUBT = 0.5;
+
   private final Plan plan;
   private final Forecast forecast;
   private final Site site;
@@ -61,6 +64,11 @@ final class Advice {
     int late = blocked(Cause.WINDOW).size();
     if (late > 0) {
       binds.add("windows: those of %s cannot be kept".formatted(vms(late)));
+    }
+    if (!nearlyLate().isEmpty()) {
+      binds.add(
+          "windows: that of %s has too little in hand, behind the moves that come first"
+              .formatted(nearlyLate().getFirst().name()));
     }
     for (Unit unit : splitTooLong()) {
       binds.add(
@@ -122,7 +130,9 @@ final class Advice {
           "raise max_split_s to %.0f, or make %s whole beforehand, or give the rest of it a faster path"
               .formatted(Math.ceil(split.getFirst().endS()), "group " + split.getFirst().name()));
     }
-    int late = blocked(Cause.WINDOW).size();
+    int late =
+        blocked(Cause.WINDOW).size()
+            + nearlyLate().stream().mapToInt(unit -> unit.vms().size()).sum();
     if (late > 0) {
       remedies.add(
           "widen the windows of %s, or those of others that must move in them"
@@ -160,7 +170,7 @@ final class Advice {
   }
 
   /** The groups that start split and cannot be whole within the limit, the longest first. */
-  List<Unit> splitTooLong() {
+  private List<Unit> splitTooLong() {
     return plan.units().stream()
         .filter(unit -> unit.split() && unit.endS() > site.limits().maxSplitS())
         .filter(unit -> Double.isFinite(forecast.timeS()))
@@ -169,12 +179,42 @@ final class Advice {
         .toList();
   }
 
+  /** Whether only the deadline could keep the hall from fitting. */
+  boolean isSound() {
+    return Double.isFinite(forecast.timeS())
+        && forecast.chokedS() == 0
+        && plan.blocked().isEmpty()
+        && splitTooLong().isEmpty()
+        && chancy().isEmpty()
+        && nearlyLate().isEmpty();
+  }
+
   /** The VMs that will be tried, though their pause limits leave too much to luck. */
-  List<Vm> chancy() {
+  private List<Vm> chancy() {
     double roundTripS = plan.backlog().roundTripS();
     return plan.units().stream()
         .flatMap(unit -> unit.vms().stream())
         .filter(vm -> PauseBudget.isChancy(vm.maxDowntimeS(), roundTripS))
+        .toList();
+  }
+
+  /** The units that others' moves put so near the close of their windows that they may miss it. */
+  private List<Unit> nearlyLate() {
+    long zeroEpochMs = plan.backlog().beginsEpochMs();
+    Set<String> blocked = plan.blocked().stream().map(Blocked::vm).collect(Collectors.toSet());
+    return plan.units().stream()
+        .filter(unit -> !unit.staged() && !blocked.contains(unit.vms().getFirst().name()))
+        .filter(unit -> Double.isFinite(forecast.timeS()))
+        .filter(unit -> {
+          double opensS = Math.max(0, unit.window().opensInS(zeroEpochMs));
+          double closesS = unit.window().closesInS(zeroEpochMs);
+          double waitS = unit.endS() - Math.max(opensS, unit.timeS());
+          double doubtS =
+              Math.min(
+                  forecast.doubtS(),
+                  Math.min(WAIT_DOUBT * waitS, Ordering.WINDOW_IN_HAND * (closesS - opensS)));
+          return unit.endS() + doubtS > closesS;
+        })
         .toList();
   }
 

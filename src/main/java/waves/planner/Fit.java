@@ -21,17 +21,10 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
     Backlog backlog = plan.backlog();
     Forecast forecast = plan.forecast();
     double deadlineS = deadlineS(backlog);
-    boolean ends = Double.isFinite(forecast.timeS()) && forecast.chokedS() == 0;
-    boolean inTime = ends && forecast.neededS() <= deadlineS;
     boolean idle =
         backlog.site().vms().stream().map(Vm::name).noneMatch(backlog.goals()::containsKey);
     Advice advice = new Advice(plan, trunk, deadlineS);
-    boolean fits =
-        idle
-            || (inTime
-                && plan.blocked().isEmpty()
-                && advice.splitTooLong().isEmpty()
-                && advice.chancy().isEmpty());
+    boolean fits = idle || (advice.isSound() && forecast.neededS() <= deadlineS);
     return new Fit(fits, advice.binds(), fits ? List.of() : advice.remedies());
   }
 

@@ -46,6 +46,9 @@ final class Job {
     double memoryBytes;
     double finalCopyS;
 
+    /** How much of those bytes it has yet to send. */
+    double leftShare = 1;
+
     PlannedMove(Vm vm, Host from, Goal goal, int node) {
       this.vm = vm;
       this.from = from;
@@ -65,6 +68,11 @@ final class Job {
 
   /** The share by which a copy may outlast its prediction. */
   private static final double COPY_DOUBT = 0.5;
+
+  /**
+   * No copy waits, ready, for longer than its guests take to write this many times their memory.
+   */
+  private static final double MOST_RESENT = 3;
 
   private record Key(String group, String hall) {}
 
@@ -86,6 +94,9 @@ final class Job {
 
   /** How much sooner it begins, since others need the same links or ports for their windows. */
   double aheadS;
+
+  /** The same, since its neighbours' chatter will slow its copy. */
+  double slowedS;
 
   double maxSplitS;
 
@@ -176,6 +187,13 @@ final class Job {
     return jobs;
   }
 
+  /** Takes off what a job with a window has sent, or others that share it would seem late. */
+  void resume(Map<String, Double> leftShares) {
+    if (!window.equals(SwitchWindow.ALWAYS)) {
+      moves.forEach(move -> move.leftShare = leftShares.getOrDefault(move.vm.name(), 1.0));
+    }
+  }
+
   /** Puts its window on the plan's clock, once it is known whether it will be staged. */
   void fitWindow(Backlog backlog) {
     SwitchWindow usable = usableWindow(backlog);
@@ -205,6 +223,8 @@ final class Job {
     copy.opensS = opensS;
     copy.closesS = closesS;
     copy.aheadS = aheadS;
+    copy.slowedS = slowedS;
+    copy.leads = leads;
     copy.maxSplitS = maxSplitS;
     for (PlannedMove move : moves) {
       var same = new PlannedMove(move.vm, move.from, move.goal, move.node);
@@ -235,7 +255,9 @@ final class Job {
    */
   double releaseS() {
     double spareS = Math.max(0, COPY_DOUBT * timeS - Math.max(0, closesS - opensS) / 2);
-    return Double.isInfinite(opensS) || staged ? opensS : opensS - timeS - spareS - aheadS;
+    return Double.isInfinite(opensS) || staged
+        ? opensS
+        : opensS - timeS - spareS - slowedS - aheadS;
   }
 
   /** Whether, in a rehearsal, its split leaves no time to make way for others until then. */
@@ -255,6 +277,15 @@ final class Job {
     return moves.stream().allMatch(move -> PauseBudget.canKeep(move.vm.maxDowntimeS()))
         ? Blocked.Cause.WRITES_TOO_FAST
         : Blocked.Cause.PAUSE_TOO_SHORT;
+  }
+
+  double writesBytesPerS() {
+    return moves.stream().mapToDouble(move -> move.writesBytesPerS).sum();
+  }
+
+  /** How long it may be held ready for its window. */
+  double longestWaitS() {
+    return MOST_RESENT * sizeBytes() / (1 + writesBytesPerS());
   }
 
   /** Its VMs' memory, which no measurement changes. */

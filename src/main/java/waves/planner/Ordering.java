@@ -23,7 +23,7 @@ final class Ordering {
   private static final int CLUSTER_VMS = 100;
 
   /** A job is planned to end this share of its window before that closes. */
-  private static final double WINDOW_IN_HAND = 0.3;
+  static final double WINDOW_IN_HAND = 0.3;
 
   /** A published order holds until it adds this share of the room in chatter, as a mean. */
   private static final double MOST_EXTRA_CHATTER = 0.05;

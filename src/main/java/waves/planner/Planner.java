@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<String, LinkState> links,
       PastMoves pastMoves,
-      Map<String, String> earlier) {
+      Map<String, String> earlier,
+      Map<String, Double> leftShares) {
     this.backlog = backlog;
     this.pastMoves = pastMoves;
     this.measured = measured;
@@ -75,6 +77,7 @@ public final class Planner {
       immovable.addAll(members);
       if (members.isEmpty()) {
         jobs.add(job);
+        job.resume(leftShares);
       }
     }
     route(jobs);
@@ -175,19 +178,22 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<String, LinkState> links,
       PastMoves pastMoves) {
-    return new Planner(backlog, measured, links, pastMoves, Map.of()).toPlan();
+    return new Planner(backlog, measured, links, pastMoves, Map.of(), Map.of()).toPlan();
   }
 
   /**
    * As {@link #plan}, for the same work as an earlier plan. Where not every VM finds room, the VMs
    * keep the hosts that it gave them, so the night leaves out the ones that it named.
+   *
+   * @param leftShares by VM, how much of a move under way is left; windows are judged by that
    */
   public static Plan replan(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<String, LinkState> links,
-      Map<String, String> earlier) {
-    return new Planner(backlog, measured, links, PastMoves.NONE, earlier).toPlan();
+      Map<String, String> earlier,
+      Map<String, Double> leftShares) {
+    return new Planner(backlog, measured, links, PastMoves.NONE, earlier, leftShares).toPlan();
   }
 
   /** As {@link #plan}, and rehearses the same plan for both ends of the range. */
@@ -197,7 +203,7 @@ public final class Planner {
       Map<String, LinkState> links,
       PastMoves pastMoves,
       SideWork side) {
-    Planner planner = new Planner(backlog, measured, links, pastMoves, Map.of());
+    Planner planner = new Planner(backlog, measured, links, pastMoves, Map.of(), Map.of());
     Site site = backlog.site();
     boolean sure = measured.keySet().containsAll(backlog.goals().keySet());
     var withHeaders =
@@ -299,8 +305,13 @@ public final class Planner {
    * work it out: it has copies of the jobs, and all else is only read by now.
    */
   private Supplier<Double> timeS(double doubt, Site site) {
-    List<Job> movable =
-        byStart.stream().filter(job -> job.obstacle == null).map(Job::unpredictedCopy).toList();
+    Map<Job, Job> copies = new LinkedHashMap<>();
+    byStart.stream()
+        .filter(job -> job.obstacle == null)
+        .forEach(job -> copies.put(job, job.unpredictedCopy()));
+    copies.forEach((job, copy) ->
+        job.follows.stream().map(copies::get).filter(Objects::nonNull).forEach(copy.follows::add));
+    List<Job> movable = List.copyOf(copies.values());
     return () -> {
       movable.forEach(predictor(doubt, site)::predict);
       movable.forEach(job -> job.obstacle = null);

@@ -42,7 +42,7 @@ final class Rehearsal {
   private static final double LEAST_DOUBT_S = 2;
   private static final double FLOW_DOUBT = 0.02;
   private static final double GROUP_DOUBT = 0.75;
-  private static final double LONE_DOUBT = 0.35;
+  private static final double LONE_DOUBT = 0.55;
   private static final double RESEND_DOUBT = 0.25;
 
   /** One move. */
@@ -66,7 +66,7 @@ final class Rehearsal {
       this.job = job;
       this.move = move;
       needs = move.ports.and(Resource.LINKS, 1);
-      bytes = move.bytes;
+      bytes = move.leftShare * move.bytes;
     }
   }
 

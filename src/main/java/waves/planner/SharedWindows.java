@@ -12,9 +12,6 @@ import waves.planner.Job.PlannedMove;
  * last places, since a guest that waits resends what it writes.
  */
 final class SharedWindows {
-  /** No copy waits for longer than its guests take to write this many times their memory. */
-  private static final double MOST_RESENT = 3;
-
   private SharedWindows() {}
 
   /**
@@ -34,8 +31,7 @@ final class SharedWindows {
         freeUntilS.put(busy.getKey(), untilS - stretch * busy.getValue());
         startS = Math.min(startS, untilS - stretch * job.timeS);
       }
-      double mostS = MOST_RESENT * job.sizeBytes() / (1 + writesBytesPerS(job));
-      job.aheadS = Math.clamp(job.releaseS() - startS, 0, mostS);
+      job.aheadS = Math.clamp(job.releaseS() - startS, 0, job.longestWaitS());
     }
   }
 
@@ -45,24 +41,22 @@ final class SharedWindows {
         .filter(job -> job.opensS > 0 && Double.isFinite(job.closesS))
         .sorted(
             Comparator.comparingDouble(Ordering::aimS)
-                .thenComparingDouble(job -> writesBytesPerS(job) / job.sizeBytes())
+                .thenComparingDouble(job -> job.writesBytesPerS() / job.sizeBytes())
                 .reversed())
         .toList();
   }
 
   /** How long the job would keep each resource busy. */
   private static Map<Resource, Double> busyS(Job job, double linksBytesPerS) {
-    Map<Resource, Double> busyS = new HashMap<>(Map.of(Resource.LINKS, job.bytes / linksBytesPerS));
+    Map<Resource, Double> busyS = new HashMap<>();
     for (PlannedMove move : job.moves) {
+      double bytes = move.leftShare * move.bytes;
+      busyS.merge(Resource.LINKS, bytes / linksBytesPerS, Double::sum);
       for (int i = 0; i < move.ports.size(); i++) {
         Resource port = move.ports.resource(i);
-        busyS.merge(port, move.bytes * move.ports.cost(i) / port.perS(), Double::sum);
+        busyS.merge(port, bytes * move.ports.cost(i) / port.perS(), Double::sum);
       }
     }
     return busyS;
-  }
-
-  private static double writesBytesPerS(Job job) {
-    return job.moves.stream().mapToDouble(move -> move.writesBytesPerS).sum();
   }
 }

@@ -10,13 +10,16 @@ import waves.site.Units;
  * Finds the jobs that their neighbours would strand. Chatter that only passes makes a busy guest
  * wait, but its own stays on the links until it has crossed. So one that could not converge as the
  * last of the night goes first, and its neighbours wait for it. So does one whose window that
- * chatter would put at risk.
+ * chatter would put at risk, unless it can make up for that by beginning sooner.
  */
 final class Stranding {
   /**
    * A window is safe if it holds this many copies, since other moves and their chatter share it.
    */
   private static final double WINDOW_TIMES = 4;
+
+  /** One that does not lead begins this many copies, under the chatter, before its window opens. */
+  private static final double EARLY_TIMES = 1.5;
 
   private Stranding() {}
 
@@ -35,7 +38,7 @@ final class Stranding {
           trunk.takenBy(chatter) > 0
               && trunk.usableBytesPerS(chatter) > 0
               && (predictor.under(job, chatter).obstacle() != null
-                  || risksWindow(job, chatter, end.bytesPerS(), predictor));
+                  || !canBeInTime(job, chatter, end.bytesPerS(), predictor));
     }
     for (Job leader : movable.stream().filter(job -> job.leads).toList()) {
       for (PlannedMove move : leader.moves) {
@@ -50,13 +53,22 @@ final class Stranding {
     }
   }
 
-  private static boolean risksWindow(Job job, double chatter, double others, Predictor predictor) {
+  /** Sets how much sooner the job must begin for that. */
+  private static boolean canBeInTime(Job job, double chatter, double others, Predictor predictor) {
     if (Double.isInfinite(job.closesS)) {
-      return false;
+      return true;
     }
     double timeS = predictor.timeUnderS(job, chatter);
-    return timeS > predictor.timeUnderS(job, others)
-        && WINDOW_TIMES * timeS > job.closesS - Math.max(0, job.opensS);
+    if (timeS <= predictor.timeUnderS(job, others)
+        || WINDOW_TIMES * timeS <= job.closesS - Math.max(0, job.opensS)) {
+      return true;
+    }
+    boolean early =
+        !job.staged
+            && WINDOW_TIMES * timeS <= job.closesS
+            && EARLY_TIMES * timeS <= job.timeS + job.longestWaitS();
+    job.slowedS = early ? EARLY_TIMES * timeS - job.timeS : 0;
+    return early;
   }
 
   private static boolean canWait(Job job, Job leader) {

@@ -46,7 +46,7 @@ final class AgreementBench {
 
     /** Whether some deadline would make it fit. */
     boolean canFit() {
-      return plan.blocked().isEmpty() && plan.forecast().chokedS() == 0;
+      return new Advice(plan, new Trunk(plan.backlog(), Map.of()), 0).isSound();
     }
 
     List<String> disagreements() {

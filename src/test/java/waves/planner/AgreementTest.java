@@ -2,6 +2,7 @@ package waves.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +15,7 @@ import waves.planner.AgreementBench.Trial;
  */
 class AgreementTest {
   @ParameterizedTest
-  @ValueSource(longs = {3, 67, 89, 107, 148, 160, 184, 301})
+  @ValueSource(longs = {3, 67, 89, 107, 148, 160, 184, 301, 1199, 1498, 1630, 1741, 1770, 2506})
   void theNightKeepsThePlansWord(long seed) {
     assertThat(Trial.of(seed).disagreements()).isEmpty();
   }
@@ -24,6 +25,29 @@ class AgreementTest {
   void aBusyMoveKeepsItsSlowPortWhileItCatchesUp() {
     Trial trial = Trial.of(119);
     assertThat(trial.night().timeS()).isLessThan(1.03 * trial.plan().forecast().timeS());
+  }
+
+  @Test
+  void aHallWhoseWindowHasTooLittleInHandDoesNotFit() {
+    Trial trial = Trial.of(1223);
+    assertThat(trial.plan().blocked()).isEmpty();
+    assertThat(trial.canFit()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "shared-window-is-missed", failsWith = "fits, but leaves")
+  void everyVmOfAHallThatFitsKeepsItsWindow() {
+    assertThat(
+            LongStream.of(3251, 3264)
+                .mapToObj(Trial::of)
+                .flatMap(trial -> trial.disagreements().stream()))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "fast-hosts-go-to-others", failsWith = "fits, but leaves")
+  void aBusyGroupGetsTheFastHostsThatThePlanHadForIt() {
+    assertThat(Trial.of(1555).disagreements()).isEmpty();
   }
 
   @Test

@@ -148,9 +148,11 @@ class PlannerTest {
       hall.add(name, "a0", 16, "");
     }
     Backlog backlog = Backlog.of(hall.site(), 0);
-    Plan again = Planner.replan(backlog, Map.of(), Map.of(), Map.of("one", "b0", "three", "b0"));
+    Plan again =
+        Planner.replan(backlog, Map.of(), Map.of(), Map.of("one", "b0", "three", "b0"), Map.of());
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("two");
-    again = Planner.replan(backlog, Map.of(), Map.of(), Map.of("one", "gone", "two", "b0"));
+    again =
+        Planner.replan(backlog, Map.of(), Map.of(), Map.of("one", "gone", "two", "b0"), Map.of());
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("three");
   }
 

@@ -166,6 +166,17 @@ class ParkingTest {
     }
   }
 
+  /** Each spell is too short to block it, and each calm too short for it to catch up. */
+  @Test
+  void aGroupThatBriefSpellsKeepFromEverCatchingUpIsBlocked() {
+    var spells = recurring(load(700, 8), 8, load(3000, 8), 15);
+    var drill = new Drill(with(group(4, 8, 0), spells, Steps.constant(CALM))).evacuate().pass(600);
+    for (int look = 0; look < 20; look++) {
+      assertThat(drill.pass(30).status())
+          .allMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    }
+  }
+
   @Test
   void aBudgetThatTheOperatorLowersIsNoDip() {
     World hall = Drill.hall(8, vm -> vm.withMemory(1L << 30).withLimits(0.3, 0));

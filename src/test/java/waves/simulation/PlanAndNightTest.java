@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -21,6 +22,7 @@ import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Preview;
+import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Constraint;
@@ -230,6 +232,60 @@ class PlanAndNightTest {
     World world = World.asGuessed(ports(hall.site(), "a", 5));
     assertThat(plan(world).fits()).isTrue();
     assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(4);
+  }
+
+  @Test
+  void aVmWhoseHostIsBackInTimeKeepsItsWindow() {
+    assertThat(leftAfterAnOutage(60)).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "fault-costs-a-window", failsWith = "VMs that are left")
+  void soDoesOneWhoseHostIsDownThroughoutIt() {
+    assertThat(leftAfterAnOutage(130)).as("VMs that are left").isZero();
+  }
+
+  private static int leftAfterAnOutage(double forS) {
+    var drill = new Drill(Drill.hall(1, vm -> timed(vm, 100, 200))).evacuate();
+    drill.untilSeen(Event.Sending.class).fault(Fault.Action.KILL, "a0", forS);
+    return drill.pass(300).ledger().fleet().vmsLeft();
+  }
+
+  @Test
+  @KnownBug(value = "guest-near-its-rate-is-blocked", failsWith = "writes too fast")
+  void aGuestThatWritesNearlyAllOfItsRateIsNotBlocked() {
+    assertThat(plan(Drill.hall(1, vm -> busy(vm, 1230, 0))).blocked()).isEmpty();
+  }
+
+  @Test
+  void neighboursDoNotWaitForALateWindowThatAnEarlierCopyCanKeep() {
+    World world =
+        talking(
+            Drill.hall(
+                2, vm -> vm.name().equals("vm0") ? vm : timed(vm.withMemory(16L << 30), 400, 430)),
+            36);
+    assertThat(plan(world).fits()).isTrue();
+    var drill = new Drill(world).evacuate();
+    assertThat(drill.pass(60).ledger().fleet().vmsLeft()).isEqualTo(1);
+    assertThat(drill.finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void whereTheyMustWaitEveryForecastCountsThat() {
+    World world =
+        talking(
+            Drill.hall(
+                2,
+                vm ->
+                    vm.name().equals("vm0")
+                        ? vm.withMemory(32L << 30)
+                        : timed(busy(vm, 900, 0), 200, 300)),
+            35);
+    Assessment plan = plan(world);
+    assertThat(plan.timeS()).isGreaterThan(240);
+    assertThat(plan.timeWithHeadersS()).isGreaterThan(plan.timeS());
+    Status status = new Drill(world).evacuate().pass(60).look(StatusReader::snapshot).status();
+    assertThat(requireNonNull(status.finishEpochMs()) - status.epochMs()).isGreaterThan(180_000);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.Verdict;
 import waves.audit.evidence.Event;
@@ -205,6 +206,13 @@ class RoomNightsTest {
     Site told = talking(byLabels, byLabels ? List.of() : world.traffic(), refreshS).site();
     drill.ask(Command.newBuilder().setSurvey(Inventories.encode(told)));
     assertThat(drill.finish().moved()).isEqualTo(APPS * APP_VMS);
+  }
+
+  @Test
+  @KnownBug(value = "unseen-chatter-stops-the-night", failsWith = "VMs that are left")
+  void withNoDataAndNoLabelsItEmptiesTheHall() {
+    var drill = new Drill(talking(false, List.of(), 0)).evacuate().pass(900);
+    assertThat(drill.ledger().fleet().vmsLeft()).as("VMs that are left").isZero();
   }
 
   @Test

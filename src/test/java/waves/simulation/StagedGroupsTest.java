@@ -224,9 +224,12 @@ class StagedGroupsTest {
     Drill drill =
         split(hall.withDefects(new Defects(Map.of(unloadable, Double.POSITIVE_INFINITY))));
     drill.until(() -> drill.ledger().fleet().splits().stream().anyMatch(SplitState::getRetreating));
-    drill.fault(Fault.Action.KILL, "a0", 25).fault(Fault.Action.KILL, "a5", 25);
+    drill.fault(Fault.Action.KILL, drill.runs("vm0").getLast(), 25);
     assertThat(drill.pass(24).ledger().fleet().splits()).allMatch(SplitState::getRetreating);
-    assertThat(drill.pass(60).ledger().fleet().vmsLeft()).isEqualTo(5);
+    double sinceS = drill.simulation.scene.nowS();
+    drill.until(() -> drill.ledger().fleet().splits().isEmpty());
+    assertThat(drill.simulation.scene.nowS() - sinceS).isLessThan(30);
+    assertThat(drill.ledger().fleet().vmsLeft()).isEqualTo(5);
   }
 
   @Test

@@ -150,7 +150,9 @@ final class AdmissionCheck {
       String reason = "its group stalled while it was split, moved back, and waits to try again";
       queue.setAside(entry, reason, splits.restsUntilS(entry.unit.name()));
       return null;
-    } else if (feasibility.staged() && !split && splits.isStagingAny()) {
+    } else if (feasibility.staged()
+        && !split
+        && (splits.isStagingAny() || windows.isInTheWay(entry))) {
       queue.setAside(
           entry, "another staged group has first call on the links", nowS + LOOK_AGAIN_S);
       return null;

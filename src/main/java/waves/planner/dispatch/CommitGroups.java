@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -144,6 +145,13 @@ final class CommitGroups {
         book.pin(name, to.name());
       }
     }
+  }
+
+  /** By VM, the share of its memory that each move under way has yet to send. */
+  Map<String, Double> leftShares() {
+    return Map.copyOf(
+        Maps.transformValues(
+            byVm, move -> Math.min(1, move.left().bytes() / (double) move.vm().memoryBytes())));
   }
 
   /** By VM, why those that are parked for good cannot move. */

@@ -60,6 +60,16 @@ final class Convergence {
   /** After this many strikes the group rests, for twice as long each time. */
   private static final int MOST_STRIKES = 9;
 
+  /**
+   * A copy that has been parked this often, and has sent its memory this often or tried so long,
+   * gets nowhere.
+   */
+  private static final int TELLING_BREAKS = 4;
+
+  private static final double TELLING_COPIES = 4;
+  private static final double TELLING_S = 200;
+
+  private static final String BREAKS = "dips or busy spells keep undoing its copy";
   private static final String NO_CONVERGENCE = "it did not converge within its limits";
 
   private static final String UNDONE = "dips in the links' room undo its copy";
@@ -120,6 +130,8 @@ final class Convergence {
   private boolean starved = true;
   private int strikes;
   private int rests;
+  private int breaks;
+  private double firstBreakS;
   private double restsUntilS = Double.NEGATIVE_INFINITY;
 
   Convergence(CommitGroup group, ClusterView cluster, Sampler sampler, Bandwidth bandwidth) {
@@ -181,6 +193,15 @@ final class Convergence {
   /** Why it cannot move as things stand, once that has lasted. */
   @Nullable Obstacle blocked() {
     return blocked != null ? blocked : undone != null ? undone : recurring;
+  }
+
+  /** Why it is not to be counted on, once it has often been parked and has got nowhere. */
+  @Nullable Obstacle struggle(double nowS) {
+    return breaks >= TELLING_BREAKS
+            && (mark(nowS).sentBytes() > TELLING_COPIES * memoryBytes()
+                || nowS - firstBreakS > Math.max(TELLING_S, KEPT_FOR_COPIES * copyS(memoryBytes())))
+        ? Retries.loosen(BREAKS, group.members().stream().map(Migration::vm).toList())
+        : null;
   }
 
   /** What it has got over dips and calms together, if dips have undone its work. */
@@ -342,6 +363,8 @@ final class Convergence {
 
   private void hinder(Hindrance now, double nowS) {
     if (now != hindrance) {
+      breaks += hindrance == Hindrance.NONE && group.isBegun() ? 1 : 0;
+      firstBreakS = breaks == 0 ? nowS : Math.min(firstBreakS, nowS);
       hindrance = now;
       hinderedSinceS = nowS;
       wasBlocked |= blocked != null;
@@ -390,9 +413,12 @@ final class Convergence {
 
   /** How long it would take to copy again what it has kept. */
   private double copyAgainS() {
+    return copyS(memoryBytes() - mark(0).leftBytes());
+  }
+
+  private double copyS(double bytes) {
     var top = new WireRate(Math.min(streamsBytesPerS(), bandwidth.usual().bytesPerS()));
-    double keptBytes = memoryBytes() - mark(0).leftBytes();
-    return wirePerMemoryByte() * keptBytes / (1 + top.bytesPerS());
+    return wirePerMemoryByte() * bytes / (1 + top.bytesPerS());
   }
 
   private Feasibility feasibility(List<Member> members, WireRate room) {

@@ -26,6 +26,7 @@ final class Explainer {
   private final Rooms rooms;
   private final ChatterGuard chatter;
   private final LongPath path;
+  private final Struggles struggles;
 
   Explainer(
       ClusterView cluster,
@@ -34,7 +35,9 @@ final class Explainer {
       CommitGroups groups,
       Rooms rooms,
       ChatterGuard chatter,
-      LongPath path) {
+      LongPath path,
+      Struggles struggles) {
+    this.struggles = struggles;
     this.path = path;
     this.chatter = chatter;
     this.cluster = cluster;
@@ -55,6 +58,7 @@ final class Explainer {
           .all()
           .forEach(
               group -> path.block(group.members().stream().map(Migration::vm).toList(), blocked));
+      struggles.block(blocked);
       blockMatesOfRetreats(blocked);
     }
     Obstacle stopped = replanner.isCurrent() ? chatter.obstacle(nowS) : null;

@@ -1,6 +1,7 @@
 package waves.planner.dispatch;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import waves.planner.ClusterView;
@@ -224,6 +225,9 @@ final class Launcher {
 
     List<Member> members = new ArrayList<>(start.members());
     members.sort(Comparator.comparingLong(member -> -member.vm().memoryBytes()));
+    if (start.staged() && entry.pressed) {
+      Collections.rotate(members, 1); // Its window binds only the first commit.
+    }
     for (CommitGroup group : groups.launch(entry.unit.name(), members, start.staged())) {
       for (Migration migration : group.members()) {
         sampler.refresh(migration.estimator(), FRESH_S, nowS);

@@ -35,8 +35,12 @@ final class QueueEntry {
   /** Its window leaves it no time to wait for its turn. */
   boolean pressed;
 
-  /** The plan has it miss its window. It tries, but not at the cost of one that can be kept. */
-  boolean late;
+  /**
+   * When its window closes, or for a group that is to be staged the part in which it may be split.
+   * One that the plan has miss it comes last: it tries, but not at the cost of one that can be
+   * kept.
+   */
+  double closesEpochMs = Double.MAX_VALUE;
 
   /** Its VMs are crossing one by one, and it stays in the queue for those that have to wait. */
   boolean staging;
@@ -77,11 +81,9 @@ final class QueueEntry {
   @Nullable List<DirtyRateEstimator> estimators;
   @Nullable List<QuietSpells.Tie> ties;
 
-  /** When its window closes, if it is pressed; else infinite. One that is late is due last. */
+  /** That time, if it is pressed; else infinite. */
   double dueEpochMs() {
-    return !pressed
-        ? Double.POSITIVE_INFINITY
-        : late ? Double.MAX_VALUE : unit.window().closesEpochMs();
+    return pressed ? closesEpochMs : Double.POSITIVE_INFINITY;
   }
 
   QueueEntry(Unit unit) {

@@ -81,7 +81,7 @@ final class RateScheduler {
     }
 
     private boolean isHurried() {
-      return isUrgent() && (group.isHurried() || Double.isFinite(dueEpochMs));
+      return isUrgent() && group.isHurried();
     }
 
     @Override

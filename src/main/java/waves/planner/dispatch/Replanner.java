@@ -45,6 +45,7 @@ final class Replanner {
   private final ChatterGuard chatter;
   private final OrderReview order;
   private final MoveQueue queue;
+  private final CommitGroups groups;
   private final UnaryOperator<Plan> rearrange;
 
   /** The VMs that have changed hosts since the plan that is being made was begun. */
@@ -69,6 +70,7 @@ final class Replanner {
       Rooms rooms,
       ChatterGuard chatter,
       MoveQueue queue,
+      CommitGroups groups,
       UnaryOperator<Plan> rearrange) {
     this.rearrange = rearrange;
     this.cluster = cluster;
@@ -77,6 +79,7 @@ final class Replanner {
     this.chatter = chatter;
     order = new OrderReview(cluster, chatter);
     this.queue = queue;
+    this.groups = groups;
   }
 
   @Nullable Current current() {
@@ -182,6 +185,7 @@ final class Replanner {
     boolean revised = changed;
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
+    Map<String, Double> left = revised ? Map.of() : groups.leftShares();
     cluster.background(
         () ->
             prepare(
@@ -190,7 +194,8 @@ final class Replanner {
                         backlog.get().withCompressions(compressions.get()),
                         writes.get(),
                         links,
-                        earlier)),
+                        earlier,
+                        left)),
                 revised),
         result -> {
           arrived = result;

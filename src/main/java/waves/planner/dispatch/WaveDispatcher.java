@@ -58,6 +58,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final MoveQueue queue = new MoveQueue();
   private final PlannedHostRates hostRates = new PlannedHostRates();
   private final CriticalPath criticalPath;
+  private final Struggles struggles = new Struggles();
   private final LongPath path = new LongPath();
 
   private final RateScheduler rates;
@@ -108,8 +109,8 @@ public final class WaveDispatcher implements Dispatcher {
             criticalPath,
             chatter);
 
-    replanner = new Replanner(cluster, sampler, rooms, chatter, queue, rearrange);
-    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, path);
+    replanner = new Replanner(cluster, sampler, rooms, chatter, queue, groups, rearrange);
+    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, path, struggles);
   }
 
   @Override
@@ -184,7 +185,10 @@ public final class WaveDispatcher implements Dispatcher {
         entries(group).forEach(queue::remove);
       }
     }
-    windows.adopt(fresh.plan(), nowS);
+    if (fresh.revised()) {
+      struggles.forget();
+    }
+    windows.adopt(fresh.plan(), fresh.revised(), nowS);
     // What the plan thinks too fast is looked at now, so that status can say so early.
     for (Blocked blocked : fresh.plan().blocked()) {
       QueueEntry entry = queue.of(blocked.vm());
@@ -211,6 +215,7 @@ public final class WaveDispatcher implements Dispatcher {
       group.members().forEach(Migration::learn);
       group.setEarly(windows.isShut(group));
       Convergence.Failure failure = group.convergence().review(room, nowS);
+      struggles.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
@@ -316,6 +321,7 @@ public final class WaveDispatcher implements Dispatcher {
     Migration migration = groups.of(name);
     Vm vm = cluster.vm(name);
     if (ending != Ending.ABORTED && vm != null) {
+      struggles.end(name);
       replanner.landed(vm);
       chatter.crossed(vm, nowS);
     }

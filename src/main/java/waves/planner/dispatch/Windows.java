@@ -2,9 +2,12 @@ package waves.planner.dispatch;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,12 @@ final class Windows {
   /** No copy is given up for being early by less than this. */
   private static final double LEAST_FAR_S = 10;
 
+  /**
+   * A staged group is allowed this many times its planned time, and this share to its first commit.
+   */
+  private static final double STAGING_TIMES = 1.1;
+
+  private static final double FIRST_COMMIT_SHARE = 0.25;
   private static final double ABOUT_TO_OPEN_S = 0.5;
   private static final double BLOCKED_LOOK_AGAIN_S = 60;
 
@@ -44,6 +53,11 @@ final class Windows {
 
   private final Set<String> pressed = new HashSet<>();
   private Set<String> late = Set.of();
+  private final List<QueueEntry> toStage = new ArrayList<>();
+
+  /** Units that share a window have only the slack that the plan leaves the last of them. */
+  private final Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
+
   private long zeroEpochMs;
   private double lastEndS;
 
@@ -53,24 +67,38 @@ final class Windows {
   }
 
   /**
-   * Follows a new plan, which the queue has just taken. It does not know how far the moves under
-   * way have come, so it has no new word on whether they are late or pressed.
+   * Follows a new plan, which the queue has just taken. It has no new word on whether the moves
+   * under way are late.
+   *
+   * @param revised the windows may have changed; if not, what is under way stays pressed
    */
-  void adopt(Plan plan, double nowS) {
+  void adopt(Plan plan, boolean revised, double nowS) {
     late =
         plan.blocked().stream()
             .filter(blocked -> blocked.cause() == Blocked.Cause.WINDOW)
             .map(Blocked::vm)
             .filter(vm -> late.contains(vm) || !plan.backlog().inFlight().containsKey(vm))
             .collect(toSet());
-    pressed.retainAll(plan.backlog().inFlight().keySet());
+    pressed.retainAll(revised ? Set.of() : plan.backlog().inFlight().keySet());
     zeroEpochMs = plan.backlog().beginsEpochMs();
     lastEndS = 0;
     calm.clear();
+    toStage.clear();
+    lastEndsS.clear();
+    plan.units().stream()
+        .filter(unit -> Double.isFinite(unit.window().closesEpochMs()) && !unit.staged())
+        .filter(unit -> !late.contains(unit.vms().getFirst().name()))
+        .forEach(unit -> lastEndsS.merge(unit.window(), unit.endS(), Math::max));
     for (Unit unit : plan.units()) {
       if (!unit.window().equals(SwitchWindow.ALWAYS)
           && queue.of(unit.vms().getFirst().name()) instanceof QueueEntry entry) {
-        entry.late = unit.vms().stream().map(Vm::name).allMatch(late::contains);
+        if (!unit.vms().stream().map(Vm::name).allMatch(late::contains)) {
+          SwitchWindow usable = usable(unit, unit.staged() && !unit.split());
+          entry.closesEpochMs = usable.closesEpochMs() - usable.splitMs();
+          if (unit.staged() && !unit.split()) {
+            toStage.add(entry);
+          }
+        }
         if (unit.vms().stream().map(Vm::name).anyMatch(pressed::contains)) {
           queue.press(entry);
         } else {
@@ -84,6 +112,13 @@ final class Windows {
         }
       }
     }
+    if (lastEndS > 0) {
+      lastEndS =
+          plan.units().stream()
+              .filter(unit -> !unit.follows().isEmpty())
+              .mapToDouble(Unit::endS)
+              .reduce(lastEndS, Math::max);
+    }
   }
 
   /** On the plan's clock, when the unit can wait no longer for its turn. */
@@ -92,7 +127,8 @@ final class Windows {
     return unit.crowded()
         ? unit.releaseS()
         : Math.min(
-            unit.startS() + (closesS - unit.endS()) / 2, closesS - PRESSING_TIMES * unit.timeS());
+            unit.startS() + (closesS - lastEndsS.getOrDefault(unit.window(), unit.endS())) / 2,
+            closesS - PRESSING_TIMES * unit.timeS());
   }
 
   private double planS() {
@@ -140,6 +176,21 @@ final class Windows {
     return splitting ? unit.window().forSplitting(cluster.inventory().limits()) : unit.window();
   }
 
+  /**
+   * Whether staging this group now would cost another its window. One is staged at a time, and the
+   * plan may have counted on an earlier start.
+   */
+  boolean isInTheWay(QueueEntry entry) {
+    double endsS = STAGING_TIMES * (entry.unit.endS() - entry.unit.startS());
+    return toStage.stream()
+        .filter(other -> !other.staging && other.blocked == null)
+        .filter(other -> other.closesEpochMs < entry.closesEpochMs)
+        .anyMatch(other -> {
+          double closesS = usable(other.unit, true).closesInS(cluster.epochMs());
+          return closesS > 0 && closesS < endsS + FIRST_COMMIT_SHARE * other.unit.timeS();
+        });
+  }
+
   /** Whether the window of a group under way is not about to open yet. */
   boolean isShut(CommitGroup group) {
     return queue.of(group.first().vm().name()) instanceof QueueEntry entry
@@ -159,10 +210,11 @@ final class Windows {
    */
   boolean isFarOff(CommitGroup group) {
     return queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        && !entry.pressed
         && entry.unit.releaseS() - planS() > Math.max(LEAST_FAR_S, 2 * entry.unit.timeS());
   }
 
-  /** Until the last unit that waits for its window is to have moved. */
+  /** Until the last unit that waits for its window, or for such a unit, is to have moved. */
   double leftS() {
     return lastEndS > 0 ? lastEndS - planS() : 0;
   }
