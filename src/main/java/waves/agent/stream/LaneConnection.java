@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
+import waves.net.KernelSocket;
 
 /**
  * One TLS connection of a lane. A thread of its own dials it. Then a pump writes its frames as

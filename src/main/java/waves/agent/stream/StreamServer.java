@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.compression.Codec;
 import waves.net.Address;
 import waves.net.Identity;
+import waves.net.KernelSocket;
 import waves.net.Role;
 import waves.net.SecureSocket;
 

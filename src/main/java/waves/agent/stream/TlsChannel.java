@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.KernelSocket;
 import waves.net.Revocations;
 import waves.net.SecureSocket;
 

@@ -14,6 +14,7 @@ import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
+import waves.net.KernelSocket;
 import waves.scheduler.EventLog;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventLine.Kind;
@@ -32,6 +33,7 @@ final class EventStreams {
 
   private static final Duration HEARTBEAT = Duration.ofSeconds(2);
   private static final Duration CATCH_UP = Duration.ofSeconds(3);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
   private final Backend backend;
   private final Leading leader;
@@ -64,6 +66,9 @@ final class EventStreams {
     }
     context.contentType(EventLine.CONTENT_TYPE).header(EventLine.LAST_HEADER, Long.toString(last));
     try {
+      if (follow) {
+        endIfReaderVanishes(context);
+      }
       var out = new BufferedOutputStream(context.res().getOutputStream());
       long position =
           first.isEmpty() ? writeSum(events.sum(), out) : writeAll(from, first.get(), out);
@@ -79,6 +84,16 @@ final class EventStreams {
           .abort(ended);
     }
     return new Route.Streamed();
+  }
+
+  /** Heartbeats never fill a buffer, so a reader that was cut off would keep its place for long. */
+  private static void endIfReaderVanishes(Context context) throws IOException {
+    if ("Linux".equals(System.getProperty("os.name"))) {
+      var ends =
+          ServletContextRequest.getServletContextRequest(context.req()).getConnectionMetaData();
+      new KernelSocket(ends.getLocalSocketAddress(), ends.getRemoteSocketAddress())
+          .setUserTimeout(LONGEST_SILENCE);
+    }
   }
 
   private void stream(Context context, long from, long last, boolean follow, OutputStream out)

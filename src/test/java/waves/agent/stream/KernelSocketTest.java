@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import org.junit.jupiter.api.Test;
+import waves.net.KernelSocket;
 
 class KernelSocketTest {
   private static final InetSocketAddress LOOPBACK =

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.net.Address;
+import waves.net.KernelSocket;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
@@ -89,6 +90,23 @@ class EventsIT {
     List<EventLine> lines = new ArrayList<>();
     viewer.events(after).read(lines::add);
     return lines;
+  }
+
+  @Test
+  void theKernelIsToldToDropAReaderThatVanishes() throws IOException {
+    operator.evacuate(site);
+    Address api = cluster.file.scheduler(operator.status().leader()).api();
+    var tls = cluster.credentials(VIEWER).context(_ -> true);
+    try (var reader = tls.getSocketFactory().createSocket(api.host(), api.port())) {
+      reader
+          .getOutputStream()
+          .write("GET /v1/events?follow=true HTTP/1.1\r\nHost: s\r\n\r\n".getBytes(UTF_8));
+      assertThat(reader.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+
+      var server =
+          new KernelSocket(reader.getRemoteSocketAddress(), reader.getLocalSocketAddress());
+      assertThat(server.userTimeout()).hasSeconds(30);
+    }
   }
 
   @Test

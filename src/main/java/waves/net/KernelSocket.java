@@ -1,4 +1,4 @@
-package waves.agent.stream;
+package waves.net;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -20,15 +20,16 @@ import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What Linux knows of a TCP socket and the JDK does not pass on. Use it only while that is open.
  */
-final class KernelSocket {
+public final class KernelSocket {
   /** Linux before 4.19 counts no bytes. */
-  record Sent(long bytes, long retransmittedBytes) {}
+  public record Sent(long bytes, long retransmittedBytes) {}
 
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
@@ -38,6 +39,7 @@ final class KernelSocket {
   private static final int IP_TOS = 1;
   private static final int IPV6_TCLASS = 67;
   private static final int TCP_INFO = 11;
+  private static final int TCP_USER_TIMEOUT = 18;
 
   // Offsets in struct tcp_info, which only ever grows at its end.
   private static final int BYTES_SENT = 200;
@@ -60,7 +62,7 @@ final class KernelSocket {
    *
    * @param peer null for one that listens
    */
-  KernelSocket(SocketAddress local, @Nullable SocketAddress peer) throws IOException {
+  public KernelSocket(SocketAddress local, @Nullable SocketAddress peer) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path file : files) {
         descriptor = Integer.parseInt(file.getFileName().toString());
@@ -75,7 +77,7 @@ final class KernelSocket {
   }
 
   /** Since it was opened. Retransmitted bytes count in both figures. */
-  Sent sent() throws IOException {
+  public Sent sent() throws IOException {
     if (!readInfo()) {
       throw new IOException("cannot read a socket's TCP_INFO");
     }
@@ -83,13 +85,30 @@ final class KernelSocket {
   }
 
   /** A listener hands this on, so it marks a connection's packets from the SYN-ACK on. */
-  void setTrafficClass(int value) throws IOException {
+  public void setTrafficClass(int value) throws IOException {
     buffer.set(JAVA_INT, 0, value);
     // An IPv6 socket may carry either family, and an IPv4 one refuses the second option.
     boolean set = call(SETSOCKOPT, descriptor, IPPROTO_IP, IP_TOS, buffer, Integer.BYTES);
     if (!(call(SETSOCKOPT, descriptor, IPPROTO_IPV6, IPV6_TCLASS, buffer, Integer.BYTES) || set)) {
       throw new IOException("cannot set a socket's traffic class");
     }
+  }
+
+  /** Has the kernel end the connection once its peer has acknowledged nothing for this long. */
+  public void setUserTimeout(Duration timeout) throws IOException {
+    buffer.set(JAVA_INT, 0, Math.toIntExact(timeout.toMillis()));
+    if (!call(SETSOCKOPT, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, buffer, Integer.BYTES)) {
+      throw new IOException("cannot set a socket's TCP_USER_TIMEOUT");
+    }
+  }
+
+  /** Zero if the kernel goes by its own count of retries. */
+  public Duration userTimeout() throws IOException {
+    clear();
+    if (!call(GETSOCKOPT, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, buffer, length)) {
+      throw new IOException("cannot read a socket's TCP_USER_TIMEOUT");
+    }
+    return Duration.ofMillis(buffer.get(JAVA_INT, 0));
   }
 
   private boolean readInfo() throws IOException {
@@ -124,7 +143,7 @@ final class KernelSocket {
     }
   }
 
-  @SuppressWarnings("restricted") // The agent is started with native access.
+  @SuppressWarnings("restricted") // Servers are started with native access.
   private static MethodHandle libc(String name, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
