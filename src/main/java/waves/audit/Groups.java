@@ -1,5 +1,8 @@
 package waves.audit;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.SuccessorsFunction;
+import com.google.common.graph.Traverser;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
@@ -59,7 +62,13 @@ final class Groups {
     return unit;
   }
 
-  /** Those that surely did so throughout. */
+  /** The same with their mates in turn, since a VM takes its request along into a new group. */
+  Set<String> linked(String vm, double fromS, double toS) {
+    SuccessorsFunction<String> mates = one -> possibleUnit(one, fromS, toS);
+    return ImmutableSet.copyOf(Traverser.forGraph(mates).breadthFirst(vm));
+  }
+
+  /** Those that surely moved as one with it throughout. */
   Set<String> sureUnit(String vm, double fromS, double toS) {
     Set<String> unit = possibleUnit(vm, fromS, toS);
     during(fromS, toS).forEach(grouping -> unit.retainAll(grouping.unitOf(vm)));

@@ -84,7 +84,7 @@ final class SafeRacksCheck {
 
   /** Whether a command that can send the guest there may have been committed after the read. */
   private boolean mayBeAskedLater(RacksRead read, Copy copy) {
-    Set<String> unit = night.groups.possibleUnit(name(copy), read.sentS(), copy.stay.fromS);
+    Set<String> unit = night.groups.linked(name(copy), read.sentS(), copy.stay.fromS);
     for (Request request : night.requests) {
       if (request.sentS() > copy.stay.fromS || !mayCommitAfter(request, read.sentS())) {
         continue;

@@ -109,7 +109,8 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
       }
       agent.run();
     }
-    throw new IOException("another agent has taken over host " + host);
+    // After any other status its unit would start it again, and it would take the host back.
+    throw new BadInput("another agent has taken over host " + host + "; run only one for it");
   }
 
   /** How many bytes one real byte stands for. */

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -61,6 +62,37 @@ class TrueReportTest {
     drill.simulation.injector.killCopies(drill.ledger().attempts().ofVm("vm0").getFirst());
 
     assertThat(row(drill.pass(40)).pauseS()).isNull();
+  }
+
+  @Test
+  void aPauseThatNoLeaderHeardOfIsNotGuessed() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.RESUME,
+        move ->
+            drill
+                .fault(Fault.Action.CUT, "a0", 30)
+                .fault(Fault.Action.KILL, move.getDestination(), 3)
+                .fault(Fault.Action.KILL, Fault.Kind.LEADER, 3));
+    assertTrueOrUnknown(drill.evacuate().pass(90));
+  }
+
+  @Test
+  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
+  void aPauseThatOutlastsItsLeaderAtAFrozenSourceIsCounted() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.STOPPED,
+        _ -> drill.fault(Fault.Action.CUT, Fault.Kind.ALL_SCHEDULERS, 1.3).fault(Fault.Action.PAUSE, "a0", 1.3));
+    assertTrueOrUnknown(drill.evacuate().pass(90));
+  }
+
+  private static void assertTrueOrUnknown(Drill drill) {
+    VmRow row = row(drill);
+    double trueS = drill.judge().longestPauseMs() / 1e3;
+    assertThat(row.pauseS() == null ? row.unmeasured().contains("not timed") : Math.abs(row.pauseS() - trueS) < 0.05)
+        .as("the longest pause was %s s: %s", trueS, row)
+        .isTrue();
   }
 
   @Test

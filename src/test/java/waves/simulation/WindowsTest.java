@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -146,6 +147,17 @@ class WindowsTest {
         .isPositive()
         .isLessThan(staged(720).site().limits().maxSplitS());
     assertThat(drill.ledger().fleet().isSplit("group")).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "lost-member-leaves-group-split-past-window", failsWith = "group was split for")
+  void aGroupThatLosesAMemberLateInItsWindowIsWholeInTime() {
+    Drill drill =
+        new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(48L << 30), null, 80)));
+    drill.at(
+        Fault.Step.RESUME,
+        move -> drill.simulation.halls.host(move.getDestination()).crash(move));
+    drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).finish();
   }
 
   private static World staged(double closesS) {
