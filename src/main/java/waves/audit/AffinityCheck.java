@@ -40,8 +40,7 @@ final class AffinityCheck {
               group, countedS, night.since(split.fromS()), limitS);
         } else if (split.open() && night.closed) {
           open.put(group, countedS);
-        } else if (split.open()
-            && (!split.inherited() || isToBeJoined(night, members, night.endS))) {
+        } else if (split.open() && counts(night, members, split, night.endS)) {
           findings.doubt("the records end while %s is split", group);
         }
       }
@@ -51,14 +50,30 @@ final class AffinityCheck {
 
   private static double countedS(Night night, List<GuestHistory> members, Split split) {
     RangeSet<Double> failed = failed(night, members, split);
-    if (!split.inherited()) {
-      return split.lengthS() - Faults.lengthS(failed);
-    }
     double countedS = 0;
     for (double atS = split.fromS(); atS < split.toS(); atS += STEP_S) {
-      countedS += !failed.contains(atS) && isToBeJoined(night, members, atS) ? STEP_S : 0;
+      if (!failed.contains(atS) && counts(night, members, split, atS)) {
+        countedS += Math.min(STEP_S, split.toS() - atS);
+      }
     }
     return countedS;
+  }
+
+  private static boolean counts(Night night, List<GuestHistory> members, Split split, double atS) {
+    if (split.inherited()) {
+      return WindowsCheck.isOpen(night, members, atS, atS) && isToBeJoined(night, members, atS);
+    }
+    return WindowsCheck.isOpen(night, members, atS, atS) || !lostAMember(members, split);
+  }
+
+  /**
+   * Whether it began as a destination lost a member. Then, as for one that was found split, the
+   * group's window may forbid every move that would join it.
+   */
+  private static boolean lostAMember(List<GuestHistory> members, Split split) {
+    return members.stream()
+        .flatMap(member -> member.stays.stream())
+        .anyMatch(stay -> stay.received && stay.lost && Math.abs(stay.toS - split.fromS()) < Faults.RECOVERY_S);
   }
 
   /** When a host had failed that held a copy of a member. */

@@ -27,6 +27,8 @@ final class Meddler {
   /** Longer than any run of faults. */
   private static final double INSISTS_S = 300;
 
+  private static final double WATCH_S = 20;
+
   final Hearsay hearsay = new Hearsay();
 
   private final Simulation simulation;
@@ -37,6 +39,7 @@ final class Meddler {
   private final Upheavals upheavals;
   private final List<Command.Builder> undo = new ArrayList<>();
   private int unanswered;
+  private double watchAtS;
 
   Meddler(Simulation simulation, SplittableRandom random) {
     this.simulation = simulation;
@@ -49,6 +52,14 @@ final class Meddler {
 
   void read() {
     simulation.operator.read(List.of(any(vms), any(vms), any(vms)), _ -> {});
+  }
+
+  /** Reads every VM now and then, so that the audit knows which were blocked. */
+  void keepWatch(double nightS, int vmsLeft) {
+    if (vmsLeft > 0 && nightS >= watchAtS) {
+      watchAtS = nightS + WATCH_S;
+      simulation.operator.read(site.vms().stream().map(Vm::name).toList(), _ -> {});
+    }
   }
 
   /** Gives one of the commands of an ordinary night. */

@@ -119,7 +119,7 @@ final class Ordeal {
       simulation.pass(1);
     }
     meddler.relent();
-    List<Event> evidence = meddler.hearsay.sift(simulation.finish((_, _) -> {}));
+    List<Event> evidence = meddler.hearsay.sift(simulation.finish(meddler::keepWatch));
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
     List<String> leftovers = leftovers(simulation);

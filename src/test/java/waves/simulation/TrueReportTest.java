@@ -66,25 +66,22 @@ class TrueReportTest {
 
   @Test
   void aPauseThatNoLeaderHeardOfIsNotGuessed() {
-    Drill drill = new Drill(Drill.hall(1));
-    drill.at(
-        Fault.Step.RESUME,
-        move ->
-            drill
-                .fault(Fault.Action.CUT, "a0", 30)
-                .fault(Fault.Action.KILL, move.getDestination(), 3)
-                .fault(Fault.Action.KILL, Fault.Kind.LEADER, 3));
-    assertTrueOrUnknown(drill.evacuate().pass(90));
+    Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)), Policies.waves(Order.GRAPH), 0.02);
+    drill.evacuate().until(() -> drill.ledger().fleet().get("vm0").host().hall().equals("b"));
+    drill
+        .fault(Fault.Action.KILL, drill.ledger().fleet().get("vm0").host().name(), 3)
+        .fault(Fault.Action.KILL, "a0", 3)
+        .fault(Fault.Action.KILL, Fault.Kind.LEADER, 3);
+    assertTrueOrUnknown(drill.pass(60));
   }
 
   @Test
   @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
-  void aPauseThatOutlastsItsLeaderAtAFrozenSourceIsCounted() {
-    Drill drill = new Drill(Drill.hall(1));
-    drill.at(
-        Fault.Step.STOPPED,
-        _ -> drill.fault(Fault.Action.CUT, Fault.Kind.ALL_SCHEDULERS, 1.3).fault(Fault.Action.PAUSE, "a0", 1.3));
-    assertTrueOrUnknown(drill.evacuate().pass(90));
+  void twoLateMessagesDoNotLengthenAPause() {
+    Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)));
+    drill.at(Fault.Step.RECEIVED, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.3));
+    drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.5));
+    assertTrueOrUnknown(drill.evacuate().pass(60));
   }
 
   private static void assertTrueOrUnknown(Drill drill) {

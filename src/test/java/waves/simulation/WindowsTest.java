@@ -150,14 +150,15 @@ class WindowsTest {
   }
 
   @Test
-  @KnownBug(value = "lost-member-leaves-group-split-past-window", failsWith = "group was split for")
+  @KnownBug(value = "lost-member-leaves-group-split-past-window", failsWith = "the longest split")
   void aGroupThatLosesAMemberLateInItsWindowIsWholeInTime() {
     Drill drill =
         new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(48L << 30), null, 80)));
     drill.at(
         Fault.Step.RESUME,
         move -> drill.simulation.halls.host(move.getDestination()).crash(move));
-    drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).finish();
+    Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
+    assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
   }
 
   private static World staged(double closesS) {

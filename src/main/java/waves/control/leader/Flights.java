@@ -360,7 +360,7 @@ final class Flights {
         Cost.newBuilder()
             .setAttempt(flight.attempt())
             .setPauseS(pauseS)
-            .setPauseUnknown(resumed && part.getFoundRunning()));
+            .setPauseUnknown(resumed && pauseS == 0));
   }
 
   /** What an earlier incarnation said, and had under way, no longer counts. */
