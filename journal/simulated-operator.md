@@ -21,8 +21,25 @@ Letting files outrank the agents had seemed harmless, since the next listing cor
 Two failures were the audit's. It excused a lost request only for a guest that was dead at the end of the night, and now does
 so only while the guest is dead. And it did not know that a tenant's boot can split a group, which it now treats like a group that began split.
 
-Still left out: a guest is not booted on a host that files have ever dropped, nor with a group or limits of which files have ever
-dropped the only record. Power is not cut between a guest's resume and the log's word of it, since `resolve --host-off` would then lose its work.
+## Regrouping, and the last narrowings
 
-`SimulationTest` pins 36 seeds that once failed. The operator's new commands changed the draws, so those seeds now give other runs
-and no longer replay their failures. They stay as a sample. Only a scripted test keeps a failure from coming back.
+The operator now regroups one to three VMs at a time, in any state of their moves. Tenants shut a guest down in mid-move, and boot one on any host
+that has power, whatever files have dropped. A dead agent's lanes are reset at its death, as `SO_LINGER` 0 has the kernel do, and no longer at a time
+chosen to suit a check. That was not tried on real sockets behind a cut.
+
+Still narrow: the operator waits for every answer before it regroups, files drop a VM with rules only once an agent has listed it, and about 1% of
+status reads go unjudged as hearsay. The simulator has no watchdog, so a frozen source keeps its throttle there.
+
+## The pinned seeds
+
+`SimulationTest` pinned 36 seeds that once failed. Every change to the draws gave them other runs, so it now runs the first 76.
+
+| seeds | failure | scripted as |
+| --- | --- | --- |
+| 219, 458 | a group waited for a failed member | `SimulationTest.aGroupWhoseMemberFailsInMidCopyTakesItInAgain` |
+| 104, 240, 337, 411, 413, 487, 547 | held members filled a port | `SimulationTest.membersThatAreHeldOnOnePortLeaveRoomForTheLast` |
+| 3831, 3979 | a leader's clock leapt | `SimulationTest.aLeaderWhoseClockLeapsStillWaitsForTheLeasesOfSilentAgents` |
+| those of the table above | files and gone VMs | `RepairsTest`, and the tests that came with each fix |
+| 284, 1041, 1964, 2096, 2921, 5286, 7151 | a link's return, turning back late, a full destination, a dead agent's bytes | dropped; `RoomNightsTest`, `StagedGroupsTest` and `PitfallsTest` have like cases |
+
+The first two were written from the old descriptions. The code that failed has been rewritten since, so they were never seen to fail.

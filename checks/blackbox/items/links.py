@@ -10,9 +10,6 @@ LOWERED_S = 3
 GIVE_WAY_S, GIVE_WAY_IN_FAILOVER_S = 3, 10
 BURST_S = 0.02
 LEADERLESS_S = 2
-WAKING_S = 0.5
-# For one lane, in real bytes: a handshake, and a reply for each 50 ms of a lease.
-OWED_BYTES = 1024 + 30 * 50
 
 
 class Arrivals:
@@ -166,50 +163,16 @@ def leaderless(h):
             and len(set(fault["names"]) - set(hall.HALL_OF)) > h.scenario.replicas / 2]
 
 
-def open_copies(h, opening, host, at):
-    """How many copies a host was `Receiving` or `Sending` at that time."""
-    last = {event["vm"]: event["event"] for event in h.events("hypervisor", opening, "Sent", "Running", "Destroyed")
-            if event["host"] == host and event["atS"] <= at}
-    return list(last.values()).count(opening)
-
-
-def wakings(h, outage, back):
-    """(host, time) for each agent that was frozen as leases lapsed, and woke in the hall that these bytes leave."""
-    return [(host, fault["ended"]) for fault in h.of("fault") if fault["action"] == "freeze"
-            and fault["began"] < outage["began"] + LEADERLESS_S < fault["ended"] + WAKING_S
-            for host in fault["names"] if hall.HALL_OF.get(host) == (hall.TARGET if back else hall.SOURCE)]
-
-
 def leak(back):
     return lambda h: forge(h, "north", leaderless(h)[0]["ended"] - 0.01, 1, back)
 
 
-def reply_too_much(h):
-    outage = leaderless(h)[0]
-    woke = outage["ended"] - 0.05
-    h.raw["record"].append({"kind": "fault", "action": "freeze", "names": ["b-1"],
-                            "began": outage["began"], "ended": woke})
-    owed = OWED_BYTES * h.raw["scale"] * open_copies(h, "Receiving", "b-1", woke)
-    forge(h, "north", woke + 0.01, owed + 1, True)
-
-
-@item("leases-lapse", leak(False), leak(True), reply_too_much,
+@item("leases-lapse", leak(False), leak(True),
       only=["storm", "five", "snapshots", "crashes", "staged", "distant", "ruled"])
 def leases_lapse(h):
-    """Not one byte, but for the replies that a destination owes as it wakes from a freeze: they need no lease."""
-    doubt = None
+    """Not one byte, in either direction."""
     for link, back in itertools.product(hall.LINK_GBPS, (False, True)):
         arrivals = Arrivals(h, link, back)
         for outage in leaderless(h):
-            began, ended = outage["began"] + LEADERLESS_S, outage["ended"]
-            size, excused = arrivals.surely(began, ended), began
-            for host, woke in sorted(wakings(h, outage, back), key=lambda waking: waking[1]):
-                since, excused = max(woke, excused), min(woke + WAKING_S, ended)
-                replies = min(max(arrivals.surely(since, excused), 0),
-                              OWED_BYTES * h.raw["scale"] * open_copies(h, "Receiving", host, woke))
-                size -= replies
-                if replies and open_copies(h, "Sending", host, woke):
-                    doubt = f"{host} was a source too, so its bytes may not be replies {h.when(woke)}"
+            size = arrivals.surely(outage["began"] + LEADERLESS_S, outage["ended"])
             yield unless(size <= 0, lambda: f"{size} bytes crossed {link} with no majority {h.when(outage['began'])}")
-    if doubt:
-        raise Unknown(doubt)

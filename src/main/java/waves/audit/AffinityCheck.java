@@ -73,7 +73,8 @@ final class AffinityCheck {
   private static boolean lostAMember(List<GuestHistory> members, Split split) {
     return members.stream()
         .flatMap(member -> member.stays.stream())
-        .anyMatch(stay -> stay.received && stay.lost && Math.abs(stay.toS - split.fromS()) < Faults.RECOVERY_S);
+        .anyMatch(stay ->
+            stay.received && stay.lost && Math.abs(stay.toS - split.fromS()) < Faults.RECOVERY_S);
   }
 
   /** When a host had failed that held a copy of a member. */

@@ -60,6 +60,22 @@ class SimulationTest {
   }
 
   @Test
+  void aGroupWhoseMemberFailsInMidCopyTakesItInAgain() {
+    var drill = new Drill(Drill.hall(4, vm -> Drill.inGroup(vm).withMemory(16L << 30))).evacuate();
+    drill.untilSeen(Event.Sending.class).pass(5).fault(Fault.Action.KILL, "a1", 1);
+    Summary summary = drill.finish();
+    assertThat(summary.moved()).isEqualTo(4);
+    assertThat(summary.timeS()).isLessThan(60);
+  }
+
+  @Test
+  void membersThatAreHeldOnOnePortLeaveRoomForTheLast() {
+    var world = Drill.hall(6, vm -> Drill.inGroup(vm).on("a0"));
+    var drill = new Drill(Drill.writing(world, 300, "vm0", "vm1", "vm2", "vm3", "vm4", "vm5"));
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(6);
+  }
+
+  @Test
   void theScheduleTellsEachAttemptInOrder() {
     var drill = new Drill(Drill.hall(1)).evacuate();
     drill.finish();

@@ -1,10 +1,10 @@
 package waves.simulation;
 
-import waves.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -66,7 +66,8 @@ class TrueReportTest {
 
   @Test
   void aPauseThatNoLeaderHeardOfIsNotGuessed() {
-    Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)), Policies.waves(Order.GRAPH), 0.02);
+    Drill drill =
+        new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)), Policies.waves(Order.GRAPH), 0.02);
     drill.evacuate().until(() -> drill.ledger().fleet().get("vm0").host().hall().equals("b"));
     drill
         .fault(Fault.Action.KILL, drill.ledger().fleet().get("vm0").host().name(), 3)
@@ -79,15 +80,20 @@ class TrueReportTest {
   @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
   void twoLateMessagesDoNotLengthenAPause() {
     Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)));
-    drill.at(Fault.Step.RECEIVED, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.3));
-    drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.5));
+    drill.at(
+        Fault.Step.RECEIVED, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.3));
+    drill.at(
+        Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.5));
     assertTrueOrUnknown(drill.evacuate().pass(60));
   }
 
   private static void assertTrueOrUnknown(Drill drill) {
     VmRow row = row(drill);
     double trueS = drill.judge().longestPauseMs() / 1e3;
-    assertThat(row.pauseS() == null ? row.unmeasured().contains("not timed") : Math.abs(row.pauseS() - trueS) < 0.05)
+    assertThat(
+            row.pauseS() == null
+                ? row.unmeasured().contains("not timed")
+                : Math.abs(row.pauseS() - trueS) < 0.05)
         .as("the longest pause was %s s: %s", trueS, row)
         .isTrue();
   }

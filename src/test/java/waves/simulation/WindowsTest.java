@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -155,8 +155,7 @@ class WindowsTest {
     Drill drill =
         new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(48L << 30), null, 80)));
     drill.at(
-        Fault.Step.RESUME,
-        move -> drill.simulation.halls.host(move.getDestination()).crash(move));
+        Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
     Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
     assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
   }

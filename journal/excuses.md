@@ -1,0 +1,42 @@
+# What the checks excuse
+
+## The problem
+
+The audit and the outside check excused more than the promises do, so a real breach could pass.
+
+| excuse | was | is |
+| --- | --- | --- |
+| a long pause | any fault of the network or a scheduler, or on any host that the group ever used, near its end; any length | a fault that overlaps it, on its source, destination, their paths, the leader or its majority; for that time and 5 s |
+| a long split | any such fault on a host, any member's death, or one `blocked` read; any length | the time for which a host that holds a member had failed, and 5 s |
+| a lowered budget or limit | 10 s near any shared fault; a throttle for good | 3 s |
+| a shrunken room | 10 s near any shared fault | 10 s after a fault of the leader or its majority |
+| a forbidden move | 10 s, or any fault at all; only its start, only outwards | 3 s and its own faults for the start, nothing for the switchover; both ways |
+| a blocked VM | unless its writes were under 60% of every rate | 85% |
+| a lab's budget | the spared 0.5% or 1% was room | it is not |
+| bytes with no majority | a waking destination's replies | none |
+
+The injector records whether a scheduler was a follower, and which hosts a partition cut. The outside check takes a fault to have spared the leader
+if a majority was untouched and one term was led before and after.
+
+## What then failed
+
+With the first rows alone, seeds 1 to 500 showed no new failure. The wider operator and the judging of switchovers failed about one seed in 40.
+
+| what | whose fault | now |
+| --- | --- | --- |
+| A budget was raised again, and waited for a dead destination. | the leader's | [fixed](bugs/raised-budget-waits-for-silent-host.md) |
+| A group stayed split past its window. | neither promise can give way | [open](bugs/lost-member-leaves-group-split-past-window.md) |
+| A VM joined an excluded group, or took its request into a new one. | the audit's | it shares a group's state at a regrouping |
+| A cancelled group went on, since a member had crossed, or had died there unseen. | the audit's | a death ends a split for commands only once it can be known |
+| Emptying a host asked for a guest that had since been booted elsewhere. | the audit's | such a request is in doubt |
+| A start time was set while the leader's clock was 30 s ahead. | assumed by the promise | not judged |
+
+A split that is open when the halls are swapped, as in seed 2842 of 8f7d040, is followed into the next evacuation
+(`AuditTest.aSplitIsFollowedIntoTheNextEvacuation`). That seed now draws another run.
+
+## What is still not seen
+
+- Another move between the same two hosts can hide forbidden compression, since a link cannot tell connections apart. Soft spreading is not judged.
+- The outside check's staged group does not compress.
+- A source's fault excuses a pause at any step, though it matters only at some.
+- In a lab, a scheduler's fault that was not aimed at a follower is taken to be the leader's.
