@@ -40,3 +40,17 @@ A split that is open when the halls are swapped, as in seed 2842 of 8f7d040, is 
 - The outside check's staged group does not compress.
 - A source's fault excuses a pause at any step, though it matters only at some.
 - In a lab, a scheduler's fault that was not aimed at a follower is taken to be the leader's.
+
+## Seeds that still fail
+
+Seeds 3,001 to 3,800 passed just before 7d3856f. At that commit, five of 4,001 to 5,000 fail `durable`, so `bench/faults` exits with 1.
+
+| seed | finding | known so far |
+| --- | --- | --- |
+| 4471 | switchovers before the start time | A repeat of `evacuate` named a start 4 s ahead. It seems to have been taken as about the same start, and not applied. |
+| 4216 | the same, 1.4 s after a start was put off by 25 s | not traced |
+| 4143 | status names the destination of a guest that was booted again at its source | Both copies died in the switchover. The commit seems to have landed afterwards. |
+| 4871, 4031 | a move that was cancelled or never asked for | not traced; the audit's model may be at fault |
+
+Seed 2572 also failed `affinity` just before that commit. A tenant's boot split a group, and a member that did not converge was tried for 158 s in all,
+against a limit of 150.
