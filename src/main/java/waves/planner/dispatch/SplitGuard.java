@@ -216,8 +216,8 @@ final class SplitGuard {
             && MARGIN * afterS + OVERDUE_S > leftS(each)
             && afterS > wholeInS(each, ways, Restriction.NONE, room)) {
           return ("group %s is split, and could then neither finish nor turn back in the %.0f s"
-                      + " that max_split_s leaves it; run `waves pause`, which stops every other"
-                      + " move, and ask again once the group is whole")
+                  + " that max_split_s leaves it; run `waves pause`, which stops every other"
+                  + " move, and ask again once the group is whole")
               .formatted(each.group(), leftS(each));
         }
       }
