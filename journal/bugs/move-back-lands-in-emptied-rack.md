@@ -5,10 +5,10 @@
 
 **Cause.** `evacuate` judged a waiting move back by the VM's own host, though placement may choose any.
 
-**Fix.** `evacuate` marks the moves back that it leaves standing. If one is then placed on a host that is being emptied,
-the log calls it off in place of admitting it, as it would have done at once had the host been known.
+**Fix.** `evacuate` notes its hosts in each move back that it leaves standing. They are a placement rule of that VM,
+which the planner and the log share, so it gets another host or is blocked with the reason. A first fix [called the move
+off](move-back-is-dropped-in-silence.md) instead.
 
 **Test.** `StandingRequestsTest.onlyALaterMoveBackLandsOnAHostThatIsToBeEmpty`.
 
-**Cost.** Such a move is called off though a third rack might have had room. To cordon the emptied hosts and ask again
-sends it there.
+**Cost.** Each such VM keeps a list of hosts in the snapshot until it is next asked for.

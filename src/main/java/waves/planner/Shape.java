@@ -5,9 +5,19 @@ import waves.site.Vm;
 
 /** All that decides whether a VM fits a host. */
 record Shape(
-    long memoryBytes, double vcpus, String spreadGroup, List<String> needs, List<String> ownHosts) {
+    long memoryBytes,
+    double vcpus,
+    String spreadGroup,
+    List<String> needs,
+    List<String> ownHosts,
+    List<String> emptiedHosts) {
   static Shape of(Vm vm) {
     return new Shape(
-        vm.memoryBytes(), vm.vcpus(), vm.spreadGroup(), vm.rules().needs(), vm.rules().ownHosts());
+        vm.memoryBytes(),
+        vm.vcpus(),
+        vm.spreadGroup(),
+        vm.rules().needs(),
+        vm.rules().ownHosts(),
+        vm.rules().emptiedHosts());
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Constraint {
   /** Never broken by a move. */
-  List<Constraint> HARD = List.of(new Labels(), new Spread());
+  List<Constraint> HARD = List.of(new Labels(), new Spread(), new Emptied());
 
   /** A VM, and a host that holds it or keeps room for it. */
   record Placed(Vm vm, Host host) {}
@@ -64,6 +64,19 @@ public interface Constraint {
     @Override
     public String words(Vm vm) {
       return "its needs (%s)".formatted(String.join(" ", vm.rules().needs()));
+    }
+  }
+
+  /** An {@code evacuate} outranks an earlier move back. */
+  record Emptied() implements Constraint {
+    @Override
+    public boolean bars(Vm vm, Host host) {
+      return vm.rules().emptiedHosts().contains(host.name());
+    }
+
+    @Override
+    public String words(Vm vm) {
+      return "an evacuate that came after its move back (repeat the move back to outrank it)";
     }
   }
 

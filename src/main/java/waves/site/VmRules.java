@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param notAfter the latest time for its switchover
  * @param ownHosts those that it began an evacuation on, and has left. It ran there, whatever their
  *     labels say
+ * @param emptiedHosts those that were asked to be empty after it was asked back
  */
 public record VmRules(
     List<String> needs,
@@ -20,7 +21,8 @@ public record VmRules(
     String softSpreadGroup,
     @Nullable Moment notBefore,
     @Nullable Moment notAfter,
-    List<String> ownHosts) {
+    List<String> ownHosts,
+    List<String> emptiedHosts) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
 
   /** As the operator's files give them. */
@@ -30,7 +32,7 @@ public record VmRules(
       String softSpreadGroup,
       @Nullable Moment notBefore,
       @Nullable Moment notAfter) {
-    this(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, List.of());
+    this(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, List.of(), List.of());
   }
 
   public boolean hasWindow() {
@@ -38,15 +40,20 @@ public record VmRules(
   }
 
   public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
-    return new VmRules(labels, byRack, softGroup, notBefore, notAfter, ownHosts);
+    return new VmRules(labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
-    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts);
+    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts, emptiedHosts);
   }
 
   VmRules withOwnHosts(List<String> hosts) {
-    return new VmRules(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts);
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts, emptiedHosts);
+  }
+
+  public VmRules withEmptiedHosts(List<String> hosts) {
+    return new VmRules(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, hosts);
   }
 
   /** Whether its window ends at a date and time that has passed. */

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
+import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
@@ -64,32 +67,63 @@ class NewFilesTest {
     assertThat(drill.look(StatusReader::snapshot).status().hosts().off()).isEmpty();
   }
 
+  @Test
+  void aHostThatTheFilesPutInARackToEmptyIsPlannedFor() {
+    drill.survey(world.site());
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks("r2")));
+    Site files =
+        withVm0(vm -> vm.withColdMoveReason("has a GPU")).withHosts(hostsWith("a0", "a0", "r2"));
+
+    var another = Evacuate.newBuilder().addRacks("r1").build();
+
+    assertThat(requireNonNull(preview(files).ofNewWork(another)).blocked())
+        .extracting(Blocked::vm)
+        .containsExactly("vm0");
+  }
+
+  @Test
+  void aMoveBackWhoseOwnHostIsClosedGoesPastTheRackThatWasEmptiedSince() {
+    drill.evacuate().pass(60);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("a0").setCordoned(true)));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks("r1")));
+    drill.ask(Command.newBuilder().setSetPaused(false));
+
+    assertThat(drill.pass(60).look(reader -> reader.vm("vm0")).host()).isEqualTo("a2");
+  }
+
   private Site withVm0(UnaryOperator<Vm> change) {
     List<Vm> vms = world.site().vms();
     return world.site().withVms(List.of(change.apply(vms.getFirst()), vms.getLast()));
   }
 
   private Site withB0As(String rack) {
-    return world
-        .site()
-        .withHosts(
-            world.site().hosts().stream()
-                .map(host ->
-                    host.name().equals("b0")
-                        ? new Host(
-                            "new",
-                            "b",
-                            rack,
-                            host.memoryBytes(),
-                            host.cores(),
-                            host.migrationBytesPerS())
-                        : host)
-                .toList());
+    return world.site().withHosts(hostsWith("b0", "new", rack));
+  }
+
+  private List<Host> hostsWith(String changed, String name, String rack) {
+    return world.site().hosts().stream()
+        .map(host ->
+            host.name().equals(changed)
+                ? new Host(
+                    name,
+                    host.hall(),
+                    rack,
+                    host.memoryBytes(),
+                    host.cores(),
+                    host.migrationBytesPerS())
+                : host)
+        .toList();
   }
 
   private Assessment plan(Site files) {
+    return preview(files).ofHall();
+  }
+
+  private Preview preview(Site files) {
     StatusSnapshot known = drill.look(StatusReader::snapshot);
     var measured = drill.look(StatusReader::measurements).get();
-    return new Preview(files, known.status(), known.vms(), measured).ofHall();
+    return new Preview(files, known.status(), known.vms(), measured);
   }
 }

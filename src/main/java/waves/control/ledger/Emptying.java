@@ -25,6 +25,9 @@ final class Emptying {
         settings.clearEmptyingRacks().addAllEmptyingRacks(racks);
       }
     });
+    if (ledger.format().atLeast(Format.V3)) {
+      askedBack(ledger.fleet()).forEach(vm -> keepOff(ledger.fleet(), vm, scope));
+    }
   }
 
   static Settings.Builder forget(Settings.Builder settings) {
@@ -46,10 +49,35 @@ final class Emptying {
       return List.of();
     }
     ledger.changeSettings(settings -> addHosts(settings, added));
+    for (Tracked vm : askedBack(fleet)) {
+      List<String> outranking =
+          added.stream().filter(host -> isInEmptiedRack(fleet, vm, host)).toList();
+      if (outranking.contains(vm.host().name())) {
+        fleet.update(vm.name(), state -> state.clearGoalHall().clearEmptiedHosts());
+      } else {
+        keepOff(fleet, vm, outranking);
+      }
+    }
     return fleet.all().stream()
         .filter(vm -> added.contains(vm.host().name()) && vm.state().getGoalHall().isEmpty())
         .map(Tracked::name)
         .toList();
+  }
+
+  private static List<Tracked> askedBack(Fleet fleet) {
+    String hall = fleet.inventory().getFromHall();
+    return fleet.all().stream().filter(vm -> vm.state().getGoalHall().equals(hall)).toList();
+  }
+
+  private static void keepOff(Fleet fleet, Tracked vm, Collection<String> hosts) {
+    Set<String> all = union(vm.state().getEmptiedHostsList(), hosts);
+    fleet.update(vm.name(), state -> state.clearEmptiedHosts().addAllEmptiedHosts(all));
+  }
+
+  /** Whether the host's rack was asked to be empty after the VM was asked back. */
+  private static boolean isInEmptiedRack(Fleet fleet, Tracked vm, String host) {
+    return fleet.racksToEmpty().get(fleet.host(host).rack()).stream()
+        .anyMatch(other -> vm.state().getEmptiedHostsList().contains(other.name()));
   }
 
   private static void addHosts(Settings.Builder settings, Set<String> hosts) {

@@ -49,7 +49,6 @@ final class Evacuations {
     Reply.Builder reply = requests.send(leaving).setMessage(note);
     if (ledger.format().atLeast(Format.V3)) {
       requests.liftCancels(scope);
-      requests.markMovesBack();
     }
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);

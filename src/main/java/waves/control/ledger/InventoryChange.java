@@ -297,7 +297,7 @@ final class InventoryChange {
           .setTriedEarlier(LeftOut.wasTried(known.state()))
           .setSeen(state.getSeen() || (!corrected && known.seen()))
           .clearCalledOff()
-          .clearBackBeforeEvacuate()
+          .clearEmptiedHosts()
           .clearTurnedUp()
           .clearWindowsFromEpochMs()
           .clearLeftHost()

@@ -57,10 +57,6 @@ final class MoveRecords {
         || !Admissions.fits(ledger, tracked, destination)) {
       return;
     }
-    if (new Requests(ledger).callOffIfOutranked(tracked, destination.name())) {
-      abortUnwanted("%s is being emptied".formatted(destination.name()));
-      return;
-    }
     put(
         Attempt.newBuilder()
             .setId(id)

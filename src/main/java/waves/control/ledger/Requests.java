@@ -55,38 +55,22 @@ final class Requests {
   void liftCancels(Set<String> scope) {
     Fleet fleet = ledger.fleet();
     for (Tracked vm : fleet.copyOfAll()) {
-      if (isUnderCancel(vm)
-          && (cameFrom(scope, vm)
-              || ledger.attempts().ofVm(vm.name()).stream()
-                  .anyMatch(attempt -> mayRevert(attempt) && scope.contains(attempt.getSource())))
-          && withAllMates(List.of(vm)).stream()
+      if (!isUnderCancel(vm)) {
+        continue;
+      }
+      List<Tracked> group = withAllMates(List.of(vm));
+      if (group.stream().anyMatch(one -> hasLeft(scope, one))
+          && group.stream()
               .noneMatch(one -> isUnderCancel(one) && fleet.isBeingEmptied(one.host().name()))) {
         fleet.update(vm.name(), state -> state.clearCancelled().clearCalledOff());
       }
     }
   }
 
-  /** After {@link #send}. Where the other moves back will land is not known until they begin. */
-  void markMovesBack() {
-    Fleet fleet = ledger.fleet();
-    String hall = fleet.inventory().getFromHall();
-    fleet.copyOfAll().stream()
-        .filter(vm -> vm.state().getGoalHall().equals(hall))
-        .forEach(vm -> fleet.update(vm.name(), state -> state.setBackBeforeEvacuate(true)));
-  }
-
-  /** Calls off a move back to a host that was since asked to be empty, and says whether it did. */
-  boolean callOffIfOutranked(Tracked vm, String destination) {
-    boolean outranked =
-        vm.state().getBackBeforeEvacuate()
-            && !destination.equals(vm.state().getHome())
-            && Inbound.isAskedInto(vm, ledger.fleet().inventory().getFromHall())
-            && ledger.settings().getEmptyingHostsList().contains(destination);
-    if (outranked) {
-      send(List.of(vm));
-      ledger.revise();
-    }
-    return outranked;
+  private boolean hasLeft(Set<String> scope, Tracked vm) {
+    return cameFrom(scope, vm)
+        || ledger.attempts().ofVm(vm.name()).stream()
+            .anyMatch(attempt -> mayRevert(attempt) && scope.contains(attempt.getSource()));
   }
 
   private static boolean mayRevert(Attempt attempt) {
@@ -161,7 +145,7 @@ final class Requests {
                     .setGoalHall(hall)
                     .clearCancelled()
                     .clearCalledOff()
-                    .clearBackBeforeEvacuate()
+                    .clearEmptiedHosts()
                     .setPriority(Math.max(priority, state.getPriority()));
               });
     }

@@ -18,9 +18,17 @@ import waves.site.Vm;
  * @param inventoryDigest of the files that it has; empty unless a host is declared off
  * @param hosts those of those files; empty unless one is cordoned
  * @param outgrown the guests that cannot move live only because they are larger than their rows
+ * @param emptyingRacks those that an evacuate has named
+ * @param emptyingHosts all that evacuates of racks or hosts have covered
  */
-public record Groundwork(String inventoryDigest, List<Place> hosts, List<Outgrown> outgrown) {
-  public static final Groundwork NONE = new Groundwork("", List.of(), List.of());
+public record Groundwork(
+    String inventoryDigest,
+    List<Place> hosts,
+    List<Outgrown> outgrown,
+    List<String> emptyingRacks,
+    List<String> emptyingHosts) {
+  public static final Groundwork NONE =
+      new Groundwork("", List.of(), List.of(), List.of(), List.of());
 
   /** A host, and its hall and rack. */
   public record Place(String host, String rack) {}
@@ -38,6 +46,17 @@ public record Groundwork(String inventoryDigest, List<Place> hosts, List<Outgrow
     var rackByHost = hosts.stream().collect(toMap(Place::host, Place::rack));
     cordoned.addAll(AddedHosts.perhapsRenamed(rackByHost, cordoned, files.hosts()).keySet());
     return cordoned;
+  }
+
+  /** The hosts that these files add to the racks that are being emptied. */
+  Set<String> addedToEmptying(Site files) {
+    Set<String> added = new HashSet<>();
+    files.hosts().stream()
+        .filter(host ->
+            host.hall().equals(files.evacuation().from()) && emptyingRacks.contains(host.rack()))
+        .forEach(host -> added.add(host.name()));
+    emptyingHosts.forEach(added::remove);
+    return added;
   }
 
   /** Whether these files are new, and so end the word on a host that they list a VM on. */

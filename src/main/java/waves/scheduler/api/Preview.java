@@ -45,6 +45,7 @@ public final class Preview {
   private final Set<String> listed;
   private final Set<String> cordoned;
   private final Set<String> resized;
+  private final Set<String> addedToEmptying;
 
   /** By VM, the host that was declared off and that these files list it on. */
   private final Map<String, String> onOffHosts = new HashMap<>();
@@ -80,6 +81,7 @@ public final class Preview {
     vms.forEach(vm -> known.put(vm.vm(), vm));
     Groundwork groundwork = measurements.groundwork();
     cordoned = groundwork.cordonedUnder(files, status.hosts().cordoned());
+    addedToEmptying = groundwork.addedToEmptying(files);
     resized = groundwork.correctedBy(files);
     if (groundwork.isOutdatedBy(files)) {
       files.vms().stream()
@@ -282,7 +284,7 @@ public final class Preview {
     Set<String> racks = new HashSet<>(request.getRacksList());
     Set<String> hosts = new HashSet<>(request.getHostsList());
     boolean whole = racks.isEmpty() && hosts.isEmpty();
-    Set<String> emptied = new HashSet<>();
+    Set<String> emptied = new HashSet<>(turnsHalls() ? Set.of() : addedToEmptying);
     Set<String> seenRacks = new HashSet<>();
     for (Host host : site.hosts()) {
       if (host.hall().equals(hall)

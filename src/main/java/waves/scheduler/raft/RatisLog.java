@@ -211,20 +211,30 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public boolean knowsRevocations() {
-    return caughtUpOnce || raft.isMajorityWith(revocations.informants());
+    return caughtUpOnce || isMajorityWith(revocations.informants());
   }
 
   @Override
   public boolean learnRevocations(Duration patience) {
     // An answer in this same millisecond may have come before the call.
     long sinceMs = PeerHealth.nowMs() + 1;
-    while (!raft.isMajorityWith(peerHealth.since(sinceMs).keySet())) {
+    while (!isMajorityWith(peerHealth.since(sinceMs).keySet())) {
       if (PeerHealth.nowMs() - sinceMs > patience.toMillis()) {
         return false;
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Tenure.TICK_MS));
     }
     return true;
+  }
+
+  /** A disk that is not yet cleared may have missed a change of members. */
+  private boolean isMajorityWith(Set<String> others) {
+    if (guard.caughtUp()) {
+      return raft.isMajorityWith(others);
+    }
+    Set<String> members = guard.members().keySet();
+    return members.stream().filter(one -> one.equals(id) || others.contains(one)).count()
+        > members.size() / 2;
   }
 
   @Override

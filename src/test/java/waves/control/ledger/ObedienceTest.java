@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import waves.control.proto.Admitted;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -47,9 +46,6 @@ class ObedienceTest {
     /** By VM, the hall that it was asked to be in and has not reached. */
     private final Map<String, String> asked = new HashMap<>();
 
-    /** The VMs whose last request came before an evacuate. */
-    private final Set<String> askedBeforeEvacuate = new HashSet<>();
-
     private List<Tracked> before = List.of();
     private boolean paused;
     private int commits;
@@ -83,7 +79,6 @@ class ObedienceTest {
           && reply.getResult() == Reply.Result.ACCEPTED) {
         note(entry.getCommand());
       }
-      entry.getAdmit().getMovesList().forEach(this::noteIfOutranked);
       for (Attempt attempt : applied.attempts()) {
         if (entry.hasCommit() && attempt.getOutcome() == Outcome.COMMITTED) {
           commits++;
@@ -106,17 +101,6 @@ class ObedienceTest {
             entry);
       }
       before.forEach(vm -> checkRequest(vm, entry));
-    }
-
-    /** An evacuate calls off an earlier move back once that is found to be bound for its hosts. */
-    private void noteIfOutranked(Admitted move) {
-      if (askedBeforeEvacuate.contains(move.getVm())
-          && ledger.settings().getEmptyingHostsList().contains(move.getDestination())
-          && ledger.fleet().find(move.getVm()) instanceof Tracked vm
-          && vm.state().getGoalHall().equals(halls().getLast())) {
-        withMates(Stream.of(vm.name()))
-            .forEach(mate -> asked.remove(mate.name(), halls().getFirst()));
-      }
     }
 
     /** Files may take back a VM that only earlier files knew of. */
@@ -205,7 +189,6 @@ class ObedienceTest {
                       ? vm.state().hasOriginalHost()
                       : emptied.contains(vm.host().name()));
       ask(named.map(Tracked::name), halls().getLast());
-      fleet.all().forEach(vm -> askedBeforeEvacuate.add(vm.name()));
       // It is also the last word on the VMs that have left those hosts.
       for (Tracked vm : request.getBack() ? List.<Tracked>of() : fleet.all()) {
         if (!fleet.isBeingEmptied(vm.host().name())
@@ -215,7 +198,9 @@ class ObedienceTest {
                     .anyMatch(attempt ->
                         attempt.getOutcome() == Outcome.COMMITTED
                             && emptied.contains(attempt.getSource())))) {
-          cancelled.remove(vm.name());
+          withMates(Stream.of(vm.name()))
+              .filter(one -> !fleet.isBeingEmptied(one.host().name()))
+              .forEach(one -> cancelled.remove(one.name()));
         }
       }
     }
@@ -224,7 +209,6 @@ class ObedienceTest {
       withMates(names)
           .forEach(vm -> {
             cancelled.remove(vm.name());
-            askedBeforeEvacuate.remove(vm.name());
             asked.put(vm.name(), hall);
             if (vm.host().hall().equals(hall) || !halls().contains(vm.host().hall())) {
               asked.remove(vm.name());

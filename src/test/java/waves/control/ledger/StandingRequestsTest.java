@@ -113,7 +113,38 @@ class StandingRequestsTest {
     }
 
     assertThat(log.admit("lone", "a2", false) != 0).isEqualTo(later);
-    assertThat(log.get("lone").due()).isEqualTo(later);
+    assertThat(log.get("lone").due()).isTrue();
+  }
+
+  @Test
+  void anEvacuateOfOneMembersHostLiftsTheCancelOfItsWholeGroup() {
+    evacuate();
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    log.cancel();
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addHosts("a1")));
+
+    assertAccepted(log.survey(with(SITE, vm("db3", "a1", "db", ""))));
+
+    assertThat(log.get("db3").due()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostThatJoinsARackToEmptyKeepsOnlyAVmThatWasAskedBackSince(boolean since) {
+    assertAccepted(log.survey(with(SITE, new Host("a2", "old", "other", 8 * GIB, 8, 3e9))));
+    log.move("spare", false);
+    log.cross("spare", "b1", false);
+    log.move("spare", true);
+    log.cross("spare", "a2", false);
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addRacks("rack")));
+    if (since) {
+      log.move("spare", true);
+    }
+
+    assertAccepted(log.survey(SITE));
+
+    assertThat(log.get("spare").due()).isEqualTo(!since);
   }
 
   @Test

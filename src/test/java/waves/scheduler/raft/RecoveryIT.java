@@ -209,6 +209,26 @@ class RecoveryIT {
   }
 
   @Test
+  void aRebootedReplicaCountsAMemberThatJoinedWhileItWasDown() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 5)) {
+      cluster.write(1);
+      cluster.awaitAgreement();
+      cluster.stop("s1", "s4");
+      cluster.network.reboot("s1");
+      List<String> members = List.of("s0", "s1", "s2", "s3", SPARE);
+      cluster.start(SPARE, members);
+      await().ignoreExceptions().until(() -> replace(cluster, "s4").contains(SPARE));
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s2");
+
+      cluster.start("s1", members);
+
+      await().until(cluster.log("s1")::knowsRevocations);
+      assertThat(cluster.log("s1").learnRevocations(Duration.ofSeconds(30))).isTrue();
+    }
+  }
+
+  @Test
   void oneOfFiveIsRepairedWhileAnotherIsDown() throws IOException {
     try (Cluster cluster = Cluster.started(root, 5)) {
       cluster.write(20);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.scheduler.raft.wire.Report;
 
 class RestartRuleTest {
@@ -25,6 +26,15 @@ class RestartRuleTest {
     assertThat(rule.admitsTerm(5)).isTrue();
     assertThat(rule.admitsLog(at(3, 19))).isFalse();
     assertThat(rule.admitsLog(at(3, 20))).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "rebooted-scheduler-needs-more-than-a-majority", failsWith = "still waits")
+  void aRebootedReplicaTakesPartWithOneOtherOfThree() {
+    rule.heard("b", report("abc", 3, at(3, 9), true));
+    rule.advance(report("abc", 3, at(3, 9), false));
+
+    assertThat(rule.waiting()).as("it still waits").isFalse();
   }
 
   @Test
