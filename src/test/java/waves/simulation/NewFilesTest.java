@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -81,16 +83,17 @@ class NewFilesTest {
         .containsExactly("vm0");
   }
 
-  @Test
-  void aMoveBackWhoseOwnHostIsClosedGoesPastTheRackThatWasEmptiedSince() {
+  @ParameterizedTest
+  @CsvSource({"r1, a2", "r2, a1"})
+  void aMoveBackWhoseOwnHostIsClosedGoesPastTheRackThatWasEmptiedSince(String rack, String left) {
     drill.evacuate().pass(60);
     drill.ask(Command.newBuilder().setSetPaused(true));
     drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("a0").setCordoned(true)));
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
-    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks("r1")));
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks(rack)));
     drill.ask(Command.newBuilder().setSetPaused(false));
 
-    assertThat(drill.pass(60).look(reader -> reader.vm("vm0")).host()).isEqualTo("a2");
+    assertThat(drill.pass(60).look(reader -> reader.vm("vm0")).host()).isEqualTo(left);
   }
 
   private Site withVm0(UnaryOperator<Vm> change) {
