@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record CompressionPolicy(boolean allowed, @Nullable Double packed) {
   public static final CompressionPolicy UNSTATED = new CompressionPolicy(true, null);
+
+  /** For a VM that has no row in the present files, so that nothing says it may be compressed. */
+  public CompressionPolicy withoutRow() {
+    return new CompressionPolicy(false, packed);
+  }
 }

@@ -25,6 +25,9 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
     if (state.getWindowsFromEpochMs() != 0) {
       vm = vm.withRules(vm.rules().onTheClock(state.getWindowsFromEpochMs()));
     }
+    if (state.hasFound()) {
+      vm = vm.withCompression(vm.compression().withoutRow());
+    }
     if (state.getEmptiedHostsCount() > 0) {
       vm = vm.withRules(vm.rules().withEmptiedHosts(state.getEmptiedHostsList()));
     }

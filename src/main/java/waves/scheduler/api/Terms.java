@@ -67,7 +67,7 @@ public record Terms(
             Origin.of(state.hasMaxThrottle(), state, vm.maxThrottle() == site.maxThrottle()),
             vm.spreadGroup(),
             vm.rules(),
-            vm.compression(),
+            tracked.vm().compression(),
             vm.dirtyBytesPerS(),
             vm.hotBytes(),
             state.getWindowsFromEpochMs() == 0 ? null : state.getWindowsFromEpochMs());
@@ -98,7 +98,7 @@ public record Terms(
         hotBytes,
         List.of(),
         null,
-        compression,
+        compression.withoutRow(),
         rules);
   }
 }

@@ -37,6 +37,16 @@ class LaterFilesTest {
   private final LedgerFixture log = LedgerFixture.surveyed(SITE);
 
   @Test
+  void onlyAGuestWithARowIsCompressed() {
+    log.list("a1", row("lone"), row("db1"), vm("late", "a1", "", ""));
+    log.survey(without(SITE, "lone"));
+
+    assertThat(List.of("db1", "lone", "late"))
+        .map(vm -> log.ledger.fleet().site().mayCompress(log.get(vm).vm()))
+        .containsExactly(true, false, false);
+  }
+
+  @Test
   void anExcludedVmDoesNotJoinAGroupThatIsDue() {
     log.exclude("lone", true);
     log.evacuate(SITE);
