@@ -41,16 +41,14 @@ A split that is open when the halls are swapped, as in seed 2842 of 8f7d040, is 
 - A source's fault excuses a pause at any step, though it matters only at some.
 - In a lab, a scheduler's fault that was not aimed at a follower is taken to be the leader's.
 
-## Seeds that still fail
+## The last seeds that failed
 
-Seeds 3,001 to 3,800 passed just before 7d3856f. At that commit, five of 4,001 to 5,000 fail `durable`, so `bench/faults` exits with 1.
+Seeds are of 7d3856f, unless another commit is named.
 
-| seed | finding | known so far |
-| --- | --- | --- |
-| 4471 | switchovers before the start time | A repeat of `evacuate` named a start 4 s ahead. It seems to have been taken as about the same start, and not applied. |
-| 4216 | the same, 1.4 s after a start was put off by 25 s | not traced |
-| 4143 | status names the destination of a guest that was booted again at its source | Both copies died in the switchover. The commit seems to have landed afterwards. |
-| 4871, 4031 | a move that was cancelled or never asked for | not traced; the audit's model may be at fault |
-
-Seed 2572 also failed `affinity` just before that commit. A tenant's boot split a group, and a member that did not converge was tried for 158 s in all,
-against a limit of 150.
+| seed | finding | whose fault | now |
+| --- | --- | --- | --- |
+| 4471 | switchovers before the start that a repeat of `evacuate` named | the ledger's | [fixed](bugs/repeat-accepts-a-start-and-ignores-it.md) |
+| 2572 of 3cb4672 | a group split past its limit | the dispatcher's | [fixed](bugs/move-waits-for-mates-that-never-start.md) |
+| 4216, 4871 | A staged group went on after a later start, or a cancel. One member was committed to a host that lost power before it ran there. | the audit's: that group is crossing, and nobody can know otherwise | A mate that stopped earlier counts as across while a fault keeps its outcome unknown. |
+| 4031 | `return` moved a VM that had been moved into the hall and then evacuated. | the audit's, and the manual said both | Such a VM must return. |
+| 4143 | Status named a rebooted guest's old host for 15 s. | the simulator's: its agents lacked the watch on guests that real ones have | They have it. |

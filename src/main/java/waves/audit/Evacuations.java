@@ -149,14 +149,18 @@ final class Evacuations {
     return new Night(run.world.withSite(site), List.of(events), run, closed);
   }
 
-  /** The cluster may not know where a guest began that was booted during the night. */
+  /**
+   * They include one that was moved into the hall and then out of it. The cluster may not know
+   * where a guest began that was booted during the night.
+   */
   private static List<Request> forThoseThatLeft(Request back, Night before) {
     List<String> sure = new ArrayList<>();
     List<String> unsure = new ArrayList<>();
     for (GuestHistory guest : before.guests()) {
       if (!guest.boots.isEmpty()) {
         unsure.add(guest.vm().name());
-      } else if (before.behind(guest.vm().host())) {
+      } else if (before.behind(guest.vm().host())
+          || guest.pauses.stream().anyMatch(move -> move.moved() && before.behind(move.from()))) {
         sure.add(guest.vm().name());
       }
     }

@@ -174,6 +174,19 @@ public final class GuestHistory {
     return false;
   }
 
+  /** The stops from before this span's end, after which it had not run by the span's start. */
+  List<Double> stopsDuring(double fromS, double toS) {
+    List<Double> stops = new ArrayList<>();
+    for (int i = 0; i < runs.size(); i++) {
+      if (runs.get(i).end instanceof Event.Stopped stop
+          && stop.atS() < toS
+          && (i + 1 == runs.size() || runs.get(i + 1).start.atS() >= fromS)) {
+        stops.add(stop.atS());
+      }
+    }
+    return stops;
+  }
+
   boolean diedBy(double atS) {
     Event end = died() ? runs.getLast().end : null;
     return end != null && end.atS() <= atS;

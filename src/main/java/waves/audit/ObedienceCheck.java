@@ -1,6 +1,7 @@
 package waves.audit;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
@@ -20,14 +21,15 @@ final class ObedienceCheck {
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
       if (!guest.wasDead(start.atS(), start.atS())
-          && against(night, guest, start.host(), sinceS, start.atS()) instanceof String command) {
+          && against(night, guest, start.host(), sinceS, start.atS(), start.atS())
+              instanceof String command) {
         findings.lack(
             "%s began to move at %.3f s though %s", vm.name(), night.since(start.atS()), command);
       }
     }
     for (Pause move : guest.pauses) {
       if (move.moved()
-          && against(night, guest, move.to(), move.stopS(), move.resumeS())
+          && against(night, guest, move.to(), move.stopS(), move.stopS(), move.resumeS())
               instanceof String command) {
         findings.lack(
             "%s switched over at %.3f s though %s", vm.name(), night.since(move.stopS()), command);
@@ -35,9 +37,13 @@ final class ObedienceCheck {
     }
   }
 
-  /** What forbade a move to that host throughout this time, if anything did. */
+  /**
+   * What forbade a move to that host throughout this time, if anything did.
+   *
+   * @param seenS when its hosts first acted on it
+   */
   private static @Nullable String against(
-      Night night, GuestHistory guest, String to, double fromS, double toS) {
+      Night night, GuestHistory guest, String to, double fromS, double seenS, double toS) {
     Steering steering = night.steering;
     Vm vm = guest.vm();
     if (steering.excluded(vm).least(fromS, toS) > 0) {
@@ -51,7 +57,8 @@ final class ObedienceCheck {
     double back = steering.wantedBack(vm).most(fromS, toS);
     boolean asked = (night.behind(to) ? back : out) > 0;
     boolean mayTurnRound = !splits.isEmpty();
-    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)) {
+    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)
+        || mateMayBeCommitted(night, guest, fromS, seenS)) {
       return null;
     } else if (!asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
@@ -61,6 +68,29 @@ final class ObedienceCheck {
       return "the start time had not come";
     }
     return null;
+  }
+
+  /**
+   * Whether a mate had stopped earlier, and still waited for a destination that a fault held up.
+   * The log may have it across, and nobody can tell that it does not run there.
+   */
+  private static boolean mateMayBeCommitted(
+      Night night, GuestHistory guest, double fromS, double toS) {
+    return night.groups.of(guest.vm().name(), fromS, toS).stream()
+        .flatMap(group ->
+            night.members(group).stream()
+                .filter(mate -> night.groups.of(mate.vm().name(), fromS, toS).contains(group)))
+        .filter(mate -> !mate.equals(guest))
+        .anyMatch(mate ->
+            mate.stopsDuring(fromS, toS).stream()
+                .anyMatch(stopS -> isUnheard(night, mate.destinationAt(stopS), stopS, toS)));
+  }
+
+  /** Whether a fault hit just then, and the cluster need not yet know what came of the stop. */
+  private static boolean isUnheard(Night night, String destination, double stopS, double atS) {
+    RangeSet<Double> held = night.faults.heldUp(List.of(destination), stopS, atS);
+    return held.intersects(Range.closed(stopS, stopS + Night.REACTION_S))
+        && atS - stopS <= Faults.lengthS(held) + GuestHistory.FOUND_WITHIN_S;
   }
 
   /** By the leader's wall clock, which must have been right since that start was set. */

@@ -57,11 +57,14 @@ final class Hypervisor {
   private final Halls halls;
   private final Host host;
   private final Runnable onChange;
+  private final Runnable onUnasked;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private @Nullable List<Guest> listing;
   private boolean listed;
 
-  Hypervisor(Halls halls, Host host, Runnable onChange) {
+  /** {@code onUnasked} hears of each guest that starts or ends by no doing of the agent's. */
+  Hypervisor(Halls halls, Host host, Runnable onChange, Runnable onUnasked) {
+    this.onUnasked = onUnasked;
     this.onChange = onChange;
     this.halls = halls;
     scene = halls.scene;
@@ -72,6 +75,7 @@ final class Hypervisor {
     var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
     run(vm.name(), copy);
+    onUnasked.run();
   }
 
   /** Its guests, for its agent's listing. */
@@ -255,6 +259,9 @@ final class Hypervisor {
   private void changed(Event event) {
     changed();
     scene.record(event);
+    if (event instanceof Event.Crashed || event instanceof Event.Deleted) {
+      onUnasked.run();
+    }
   }
 
   void changed() {

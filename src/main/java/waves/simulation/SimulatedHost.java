@@ -1,6 +1,7 @@
 package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static waves.world.Defects.Kind.MISMATCHED;
 import static waves.world.Defects.Kind.NO_START;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
@@ -12,11 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.Glances;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.proto.Attempt;
+import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
@@ -54,7 +57,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   SimulatedHost(Halls halls, Host host) {
     this.halls = halls;
     scene = halls.scene;
-    hypervisor = new Hypervisor(halls, host, this::rouse);
+    hypervisor = new Hypervisor(halls, host, this::rouse, this::glance);
     brake = new Brake(host.migrationBytesPerS());
     cores = new Cores(this, host.migrationCores());
     node = new Node(host.name(), host.hall(), scene, this);
@@ -94,6 +97,15 @@ final class SimulatedHost implements HostEffects, Node.Program {
     if (dozing) {
       wakeAt(node.nowS());
     }
+  }
+
+  /** As an agent's watch on its guests does. */
+  private void glance() {
+    tell(
+        Glances.EVERY.toMillis() / 1e3,
+        agent ->
+            agent.glanced(
+                hypervisor.guests().stream().map(Guest::getVm).collect(toSet()), node.nowS()));
   }
 
   @Override

@@ -322,6 +322,24 @@ class AuditTest {
     }
 
     @Test
+    void aGroupIsCrossingWhileAMemberWaitsForItsFailedDestination() {
+      breaks("durable", webWaitsUntil(30));
+      breaks("durable", webWaitsUntil(30).fault(10.01, 30, Scope.AGENTS, "b2"));
+      holds(webWaitsUntil(30).fault(10.01, 30, Scope.AGENTS, "b1"));
+    }
+
+    /** It stops before a pause of the evacuation, and its mate switches over after that. */
+    private History webWaitsUntil(double resumeS) {
+      return new History()
+          .move("solo", "a1", "b1", 8, 0.05)
+          .ask(2, Action.ALLOW_STAGING, 1, "shop")
+          .ask(2, Action.MAX_DOWNTIME, 60, "web")
+          .move("web", "a1", "b1", 10, resumeS - 10)
+          .ask(11, Action.PAUSE, 0)
+          .move("db", "a2", "b2", 20, 0.05);
+    }
+
+    @Test
     void anExclusionOutlastsALaterEvacuation() {
       History night = History.clean().ask(2, Action.EXCLUDE, 0, "web").ask(3, Action.EVACUATE, 0);
       breaks("durable", night);

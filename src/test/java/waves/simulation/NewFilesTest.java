@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -94,6 +95,34 @@ class NewFilesTest {
     drill.ask(Command.newBuilder().setSetPaused(false));
 
     assertThat(drill.pass(60).look(reader -> reader.vm("vm0")).host()).isEqualTo(left);
+  }
+
+  @Test
+  void aMoveThatIsAdmittedJustAsItJoinsAGroupDoesNotWaitForItsMatesForEver() {
+    Drill dry = askingForVm1();
+    double askedS = dry.simulation.scene.nowS();
+    dry.until(() -> dry.events(Event.Receiving.class).size() == 2);
+    double receivedAfterS = dry.simulation.scene.nowS() - askedS;
+
+    for (int earlyMs = 2; earlyMs <= 14; earlyMs += 2) {
+      Drill night = askingForVm1().pass(Math.max(0, receivedAfterS - earlyMs / 1e3));
+      Site site = night.simulation.scene.world.site();
+      Site grouped = site.withVms(site.vms().stream().map(Drill::inGroup).toList());
+      night.ask(Command.newBuilder().setSurvey(Inventories.encode(grouped)));
+
+      assertThat(night.pass(150).ledger().fleet().vmsLeft()).as("%d ms", earlyMs).isZero();
+    }
+  }
+
+  /** While vm0 is being copied. */
+  private static Drill askingForVm1() {
+    var night = new Drill(Drill.ofLargeGuests(2));
+    night.simulation.begin(
+        night.simulation.evacuation().mergeEvacuate(Evacuate.newBuilder().addHosts("a0").build()));
+    night.untilSeen(Event.Sending.class);
+    night.simulation.operator.ask(
+        Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")), _ -> {});
+    return night;
   }
 
   private Site withVm0(UnaryOperator<Vm> change) {

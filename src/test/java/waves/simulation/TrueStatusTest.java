@@ -57,6 +57,17 @@ class TrueStatusTest {
   }
 
   @Test
+  void aGuestThatIsBootedOnAnotherHostIsFoundThereWithinASecond() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.evacuate().untilSeen(Event.Destroyed.class).pass(2);
+    drill.simulation.halls.host(drill.ledger().fleet().get("vm0").host().name()).shutDown("vm0");
+    drill.pass(0.5);
+    drill.simulation.halls.host("a0").hypervisor.boot(Drill.hall(1).site().vms().getFirst());
+
+    assertThat(drill.pass(1).ledger().fleet().get("vm0").host().name()).isEqualTo("a0");
+  }
+
+  @Test
   void soIsOneWhoseMoveWasCancelledInThePause() {
     Drill drill = sourceDiesInThePause(300);
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm0")));

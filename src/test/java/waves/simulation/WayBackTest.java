@@ -101,6 +101,18 @@ class WayBackTest {
   }
 
   @Test
+  void aVmThatWasMovedIntoTheHallAndThenEvacuatedReturns() {
+    Drill drill = emptied(Drill.hall(2, vm -> vm.name().equals("vm1") ? vm.on("b1") : vm));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1").setBack(true)));
+    String takenFrom = drill.pass(30).runs("vm1").getLast();
+    drill.ask(drill.simulation.evacuation());
+
+    assertThat(askBack(drill.pass(30)).getVms()).isEqualTo(2);
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0", takenFrom);
+  }
+
+  @Test
   void onlyThoseWhoseHostIsCordonedGoneOrFullGoElsewhere() {
     Drill drill = emptied(Drill.hall(5));
     Site site = drill.simulation.scene.world.site();

@@ -47,14 +47,15 @@ public record EvacuationClock(
         keepsDeadline);
   }
 
-  /** Whether a repeat may name this start, since it would change nothing. */
+  /** Whether a repeat may name this start, since it would change next to nothing. */
   boolean startsAbout(long askedEpochMs, long nowEpochMs) {
     return Math.abs(Math.max(askedEpochMs, nowEpochMs) - beginsEpochMs(nowEpochMs)) <= SKEW_MS;
   }
 
   /**
    * After an {@code evacuate}. The clock starts afresh for more VMs that come with a start of their
-   * own, or after a night that is over and past its deadline. A repeat leaves it alone.
+   * own, or after a night that is over and past its deadline. A repeat leaves it alone, but that
+   * nothing moves before a start that it names.
    *
    * @param addsVms it asks for some that were not due
    * @param idle no VM was due
@@ -63,8 +64,11 @@ public record EvacuationClock(
       Evacuation site, @Nullable Long askedStart, boolean addsVms, boolean idle, long nowEpochMs) {
     long start = askedStart == null ? startEpochMs : askedStart;
     boolean afresh = start != startEpochMs || (idle && deadlineEpochMs <= nowEpochMs);
-    return acknowledgedEpochMs == 0 || (addsVms && afresh)
-        ? lapsed(nowEpochMs).restarted(site, start, nowEpochMs)
+    if (acknowledgedEpochMs == 0 || (addsVms && afresh)) {
+      return lapsed(nowEpochMs).restarted(site, start, nowEpochMs);
+    }
+    return start > beginsEpochMs(nowEpochMs)
+        ? new EvacuationClock(acknowledgedEpochMs, start, deadlineEpochMs, deadlineGiven)
         : this;
   }
 

@@ -147,6 +147,31 @@ final class CommitGroups {
     }
   }
 
+  /**
+   * Whether a VM that must commit with these is not among them, so that they never could. Files or
+   * a boot can add one between their launch and their admission.
+   */
+  boolean lacksAMember(CommitGroup group) {
+    if (group.isStaged()) {
+      return false;
+    }
+    String checked = "";
+    for (Migration member : group.members()) {
+      Vm vm = cluster.vm(member.vm().name());
+      if (vm == null || vm.affinityGroup().isEmpty() || vm.affinityGroup().equals(checked)) {
+        continue;
+      }
+      checked = vm.affinityGroup();
+      for (String name : cluster.members(checked)) {
+        Migration mate = byVm.get(name);
+        if ((mate == null || !mate.group().equals(group)) && cluster.goal(name) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** By VM, the share of its memory that each move under way has yet to send. */
   Map<String, Double> leftShares() {
     return Map.copyOf(

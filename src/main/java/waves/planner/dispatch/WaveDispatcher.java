@@ -225,6 +225,9 @@ public final class WaveDispatcher implements Dispatcher {
         putBack(group, "its window is still far off", nowS);
       } else if (group.abandoned() == null && splits.givesUp(group, nowS)) {
         putBack(group, "its group could no longer cross within max_split_s", nowS);
+      } else if (group.abandoned() == null && !group.isStopping() && groups.lacksAMember(group)) {
+        putBack(group, "its group has gained a member", nowS);
+        replanner.replan();
       }
       abortIfAbandoned(group, directives);
     }

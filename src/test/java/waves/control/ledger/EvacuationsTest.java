@@ -137,6 +137,20 @@ class EvacuationsTest {
   }
 
   @Test
+  void nothingMovesBeforeAStartThatARepeatNamedAndWasNotRefused() {
+    ask(of(LONERS));
+    EvacuationClock first = ledger.clock();
+    long start = f.nowMs() + 4_000;
+
+    assertThat(ask(of(LONERS).setStartEpochMs(start)).getResult()).isEqualTo(ACCEPTED);
+    assertThat(ledger.controls().holds(start - 1)).isTrue();
+    assertThat(ask(of(LONERS).setStartEpochMs(start - 2_000)).getResult()).isEqualTo(ACCEPTED);
+    assertThat(ledger.clock().startEpochMs()).isEqualTo(start);
+    assertThat(ledger.clock().deadlineEpochMs()).isEqualTo(first.deadlineEpochMs());
+    assertThat(ledger.clock().acknowledgedEpochMs()).isEqualTo(first.acknowledgedEpochMs());
+  }
+
+  @Test
   void aHallThatIsEmptiedHostByHostHasOneClock() {
     trial();
     EvacuationClock first = ledger.clock();
