@@ -14,6 +14,9 @@ import waves.scheduler.raft.wire.Report;
  * Judges each poll and report by its sender's {@link Lineage}, before anything else is believed.
  */
 final class Kinship {
+  /** Each claim costs an election, and two live machines with one id would make them in turn. */
+  private static final long BETWEEN_CLAIMS_MS = 30_000;
+
   private final String self;
   private final Path folder;
   private final LocalRaft raft;
@@ -26,6 +29,8 @@ final class Kinship {
 
   /** Peers that last answered from a disk with no entries. */
   private final Set<String> blank = ConcurrentHashMap.newKeySet();
+
+  private long nextClaimMs = Long.MIN_VALUE;
 
   Kinship(
       String self,
@@ -148,7 +153,10 @@ final class Kinship {
         if (Lineages.isAhead(heard, own(), self)) {
           long generation = identity.nextGeneration(Lineages.generation(heard, self));
           guard.distrustDisk(generation);
-          identity.renew(generation);
+          if (PeerHealth.nowMs() >= nextClaimMs) {
+            identity.renew(generation);
+            nextClaimMs = PeerHealth.nowMs() + BETWEEN_CLAIMS_MS;
+          }
         }
       }
     }

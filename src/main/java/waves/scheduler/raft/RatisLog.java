@@ -344,7 +344,7 @@ public final class RatisLog implements ReplicatedLog {
       }
       if (peers.hasLostItsId()) {
         throw new IOException(
-            "the other schedulers reach another machine as %s. If this is its old machine, disable its service"
+            "the other schedulers reach another machine as %s. Disable the service on the old one, and restart the others with the new cluster file"
                 .formatted(id));
       }
       stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());

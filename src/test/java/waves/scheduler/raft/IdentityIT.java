@@ -6,7 +6,9 @@ import static waves.scheduler.raft.Cluster.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.net.Credentials;
@@ -138,6 +140,31 @@ class IdentityIT {
 
       assertThat(journal.failure.join()).hasMessageContaining("reach another machine as s2");
       assertThat(cluster.journal("s2").failure).isNotDone();
+    }
+  }
+
+  @Test
+  void twoMachinesThatOnePeerEachReachesDoNotKeepTakingTheirIdFromEachOther() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(1);
+      cluster.awaitAgreement();
+      ReplicaConfig second = cluster.network.beside("s2", cluster.ids);
+      cluster.network.relay("s0", "s2").leadTo(second.listen());
+      cluster.stop("s0");
+      cluster.start("s0");
+      Set<Long> disks = new HashSet<>();
+
+      try (var _ = RatisLog.start(second, new Journal())) {
+        long endMs = PeerHealth.nowMs() + 6_000;
+        await()
+            .until(() -> {
+              disks.add(Lineages.generation(lineage(cluster, "s1"), "s2"));
+              return PeerHealth.nowMs() > endMs;
+            });
+      }
+
+      // Each machine's first disk, and one claim of each.
+      assertThat(disks).hasSizeLessThanOrEqualTo(4);
     }
   }
 
