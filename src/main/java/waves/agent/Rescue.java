@@ -2,16 +2,21 @@ package waves.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
@@ -20,10 +25,12 @@ import waves.agent.hypervisor.HypervisorDriver;
 /**
  * The process that a {@link Deputy} starts. It takes the {@link Tickets} that are out, and resumes
  * their guests. It attaches to the hypervisor as a new agent would, so the old agent can do no
- * more, and the next one cuts this process off in turn. What it fails to do is left to that agent.
+ * more, and the next one cuts this process off in turn. It keeps trying until then.
  */
 public final class Rescue {
   private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
+  private static final Duration FIRST_WAIT = Duration.ofMillis(250);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
   private Rescue() {}
 
@@ -52,10 +59,11 @@ public final class Rescue {
           Class.forName(args[1]).asSubclass(HypervisorDriver.class).getConstructor().newInstance();
       URI uri = URI.create(URLDecoder.decode(args[2], UTF_8));
       String host = URLDecoder.decode(args[3], UTF_8);
-      try (Hypervisor hypervisor = driver.attach(uri, host, () -> {});
+      var lost = new CountDownLatch(1);
+      try (Hypervisor hypervisor = driver.attach(uri, host, lost::countDown);
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         stopped.forEach(
-            (attempt, vm) -> threads.execute(() -> resume(hypervisor, vm, attempt, tickets)));
+            (attempt, vm) -> threads.execute(() -> insist(() -> resume(hypervisor, vm, attempt, tickets), lost)));
       } catch (IOException e) {
         LOG.warn("the deputy cannot reach the hypervisor cause=\"{}\"", e.toString());
       }
@@ -63,7 +71,16 @@ public final class Rescue {
     System.exit(0);
   }
 
-  private static void resume(Hypervisor hypervisor, String vm, long attempt, Tickets tickets) {
+  /** A hypervisor may be slow to answer, or its storage away, and no agent may come. */
+  private static void insist(BooleanSupplier done, CountDownLatch lost) {
+    Duration wait = FIRST_WAIT;
+    while (!done.getAsBoolean() && !Uninterruptibles.awaitUninterruptibly(lost, wait)) {
+      wait = Comparators.min(wait.multipliedBy(2), LONGEST_WAIT);
+    }
+  }
+
+  /** Returns whether nothing is left to try. */
+  private static boolean resume(Hypervisor hypervisor, String vm, long attempt, Tickets tickets) {
     try {
       if (hypervisor.owns(vm, attempt)) {
         hypervisor.cancel(vm);
@@ -74,8 +91,10 @@ public final class Rescue {
         }
         LOG.warn("kept by the deputy of a dead or frozen agent vm={} attempt={}", vm, attempt);
       }
+      return true;
     } catch (IOException e) {
       LOG.warn("not kept by the deputy vm={} attempt={} cause=\"{}\"", vm, attempt, e.toString());
+      return false;
     }
   }
 }

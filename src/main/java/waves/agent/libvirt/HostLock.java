@@ -7,13 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import waves.agent.qemu.Holder;
 import waves.agent.qemu.Polling;
 import waves.net.SecureSocket;
 
@@ -22,7 +19,6 @@ import waves.net.SecureSocket;
  * a client off, so an earlier agent that does not let go, as when it is frozen, is killed.
  */
 final class HostLock implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(HostLock.class);
   private static final Duration GRACE = Duration.ofSeconds(2);
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
 
@@ -35,10 +31,10 @@ final class HostLock implements Closeable {
     channel = FileChannel.open(file, CREATE, WRITE);
     try {
       if (!Polling.holdsWithin(GRACE, this::take)) {
-        kill(Files.readString(holder));
+        Holder.kill(Files.readString(holder), file);
         Polling.await(EXIT_LIMIT, "the earlier agent", "let go of " + file, this::take);
       }
-      Files.writeString(holder, Long.toString(ProcessHandle.current().pid()));
+      Files.writeString(holder, Holder.self());
     } catch (IOException e) {
       close();
       throw e;
@@ -49,30 +45,6 @@ final class HostLock implements Closeable {
     try {
       return channel.tryLock() != null;
     } catch (OverlappingFileLockException heldInThisProcess) {
-      return false;
-    }
-  }
-
-  /** Its number could since have gone to another process, which would not have the file open. */
-  private void kill(String pid) throws IOException {
-    if (!pid.matches("\\d+") || Long.parseLong(pid) == ProcessHandle.current().pid()) {
-      return;
-    }
-    try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc", pid, "fd"))) {
-      for (Path descriptor : open) {
-        if (isLock(descriptor)) {
-          LOG.warn("killing the earlier agent, which does not let go pid={}", pid);
-          ProcessHandle.of(Long.parseLong(pid)).ifPresent(ProcessHandle::destroyForcibly);
-          return;
-        }
-      }
-    }
-  }
-
-  private boolean isLock(Path descriptor) throws IOException {
-    try {
-      return Files.readSymbolicLink(descriptor).equals(file);
-    } catch (NoSuchFileException closedSince) {
       return false;
     }
   }

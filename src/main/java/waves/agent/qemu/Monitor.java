@@ -20,6 +20,8 @@ final class Monitor {
   private static final Duration EXIT_POLL = Duration.ofMillis(50);
   private static final int EXIT_POLLS = 20;
 
+  final Sender sender;
+
   private final String vm;
   private final QemuFolder folder;
   private final Claim claim;
@@ -39,6 +41,7 @@ final class Monitor {
     this.folder = folder;
     this.claim = claim;
     this.onEvent = onEvent;
+    sender = new Sender(folder.file(vm, "sender"), claim);
   }
 
   /** Returns null if the VM has no QEMU here. */
@@ -110,7 +113,7 @@ final class Monitor {
   /**
    * A monitor serves one client at a time, and a frozen agent never hangs up. Whoever holds the
    * second monitor may yank the first one's connection. A frozen watchdog may hold the second, so
-   * the first is tried in any case.
+   * the first is tried in any case. Neither answers while a {@link Sender} blocks a final copy.
    */
   private @Nullable Qmp connect() throws IOException {
     claim.require();
@@ -121,6 +124,7 @@ final class Monitor {
       fenceListens = fence != null;
     } catch (IOException e) {
       LOG.debug("the second monitor of {} does not answer", vm, e);
+      sender.evictEarlier();
     }
     try (Qmp held = fence) {
       if (held != null) {

@@ -199,14 +199,12 @@ final class QemuGuest {
     custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
     maySend = true;
-    var started =
-        Outgoing.start(
-            qmp,
-            socket,
-            Outgoing.launch(qmp, socket),
-            pacing,
-            Facts.memoryBytes(qmp),
-            QemuWatchdog.of(folder, vm));
+    long memoryBytes = Facts.memoryBytes(qmp);
+    Watchdog watchdog = QemuWatchdog.of(folder, vm);
+    Outgoing.Launch launch = Outgoing.launch(qmp, socket);
+    Outgoing started =
+        monitor.sender.hold(
+            () -> Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
     if (disksAtRisk) {
       started.alwaysFinish();
     }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
@@ -57,12 +58,12 @@ abstract class OrdinaryQemus {
 
   /** As a new agent would. */
   Hypervisor reattach(String host) throws IOException {
+    return new QemuDriver().attach(uri(host), host, () -> {});
+  }
+
+  URI uri(String host) {
     Path folder = root.resolve(host);
-    return new QemuDriver()
-        .attach(
-            QemuDriver.uri(folder, root.resolve(host + ".start"), folder.toString()),
-            host,
-            () -> {});
+    return QemuDriver.uri(folder, root.resolve(host + ".start"), folder.toString());
   }
 
   Hypervisor attach(String host) throws IOException {

@@ -32,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
+import waves.agent.AgentJvm;
+import waves.agent.DeadAgent;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.QemuDriver;
@@ -391,6 +393,58 @@ final class QemuHazardsIT extends OrdinaryQemus {
         .isEqualTo("cancelled");
   }
 
+  /** QEMU then waits on the stream under its global lock, and answers no monitor. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeputyResumesAGuestWhoseAgentFrozeInItsFinalCopy(boolean throttled) throws Exception {
+    boot(PLAIN, 8192 * MIB);
+    Process agent = spawn(StoppingAgent.class, "" + throttled);
+    assertThat(agent.inputReader().lines().anyMatch("stopped"::equals)).isTrue();
+    run("kill", "-STOP", "" + agent.pid());
+    DeadAgent.leaves(uri("a"), "a", VM, 1);
+    assertThat(agent.onExit()).succeedsWithin(LIMIT);
+    assertThat(runState("a")).isEqualTo("running");
+  }
+
+  @Test
+  void aDeputyWaitsForTheStorage() throws Exception {
+    Path trace = root.resolve("a.log");
+    Files.writeString(root.resolve("a.late"), "-trace handle_qmp_command");
+    boot(withDisk(), 64 * MIB);
+    copy(64 * MIB);
+    source.close();
+    flipDisk();
+    var rescue = new FutureTask<>(() -> {
+      DeadAgent.leaves(uri("a"), "a", VM, 1);
+      return runState("a");
+    });
+    Thread.startVirtualThread(rescue);
+    // A refused probe is not followed by another within one try.
+    await()
+        .atMost(LIMIT)
+        .until(() -> rescue.isDone() || Files.readString(trace).split("blockdev-add").length > 2);
+    flipDisk();
+    assertThat(rescue).succeedsWithin(LIMIT).isEqualTo("running");
+    assertRunsWithItsDisk();
+  }
+
+  /** Stands for an agent that stops reading once its final copy is under way. */
+  static final class StoppingAgent {
+    private StoppingAgent() {}
+
+    public static void main(String[] args) throws Exception {
+      Hypervisor host = new QemuDriver().attach(URI.create(args[0]), "a", () -> {});
+      if (Boolean.parseBoolean(args[1])) {
+        host.expectThrottle(VM);
+      }
+      InputStream out = Channels.newInputStream(host.startSending(VM, 1));
+      host.stopAndFinish(VM);
+      out.readNBytes(3 << 20);
+      System.out.println("stopped");
+      System.in.readAllBytes();
+    }
+  }
+
   /** Stands for an agent that reads a throttled copy slowly. */
   static final class SlowAgent {
     private SlowAgent() {}
@@ -405,14 +459,18 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
-  private Process startAgent() throws IOException {
+  private Process spawn(Class<?> main, String argument) throws IOException {
     source.close();
-    URI uri = QemuDriver.uri(root.resolve("a"), root.resolve("a.start"), root + "/a");
-    String java = System.getProperty("java.home") + "/bin/java";
     String classes = System.getProperty("java.class.path");
     Process agent =
-        new ProcessBuilder(java, "-cp", classes, SlowAgent.class.getName(), "" + uri).start();
+        new ProcessBuilder(AgentJvm.java(), "-cp", classes, main.getName(), "" + uri("a"), argument)
+            .start();
     agents.add(agent);
+    return agent;
+  }
+
+  private Process startAgent() throws IOException {
+    Process agent = spawn(SlowAgent.class, "");
     await()
         .atMost(LIMIT)
         .until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2 && watchdog().isPresent());
