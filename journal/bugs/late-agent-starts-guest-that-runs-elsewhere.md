@@ -23,4 +23,4 @@ Tests: `BelongingTest`, `WithheldAutostartsTest`, and `LibvirtDriverIT`'s
 
 Cost: a new message, `Belongs`, and none in the log. Such a guest starts only when there is a leader that has called its
 roll, and after the move's other end has settled, if that is connected. A guest that was booted on a host whose agent is
-silent is unknown to the leader, and can still be started here, as libvirt's own autostart would.
+silent is unknown to the leader, and [can still be started here](unseen-copy-is-started-again.md), as libvirt's own autostart would.

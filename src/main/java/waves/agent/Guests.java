@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,6 +36,12 @@ final class Guests {
   private final Loop loop;
   private final WithheldAutostarts autostarts;
 
+  /** The landings that earlier agents left unsettled, until they are. */
+  private final Set<String> arriving = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean hadArrivals;
+  private volatile boolean arrivalsSorted;
+
   Guests(Machinery machinery, WithheldAutostarts autostarts) {
     this.autostarts = autostarts;
     this.machinery = machinery;
@@ -45,13 +53,23 @@ final class Guests {
   void list() {
     commands.aside(
         () -> {
-          List<Guest> guests = hypervisor.guests().stream().map(this::withAddresses).toList();
+          boolean sorted = arrivalsSorted;
+          boolean settling = !arriving.isEmpty();
+          List<Guest> guests = autostarts.guests().stream().map(this::withAddresses).toList();
+          if (guests.isEmpty() && (sorted ? settling : mayHaveArrivals())) {
+            throw new IOException("a guest that has arrived may yet have to be started");
+          }
           loop.post((core, nowS) -> core.listed(guests, nowS));
         },
         failure -> {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
+  }
+
+  /** In this order, since an arrival is noted here before the hypervisor forgets it. */
+  private boolean mayHaveArrivals() throws IOException {
+    return !hypervisor.unsettledArrivals().isEmpty() || hadArrivals;
   }
 
   /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
@@ -178,7 +196,10 @@ final class Guests {
   void settleArrival(String vm, long attempt) {
     commands.inOrder(
         vm,
-        () -> settle(vm, attempt, Ending.ARRIVED),
+        () -> {
+          settle(vm, attempt, Ending.ARRIVED);
+          arriving.remove(vm);
+        },
         failure -> {
           LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
           later(() -> settleArrival(vm, attempt));
@@ -189,12 +210,16 @@ final class Guests {
     commands.aside(
         () -> {
           Map<String, Long> arrivals = hypervisor.unsettledArrivals();
-          loop.post((core, _) ->
-              arrivals.forEach((vm, attempt) -> {
-                if (core.hasLanded(vm, attempt)) {
-                  settleArrival(vm, attempt);
-                }
-              }));
+          hadArrivals = !arrivals.isEmpty();
+          loop.post((core, _) -> {
+            arrivals.forEach((vm, attempt) -> {
+              if (core.hasLanded(vm, attempt)) {
+                arriving.add(vm);
+                settleArrival(vm, attempt);
+              }
+            });
+            arrivalsSorted = true;
+          });
         },
         _ -> later(this::settleEarlierArrivals));
   }

@@ -1,7 +1,9 @@
 package waves.agent;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -12,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Belongs;
 
@@ -29,6 +32,7 @@ final class WithheldAutostarts {
   private final Hypervisor hypervisor;
   private final Consumer<Belongs> leader;
   private final Set<String> vms = ConcurrentHashMap.newKeySet();
+  private final Set<String> reviewed = ConcurrentHashMap.newKeySet();
   private final Map<Long, BlockingQueue<Belongs>> questions = new ConcurrentHashMap<>();
 
   WithheldAutostarts(Hypervisor hypervisor, Consumer<Belongs> leader) {
@@ -58,9 +62,27 @@ final class WithheldAutostarts {
     if (hypervisor.withholdsAutostart(vm)) {
       vms.add(vm);
       hypervisor.reviewAutostart(vm, belongsHere(vm));
+      reviewed.add(vm);
     } else {
       vms.remove(vm);
     }
+  }
+
+  /**
+   * Lists the guests. An empty list can have a rack called safe to power off, so it is given only
+   * once this agent has no guest to start. Until then this throws.
+   */
+  List<Guest> guests() throws IOException {
+    List<Guest> guests = hypervisor.guests();
+    if (!guests.isEmpty()) {
+      return guests;
+    }
+    Set<String> before = Set.copyOf(reviewed);
+    for (String vm : Sets.difference(hypervisor.withheldAutostarts(), before)) {
+      review(vm);
+    }
+    // One that has just been started may have lost its label already.
+    return vms.isEmpty() && reviewed.isEmpty() ? guests : hypervisor.guests();
   }
 
   void answered(Belongs answer) {

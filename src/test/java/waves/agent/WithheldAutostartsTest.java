@@ -7,24 +7,30 @@ import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Belongs;
 
 final class WithheldAutostartsTest {
   private static final String WITHHELD = "db";
+  private static final Guest STARTED = new Guest(WITHHELD, Guest.State.RUNNING, 1, 1);
 
   private final List<Object> words = new ArrayList<>();
   private final Hypervisor hypervisor =
       Reflection.newProxy(
           Hypervisor.class,
           (_, method, arguments) ->
-              method.getName().equals("withholdsAutostart")
-                  ? arguments[0].equals(WITHHELD)
-                  : words.add(arguments[1]));
+              switch (method.getName()) {
+                case "withholdsAutostart" -> arguments[0].equals(WITHHELD);
+                case "withheldAutostarts" -> Set.of(WITHHELD);
+                case "guests" -> words.contains(true) ? List.of(STARTED) : List.of();
+                default -> words.add(arguments[1]);
+              });
   private UnaryOperator<Belongs.Builder> leader = UnaryOperator.identity();
   private final WithheldAutostarts autostarts = new WithheldAutostarts(hypervisor, this::answer);
 
@@ -42,6 +48,17 @@ final class WithheldAutostartsTest {
     leader = answer -> answer.setHere(true).setNumber(answer.getNumber() + 1);
     assertThatIOException().isThrownBy(() -> autostarts.review(WITHHELD));
     assertThat(words).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHostIsNotListedAsEmptyWhileItMayHaveAGuestToStart(boolean here) throws IOException {
+    leader = answer -> answer.setNumber(answer.getNumber() + 1);
+    assertThatIOException().isThrownBy(autostarts::guests);
+    leader = answer -> answer.setHere(here);
+    assertThat(autostarts.guests()).isEqualTo(here ? List.of(STARTED) : List.of());
+    assertThat(autostarts.guests()).hasSize(here ? 1 : 0);
+    assertThat(words).containsExactly(here);
   }
 
   private void answer(Belongs question) {

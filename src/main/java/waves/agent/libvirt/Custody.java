@@ -71,7 +71,13 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       libvirt.suspend(domain);
       stage = Stage.PAUSED;
     }
-    if (keepsStopped(stage, libvirt.state(domain))) {
+    State found = libvirt.state(domain);
+    if (stage == Stage.RUNNING
+        && found == State.PAUSED
+        && Disks.anyIsDropped(libvirt.monitor(domain))) {
+      Disks.requireUsable(libvirt.monitor(domain)); // So status warns whoever would resume it.
+    }
+    if (keepsStopped(stage, found)) {
       boolean first = note != null && note.neverRan();
       // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
       Disks.requireUsable(libvirt.monitor(domain));

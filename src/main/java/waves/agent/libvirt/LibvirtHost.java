@@ -7,6 +7,7 @@ import java.nio.channels.WritableByteChannel;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,9 +70,19 @@ final class LibvirtHost implements Hypervisor, Handshake {
 
   @Override
   public Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
-    return Glances.untilOtherThan(
-        known,
-        () -> attachment.daemon.active().stream().map(Domain::name).collect(Collectors.toSet()));
+    return Glances.untilOtherThan(known, () -> started(known));
+  }
+
+  /** libvirt has a domain paused while it starts it, and no name changes when that is over. */
+  private Set<String> started(Set<String> known) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (Domain domain : attachment.daemon.active()) {
+      if (known.contains(domain.name())
+          || attachment.daemon.state(domain) != Libvirt.State.STARTING) {
+        names.add(domain.name());
+      }
+    }
+    return names;
   }
 
   /** One guest's trouble leaves only that guest unknown. */

@@ -118,7 +118,14 @@ final class Custody {
     Note note = hasRun(runState) ? ran(note()) : note();
     boolean waits = runState.equals("paused") || runState.equals("postmigrate");
     switch (note.phase()) {
-      case SENDING, KEPT, ARRIVED, SETTLED -> {}
+      case KEPT, ARRIVED, SETTLED -> {}
+      case SENDING -> {
+        // It stopped unasked, and its copy broke. Whoever resumes it needs its disks.
+        if (!RunState.isLive(runState) && Disks.anyIsDropped(qmp)) {
+          mendDisks(note);
+          Disks.requireUsable(qmp);
+        }
+      }
       case PAUSED_BY_SOMEONE ->
           throw new ResumeRefusedException(
               "an agent of an earlier release did not note whether it paused the guest; give"
@@ -141,10 +148,14 @@ final class Custody {
             && qmp.call("query-migrate").path("status").asText().equals("completed"));
   }
 
-  private void cont(Note note, boolean fresh) throws IOException {
+  private void mendDisks(Note note) throws IOException {
     if (note.disks() instanceof DiskLayout layout) {
       DiskRepair.mend(qmp, layout);
     }
+  }
+
+  private void cont(Note note, boolean fresh) throws IOException {
+    mendDisks(note);
     if (!fresh) {
       Disks.requireUsable(qmp);
     }

@@ -77,6 +77,7 @@ public final class Outgoing implements ReadableByteChannel {
 
   private volatile boolean stopping;
   private volatile boolean alwaysFinishes;
+  private volatile boolean disksAtRisk;
   private int scraps;
   private volatile int throttlePct;
   private volatile boolean sparing;
@@ -133,6 +134,7 @@ public final class Outgoing implements ReadableByteChannel {
     boolean canThrottle = pacing.expectsThrottle();
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
+    boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     Outgoing outgoing;
     if (canThrottle) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
@@ -141,6 +143,7 @@ public final class Outgoing implements ReadableByteChannel {
       outgoing =
           new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, null);
     }
+    outgoing.disksAtRisk = disksAtRisk;
     try {
       if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
         throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
@@ -301,9 +304,21 @@ public final class Outgoing implements ReadableByteChannel {
     if (!closed.complete(why)) {
       return;
     }
-    if (socket.isReleased() && alwaysFinishes) {
+    if (socket.isReleased() && disksAtRisk && alwaysFinishes) {
       socket.shut();
       endAfter(socket::drain);
+      return;
+    }
+    if (!socket.isReleased() && disksAtRisk) {
+      socket.shut();
+      Thread.startVirtualThread(socket::drain);
+      endAfter(() -> {
+        DiskGuard.awaitSafeEnd(qmp);
+        socket.close();
+        if (canThrottle()) {
+          cancel();
+        }
+      });
       return;
     }
     socket.close();

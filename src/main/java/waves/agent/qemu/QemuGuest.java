@@ -195,7 +195,6 @@ final class QemuGuest {
       throw new IOException(vm + " is already being migrated");
     }
     disarm(qmp);
-    boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
     maySend = true;
@@ -205,9 +204,7 @@ final class QemuGuest {
     Outgoing started =
         monitor.sender.hold(
             () -> Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
-    if (disksAtRisk) {
-      started.alwaysFinish();
-    }
+    started.alwaysFinish();
     outgoing = started;
     return started;
   }

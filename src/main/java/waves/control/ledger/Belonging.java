@@ -22,10 +22,16 @@ public enum Belonging {
    *
    * @param listings the latest of each connected host. They show a guest that was booted while the
    *     log still had it on a silent host
+   * @param lastSeen the last that each host gave, of those that cannot say now what they hold
    */
-  public static Belonging of(Ledger ledger, String vm, String host, Map<String, Listing> listings) {
+  public static Belonging of(
+      Ledger ledger,
+      String vm,
+      String host,
+      Map<String, Listing> listings,
+      Map<String, Listing> lastSeen) {
     Tracked tracked = ledger.fleet().find(vm);
-    if (tracked == null || !tracked.host().name().equals(host)) {
+    if (tracked == null || !startsOn(tracked).equals(host)) {
       return ELSEWHERE;
     }
     boolean unsure = ledger.attempts().ofVm(vm).stream().anyMatch(Belonging::isOpen);
@@ -42,7 +48,24 @@ public enum Belonging {
         unsure = true;
       }
     }
+    for (var entry : lastSeen.entrySet()) {
+      unsure |= !entry.getKey().equals(host) && mayHold(ledger, vm, entry.getKey(), entry.getValue());
+    }
     return unsure ? UNSURE : HERE;
+  }
+
+  private static String startsOn(Tracked tracked) {
+    String source = tracked.state().getRevertedTo();
+    return tracked.state().getGone() && !source.isEmpty() ? source : tracked.host().name();
+  }
+
+  /** A move's own copy that does not run is no second guest. */
+  private static boolean mayHold(Ledger ledger, String vm, String host, Listing last) {
+    boolean ran =
+        last.getGuestsList().stream()
+            .anyMatch(guest -> guest.getVm().equals(vm) && guest.getState() == GuestState.RUNNING);
+    return !ledger.agent(host).getOff()
+        && (ran || (names(last, vm) && Census.isAtRest(ledger, vm, host)));
   }
 
   private static boolean isOpen(Attempt attempt) {

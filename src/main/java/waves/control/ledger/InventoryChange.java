@@ -283,6 +283,7 @@ final class InventoryChange {
           .setHost(vm.host())
           .setHome(hasLeftCold(known, vm) ? state.getHome() : vm.host())
           .clearGone()
+          .clearRevertedTo()
           .clearMissing()
           .clearSeen();
     }

@@ -795,9 +795,38 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.STOPPED);
   }
 
-  /** Its destination is prepared too. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestIsNoticedOnlyOnceItHasStarted() throws IOException {
+    for (int boot = 0; boot < 3; boot++) {
+      administer(SOURCE, Libvirt::destroy);
+      Future<?> started = beside(() -> administer(SOURCE, Libvirt::start));
+      assertThat(source.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+      assertThat(source.guest(VM).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
+      assertThat(started).succeedsWithin(LIMIT);
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "survey-misses-refused-definition", failsWith = "what a survey hears")
+  void aSurveyForeseesADefinitionThatIsRefused(@TempDir Path local) throws IOException {
+    assertThatThrownBy(() -> bootWithImage(local)).hasMessageContaining("libvirt-allowed");
+    var heard = new StringBuilder();
+    source.guests().forEach(guest -> heard.append(guest.obstacle()));
+    for (String cpu : source.guestsByCpu().keySet()) {
+      destination.cpuObjection(cpu).ifPresent(heard::append);
+    }
+    assertThat(heard).as("what a survey hears").isNotEmpty();
+  }
+
   private Path bootWithImage() throws IOException {
-    Path image = root.resolve("image");
+    return bootWithImage(root);
+  }
+
+  /** Its destination is prepared too. */
+  private Path bootWithImage(Path folder) throws IOException {
+    Path image = folder.resolve("image");
     Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
     String disk =
         "<disk type='file'><driver type='qcow2'/><source file='%s'/><target dev='vda'/></disk>";

@@ -118,6 +118,35 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
+  /** The owner's stop stands for a disk error's. QEMU then makes the final copy unasked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatStopsInItsCopyWhileTheStorageIsAwayKeepsItsDisk(boolean newAgent)
+      throws Exception {
+    boot(
+        withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
+    source.expectThrottle(VM);
+    CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
+    await().until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2);
+    flipDisk();
+    monitor("stop", Map.of());
+    assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> runState("a").equals("finish-migrate"));
+    if (newAgent) {
+      source = reattach("a");
+      assertRefusesToResume(source, "once the storage is back");
+    }
+    flipDisk();
+    source.cancel(VM);
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("paused");
+    monitor("cont", Map.of());
+    assertRunsWithItsDisk();
+  }
+
   /** A refused {@code cont} stands for storage that fails just after the agent's probe. */
   @ParameterizedTest
   @CsvSource({
@@ -399,6 +428,13 @@ final class QemuHazardsIT extends OrdinaryQemus {
   void aDeputyResumesAGuestWhoseAgentFrozeInItsFinalCopy(boolean throttled) throws Exception {
     boot(PLAIN, 8192 * MIB);
     Process agent = spawn(StoppingAgent.class, "" + throttled);
+    assertThat(agent.inputReader().lines().anyMatch("sending"::equals)).isTrue();
+    // All that is left then goes in the final copy, once QEMU's next 100 ms have begun.
+    monitor(
+        "migrate-set-parameters",
+        Map.of("downtime-limit", 2_000_000, "avail-switchover-bandwidth", 1L << 40));
+    Thread.sleep(200);
+    agent.getOutputStream().close();
     assertThat(agent.inputReader().lines().anyMatch("stopped"::equals)).isTrue();
     run("kill", "-STOP", "" + agent.pid());
     DeadAgent.leaves(uri("a"), "a", VM, 1);
@@ -438,10 +474,12 @@ final class QemuHazardsIT extends OrdinaryQemus {
         host.expectThrottle(VM);
       }
       InputStream out = Channels.newInputStream(host.startSending(VM, 1));
+      System.out.println("sending");
+      System.in.readAllBytes();
       host.stopAndFinish(VM);
       out.readNBytes(3 << 20);
       System.out.println("stopped");
-      System.in.readAllBytes();
+      Thread.sleep(LIMIT.multipliedBy(5));
     }
   }
 
