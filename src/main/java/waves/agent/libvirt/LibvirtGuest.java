@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -25,7 +26,7 @@ import waves.agent.qemu.RunState;
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
  * serves only five calls of a connection at a time.
  */
-final class LibvirtGuest {
+final class LibvirtGuest implements DrivenGuest {
   private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
 
   final Pacing pacing = new Pacing();
@@ -127,7 +128,8 @@ final class LibvirtGuest {
     }
   }
 
-  List<String> addresses() throws IOException {
+  @Override
+  public List<String> addresses() throws IOException {
     Domain domain = active();
     if (domain == null) {
       return List.of();
@@ -139,12 +141,14 @@ final class LibvirtGuest {
         .toList();
   }
 
-  long sample(double windowS) throws IOException {
+  @Override
+  public long sample(double windowS) throws IOException {
     Domain domain = requireRunning();
     return pacing.sample(client().monitor(domain), client().size(domain).memoryBytes(), windowS);
   }
 
-  byte[] samplePages(int mostBytes) throws IOException {
+  @Override
+  public byte[] samplePages(int mostBytes) throws IOException {
     Domain domain = requireRunning();
     return PageSample.take(
         client().monitor(domain),
@@ -165,7 +169,8 @@ final class LibvirtGuest {
     answer = given;
   }
 
-  ReadableByteChannel send(long attempt) throws IOException {
+  @Override
+  public ReadableByteChannel send(long attempt) throws IOException {
     Description.Answer given = answer;
     answer = null;
     if (given == null || departure != null) {
@@ -201,13 +206,15 @@ final class LibvirtGuest {
     return under;
   }
 
-  void stopAndFinish() throws IOException {
+  @Override
+  public void stopAndFinish() throws IOException {
     departure().stopAndFinish();
     turnedAt = Instant.now();
   }
 
   /** A final copy runs to its end, since libvirt would resume the guest of a broken one. */
-  void cancel() throws IOException {
+  @Override
+  public void cancel() throws IOException {
     Departure under = departure;
     if (under != null && under.hasStopped()) {
       under.close();
@@ -257,12 +264,14 @@ final class LibvirtGuest {
     return under;
   }
 
-  boolean owns(long attempt) throws IOException {
+  @Override
+  public boolean owns(long attempt) throws IOException {
     Domain domain = active();
     return domain != null && custody().owns(domain, attempt);
   }
 
-  void resume(long attempt) throws IOException {
+  @Override
+  public void resume(long attempt) throws IOException {
     endDeparture(attempt);
     Domain domain = ownCopy(attempt);
     if (domain == null) {
@@ -274,7 +283,8 @@ final class LibvirtGuest {
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
   }
 
-  void pause(long attempt) throws IOException {
+  @Override
+  public void pause(long attempt) throws IOException {
     Domain domain = ownCopy(attempt);
     if (domain != null && state(domain) == State.RUNNING) {
       notes.change(vm, attempt, note -> note.at(Note.Stage.PAUSED));
@@ -300,11 +310,13 @@ final class LibvirtGuest {
     }
   }
 
-  Optional<Instant> turnedAt() {
+  @Override
+  public Optional<Instant> turnedAt() {
     return Optional.ofNullable(turnedAt);
   }
 
-  void destroy(long attempt) throws IOException {
+  @Override
+  public void destroy(long attempt) throws IOException {
     jobs.lock();
     try {
       endDeparture(attempt);

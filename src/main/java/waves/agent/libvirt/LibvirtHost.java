@@ -2,9 +2,7 @@ package waves.agent.libvirt;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,11 +16,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
-import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
@@ -31,7 +29,7 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
-final class LibvirtHost implements Hypervisor, Handshake {
+final class LibvirtHost extends DrivenHost implements Handshake {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
@@ -109,21 +107,6 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public List<String> addresses(String vm) throws IOException {
-    return of(vm).addresses();
-  }
-
-  @Override
-  public long sampleDirtyBytes(String vm, double windowS) throws IOException {
-    return of(vm).sample(windowS);
-  }
-
-  @Override
-  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
-    return Optional.of(of(vm).samplePages(mostBytes));
-  }
-
-  @Override
   public Map<String, List<String>> guestsByCpu() throws IOException {
     Map<String, List<String>> byCpu = new TreeMap<>();
     for (Domain domain : attachment.daemon.active()) {
@@ -170,11 +153,6 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send(attempt);
-  }
-
-  @Override
   public Progress progress(String vm) throws IOException {
     return of(vm).departure().progress();
   }
@@ -190,16 +168,6 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public void stopAndFinish(String vm) throws IOException {
-    of(vm).stopAndFinish();
-  }
-
-  @Override
-  public void cancel(String vm) throws IOException {
-    of(vm).cancel();
-  }
-
-  @Override
   public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
       throws IOException {
     return of(vm).arrival();
@@ -211,34 +179,9 @@ final class LibvirtHost implements Hypervisor, Handshake {
   }
 
   @Override
-  public boolean owns(String vm, long attempt) throws IOException {
-    return of(vm).owns(attempt);
-  }
-
-  @Override
-  public void resume(String vm, long attempt) throws IOException {
-    of(vm).resume(attempt);
-  }
-
-  @Override
-  public void pause(String vm, long attempt) throws IOException {
-    of(vm).pause(attempt);
-  }
-
-  @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     attachment.require();
     return attachment.notes.read(vm, attempt).filter(Note::neverRan).isPresent();
-  }
-
-  @Override
-  public Optional<Instant> turnedAt(String vm) {
-    return of(vm).turnedAt();
-  }
-
-  @Override
-  public void destroy(String vm, long attempt) throws IOException {
-    of(vm).destroy(attempt);
   }
 
   @Override
@@ -295,7 +238,8 @@ final class LibvirtHost implements Hypervisor, Handshake {
     attachment.close();
   }
 
-  private LibvirtGuest of(String vm) {
+  @Override
+  protected LibvirtGuest of(String vm) {
     return guests.computeIfAbsent(vm, _ -> new LibvirtGuest(vm, attachment));
   }
 }

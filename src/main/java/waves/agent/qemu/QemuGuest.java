@@ -15,13 +15,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.Note.Phase;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
-final class QemuGuest {
+final class QemuGuest implements DrivenGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
 
   /**
@@ -159,17 +160,20 @@ final class QemuGuest {
     return Facts.describe(vm, qmp, custody(qmp).note().phase());
   }
 
-  List<String> addresses() throws IOException {
+  @Override
+  public List<String> addresses() throws IOException {
     return Facts.addresses(monitor.require());
   }
 
-  long sample(double windowS) throws IOException {
+  @Override
+  public long sample(double windowS) throws IOException {
     Qmp qmp = requireRunning();
     return pacing.sample(qmp, Facts.memoryBytes(qmp), windowS);
   }
 
   /** QEMU can only write them to a file, so the folder should be in memory. */
-  byte[] samplePages(int mostBytes) throws IOException {
+  @Override
+  public byte[] samplePages(int mostBytes) throws IOException {
     Qmp qmp = requireRunning();
     Path file = folder.file(vm, "pages-" + UUID.randomUUID());
     PageSample.Memory memory =
@@ -189,7 +193,8 @@ final class QemuGuest {
     pacing.expectThrottle(true);
   }
 
-  ReadableByteChannel send(long attempt) throws IOException {
+  @Override
+  public ReadableByteChannel send(long attempt) throws IOException {
     Qmp qmp = requireRunning();
     if (!RunState.isSettled(qmp)) {
       throw new IOException(vm + " is already being migrated");
@@ -209,7 +214,8 @@ final class QemuGuest {
     return started;
   }
 
-  void stop() throws IOException {
+  @Override
+  public void stopAndFinish() throws IOException {
     Outgoing copy = outgoing();
     Qmp qmp = requireRunning();
     copy.stop(() -> {
@@ -231,7 +237,8 @@ final class QemuGuest {
   }
 
   /** Closing the stream comes first: QEMU answers nothing while a final copy is stuck. */
-  void cancel() throws IOException {
+  @Override
+  public void cancel() throws IOException {
     pacing.expectThrottle(false);
     closeOutgoing();
     if (ended instanceof Outgoing copy) {
@@ -311,7 +318,8 @@ final class QemuGuest {
   /**
    * What its start program brings is the attempt's before it has its note, and even before it runs.
    */
-  boolean owns(long attempt) throws IOException {
+  @Override
+  public boolean owns(long attempt) throws IOException {
     Optional<PendingStart> start = pendingStart(attempt);
     return ask(qmp -> custody(qmp).isOf(attempt) || isEmptyFor(attempt, qmp))
         .orElse(start.filter(PendingStart::isAwaited).isPresent());
@@ -333,7 +341,8 @@ final class QemuGuest {
   }
 
   /** Given to a QEMU that is still receiving, {@code cont} would run the guest on its arrival. */
-  void resume(long attempt) throws IOException {
+  @Override
+  public void resume(long attempt) throws IOException {
     Qmp qmp = monitor.require();
     Custody held = custody(qmp);
     held.require(attempt);
@@ -351,7 +360,8 @@ final class QemuGuest {
     }
   }
 
-  void pause(long attempt) throws IOException {
+  @Override
+  public void pause(long attempt) throws IOException {
     Custody held = custody(monitor.require());
     held.require(attempt);
     held.pause();
@@ -380,7 +390,8 @@ final class QemuGuest {
     dropPendingStart(attempt);
   }
 
-  Optional<Instant> turnedAt() {
+  @Override
+  public Optional<Instant> turnedAt() {
     return Optional.ofNullable(turnedAt);
   }
 
@@ -394,7 +405,8 @@ final class QemuGuest {
     }
   }
 
-  void destroy(long attempt) throws IOException {
+  @Override
+  public void destroy(long attempt) throws IOException {
     dropPendingStart(attempt);
     var _ =
         ask(qmp -> {

@@ -1,12 +1,10 @@
 package waves.agent.qemu;
 
 import java.io.IOException;
-import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
-import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
 import waves.agent.qemu.QemuGuest.Sighting;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
-final class QemuHost implements Hypervisor {
+final class QemuHost extends DrivenHost {
   /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
   private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
 
@@ -138,28 +136,8 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
-  public List<String> addresses(String vm) throws IOException {
-    return of(vm).addresses();
-  }
-
-  @Override
-  public long sampleDirtyBytes(String vm, double windowS) throws IOException {
-    return of(vm).sample(windowS);
-  }
-
-  @Override
-  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
-    return Optional.of(of(vm).samplePages(mostBytes));
-  }
-
-  @Override
   public void expectThrottle(String vm) {
     of(vm).expectThrottle();
-  }
-
-  @Override
-  public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send(attempt);
   }
 
   @Override
@@ -178,16 +156,6 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
-  public void stopAndFinish(String vm) throws IOException {
-    of(vm).stop();
-  }
-
-  @Override
-  public void cancel(String vm) throws IOException {
-    of(vm).cancel();
-  }
-
-  @Override
   public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
       throws IOException {
     if (guest(vm).isPresent()) {
@@ -202,33 +170,8 @@ final class QemuHost implements Hypervisor {
   }
 
   @Override
-  public boolean owns(String vm, long attempt) throws IOException {
-    return of(vm).owns(attempt);
-  }
-
-  @Override
-  public void resume(String vm, long attempt) throws IOException {
-    of(vm).resume(attempt);
-  }
-
-  @Override
-  public void pause(String vm, long attempt) throws IOException {
-    of(vm).pause(attempt);
-  }
-
-  @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     return of(vm).neverResumed(attempt);
-  }
-
-  @Override
-  public Optional<Instant> turnedAt(String vm) {
-    return of(vm).turnedAt();
-  }
-
-  @Override
-  public void destroy(String vm, long attempt) throws IOException {
-    of(vm).destroy(attempt);
   }
 
   @Override
@@ -242,7 +185,8 @@ final class QemuHost implements Hypervisor {
     guests.values().forEach(QemuGuest::detach);
   }
 
-  private QemuGuest of(String vm) {
+  @Override
+  protected QemuGuest of(String vm) {
     return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, claim));
   }
 }

@@ -1,0 +1,32 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** One VM of a {@link DrivenHost}. Each call is that of {@link Hypervisor}, for this VM. */
+public interface DrivenGuest {
+  List<String> addresses() throws IOException;
+
+  long sample(double windowS) throws IOException;
+
+  byte[] samplePages(int mostBytes) throws IOException;
+
+  ReadableByteChannel send(long attempt) throws IOException;
+
+  void stopAndFinish() throws IOException;
+
+  void cancel() throws IOException;
+
+  boolean owns(long attempt) throws IOException;
+
+  void resume(long attempt) throws IOException;
+
+  void pause(long attempt) throws IOException;
+
+  Optional<Instant> turnedAt();
+
+  void destroy(long attempt) throws IOException;
+}

@@ -1,0 +1,68 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** A hypervisor that keeps an object for each VM, and passes that VM's calls on to it. */
+public abstract class DrivenHost implements Hypervisor {
+  /** There is one even for a VM that has no copy here. */
+  protected abstract DrivenGuest of(String vm);
+
+  @Override
+  public final List<String> addresses(String vm) throws IOException {
+    return of(vm).addresses();
+  }
+
+  @Override
+  public final long sampleDirtyBytes(String vm, double windowS) throws IOException {
+    return of(vm).sample(windowS);
+  }
+
+  @Override
+  public final Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+    return Optional.of(of(vm).samplePages(mostBytes));
+  }
+
+  @Override
+  public final ReadableByteChannel startSending(String vm, long attempt) throws IOException {
+    return of(vm).send(attempt);
+  }
+
+  @Override
+  public final void stopAndFinish(String vm) throws IOException {
+    of(vm).stopAndFinish();
+  }
+
+  @Override
+  public final void cancel(String vm) throws IOException {
+    of(vm).cancel();
+  }
+
+  @Override
+  public final boolean owns(String vm, long attempt) throws IOException {
+    return of(vm).owns(attempt);
+  }
+
+  @Override
+  public final void resume(String vm, long attempt) throws IOException {
+    of(vm).resume(attempt);
+  }
+
+  @Override
+  public final void pause(String vm, long attempt) throws IOException {
+    of(vm).pause(attempt);
+  }
+
+  @Override
+  public final Optional<Instant> turnedAt(String vm) {
+    return of(vm).turnedAt();
+  }
+
+  @Override
+  public final void destroy(String vm, long attempt) throws IOException {
+    of(vm).destroy(attempt);
+  }
+}
