@@ -62,8 +62,8 @@ public final class Rescue {
       var lost = new CountDownLatch(1);
       try (Hypervisor hypervisor = driver.attach(uri, host, lost::countDown);
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        stopped.forEach(
-            (attempt, vm) -> threads.execute(() -> insist(() -> resume(hypervisor, vm, attempt, tickets), lost)));
+        stopped.forEach((attempt, vm) ->
+            threads.execute(() -> insist(() -> resume(hypervisor, vm, attempt, tickets), lost)));
       } catch (IOException e) {
         LOG.warn("the deputy cannot reach the hypervisor cause=\"{}\"", e.toString());
       }

@@ -35,6 +35,7 @@ final class LibvirtHost extends DrivenHost implements Handshake {
   private final Attachment attachment;
   private final UndrivenGuests undriven;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
+  private volatile Set<Domain> started = Set.of();
 
   private LibvirtHost(Attachment attachment, UndrivenGuests undriven) {
     this.attachment = attachment;
@@ -68,19 +69,19 @@ final class LibvirtHost extends DrivenHost implements Handshake {
 
   @Override
   public Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
-    return Glances.untilOtherThan(known, () -> started(known));
+    return Glances.untilOtherThan(known, this::glance);
   }
 
   /** libvirt has a domain paused while it starts it, and no name changes when that is over. */
-  private Set<String> started(Set<String> known) throws IOException {
-    Set<String> names = new HashSet<>();
+  private Set<String> glance() throws IOException {
+    Set<Domain> now = new HashSet<>();
     for (Domain domain : attachment.daemon.active()) {
-      if (known.contains(domain.name())
-          || attachment.daemon.state(domain) != Libvirt.State.STARTING) {
-        names.add(domain.name());
+      if (started.contains(domain) || attachment.daemon.state(domain) != Libvirt.State.STARTING) {
+        now.add(domain);
       }
     }
-    return names;
+    started = now;
+    return now.stream().map(Domain::name).collect(Collectors.toSet());
   }
 
   /** One guest's trouble leaves only that guest unknown. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 
 /** Keeps the leader told of what the hypervisor really holds, and is silent while that stands. */
@@ -30,6 +31,7 @@ final class Census {
   private long relistWhenAsked;
   private boolean asking;
   private boolean stirred;
+  private Set<String> glanced = Set.of();
   private double dueAtS;
 
   private Listing latest = Listing.getDefaultInstance();
@@ -59,7 +61,17 @@ final class Census {
   /** A listing that is being made may have missed the change, so another follows it. */
   void glanced(Set<String> names, Set<String> moving, double nowS) {
     Set<String> listed = latest.getGuestsList().stream().map(Guest::getVm).collect(toSet());
-    if (asking || !moving.containsAll(Sets.symmetricDifference(names, listed))) {
+    // A listing may have caught a guest in mid-start, before it had a name here.
+    Set<String> fresh = Sets.difference(names, glanced);
+    glanced = names;
+    Set<String> caught =
+        latest.getGuestsList().stream()
+            .filter(guest -> guest.getState() != GuestState.RUNNING)
+            .map(Guest::getVm)
+            .filter(fresh::contains)
+            .collect(toSet());
+    if (asking
+        || !moving.containsAll(Sets.union(caught, Sets.symmetricDifference(names, listed)))) {
       stirred = true;
       dueAtS = asking ? dueAtS : nowS;
     }

@@ -49,7 +49,8 @@ public enum Belonging {
       }
     }
     for (var entry : lastSeen.entrySet()) {
-      unsure |= !entry.getKey().equals(host) && mayHold(ledger, vm, entry.getKey(), entry.getValue());
+      unsure |=
+          !entry.getKey().equals(host) && mayHold(ledger, vm, entry.getKey(), entry.getValue());
     }
     return unsure ? UNSURE : HERE;
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Grant;
+import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
 import waves.control.proto.Order;
@@ -118,6 +119,18 @@ class HostAgentTest {
     agent.glanced(Set.of("third"), 2);
     agent.listed(List.of(), 2);
     assertThat(did.listings).isEqualTo(3);
+  }
+
+  @Test
+  void aGuestThatWasListedInMidStartIsListedAgainOnce() {
+    welcome();
+    Guest starting = Guest.newBuilder().setVm("other").setState(GuestState.PAUSED).build();
+    agent.listed(List.of(starting), 1);
+    for (int glance = 0; glance < 2; glance++) {
+      agent.glanced(Set.of("other"), 2);
+      assertThat(did.listings).isEqualTo(2);
+      agent.listed(List.of(starting), 2);
+    }
   }
 
   @Test

@@ -811,7 +811,13 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Execution(CONCURRENT)
   @KnownBug(value = "survey-misses-refused-definition", failsWith = "what a survey hears")
   void aSurveyForeseesADefinitionThatIsRefused(@TempDir Path local) throws IOException {
-    assertThatThrownBy(() -> bootWithImage(local)).hasMessageContaining("libvirt-allowed");
+    String disk =
+        "<disk type='file'><source file='%s'/><target dev='vda'/><readonly/></disk></devices>";
+    bootAnother(
+        "other", "</devices>", disk.formatted(Files.write(local.resolve("d"), new byte[512])));
+    byte[] description = source.handshake().orElseThrow().describe("other");
+    assertThatThrownBy(() -> destination.handshake().orElseThrow().prepare("other", 1, description))
+        .hasMessageContaining("libvirt-allowed");
     var heard = new StringBuilder();
     source.guests().forEach(guest -> heard.append(guest.obstacle()));
     for (String cpu : source.guestsByCpu().keySet()) {
@@ -820,13 +826,9 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(heard).as("what a survey hears").isNotEmpty();
   }
 
-  private Path bootWithImage() throws IOException {
-    return bootWithImage(root);
-  }
-
   /** Its destination is prepared too. */
-  private Path bootWithImage(Path folder) throws IOException {
-    Path image = folder.resolve("image");
+  private Path bootWithImage() throws IOException {
+    Path image = root.resolve("image");
     Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
     String disk =
         "<disk type='file'><driver type='qcow2'/><source file='%s'/><target dev='vda'/></disk>";

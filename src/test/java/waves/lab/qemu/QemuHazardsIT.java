@@ -123,8 +123,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @ValueSource(booleans = {false, true})
   void aGuestThatStopsInItsCopyWhileTheStorageIsAwayKeepsItsDisk(boolean newAgent)
       throws Exception {
-    boot(
-        withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
+    boot(withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
     source.expectThrottle(VM);
     CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
     await().until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2);
@@ -450,10 +449,11 @@ final class QemuHazardsIT extends OrdinaryQemus {
     copy(64 * MIB);
     source.close();
     flipDisk();
-    var rescue = new FutureTask<>(() -> {
-      DeadAgent.leaves(uri("a"), "a", VM, 1);
-      return runState("a");
-    });
+    var rescue =
+        new FutureTask<>(() -> {
+          DeadAgent.leaves(uri("a"), "a", VM, 1);
+          return runState("a");
+        });
     Thread.startVirtualThread(rescue);
     // A refused probe is not followed by another within one try.
     await()
