@@ -78,6 +78,11 @@ public interface ClusterView {
   /** Whether the host is reachable and open, and has room beside what attempts hold there. */
   boolean fits(String vm, String host);
 
+  /** False if the host is being emptied, and is not kept for this VM's way back. */
+  default boolean mayEnter(String vm, String host) {
+    return true;
+  }
+
   /** The same object for as long as there is no news. Null while no host gives flow samples. */
   default @Nullable SampledTraffic sampledTraffic() {
     return null;

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
+import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.CountedLoad;
@@ -154,6 +155,11 @@ final class LiveClusterView implements ClusterView {
   @Override
   public boolean isImpeded(String vm) {
     return registry.impediments.current().guests().containsKey(vm);
+  }
+
+  @Override
+  public boolean mayEnter(String vm, String host) {
+    return Inbound.mayEnter(ledger, ledger.fleet().get(vm), host(host));
   }
 
   @Override

@@ -55,7 +55,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
    * A VM that nobody asked back may return only to the host that it left, or to one that has been
    * in use all along.
    */
-  static boolean mayEnter(Ledger ledger, Tracked vm, Host host) {
+  public static boolean mayEnter(Ledger ledger, Tracked vm, Host host) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.inventory().getFromHall();
     return !host.hall().equals(hall)

@@ -51,7 +51,10 @@ final class SplitWays {
         Host home = outward ? listed(left) : null;
         boolean found = outward && !split.retreating() && vm.host().equals(left);
         boolean welcome =
-            home != null && cluster.reachable(left) && cluster.controls().takesVms(left);
+            home != null
+                && cluster.reachable(left)
+                && cluster.controls().takesVms(left)
+                && cluster.mayEnter(name, left);
         backIsOpen &=
             !found
                 && cluster.reachable(vm.host())
