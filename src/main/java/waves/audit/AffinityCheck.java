@@ -60,21 +60,8 @@ final class AffinityCheck {
   }
 
   private static boolean counts(Night night, List<GuestHistory> members, Split split, double atS) {
-    if (split.inherited()) {
-      return WindowsCheck.isOpen(night, members, atS, atS) && isToBeJoined(night, members, atS);
-    }
-    return WindowsCheck.isOpen(night, members, atS, atS) || !lostAMember(members, split);
-  }
-
-  /**
-   * Whether it began as a destination lost a member. Then, as for one that was found split, the
-   * group's window may forbid every move that would join it.
-   */
-  private static boolean lostAMember(List<GuestHistory> members, Split split) {
-    return members.stream()
-        .flatMap(member -> member.stays.stream())
-        .anyMatch(stay ->
-            stay.received && stay.lost && Math.abs(stay.toS - split.fromS()) < Faults.RECOVERY_S);
+    return !split.inherited()
+        || (WindowsCheck.isOpen(night, members, atS, atS) && isToBeJoined(night, members, atS));
   }
 
   /** When a host had failed that held a copy of a member. */

@@ -110,6 +110,17 @@ final class Faults {
         .subRangeSet(Range.closed(fromS, Math.max(fromS, toS)));
   }
 
+  /** When the leader must have heard of what befell the host, given this much time in touch. */
+  double heardByS(String host, double atS, double inTouchS) {
+    double heardS = atS + inTouchS;
+    for (Range<Double> held : heldUp(List.of(host), atS, Double.POSITIVE_INFINITY).asRanges()) {
+      if (held.lowerEndpoint() <= heardS) {
+        heardS += held.upperEndpoint() - held.lowerEndpoint();
+      }
+    }
+    return heardS;
+  }
+
   /** A fault that was over before this time does not count. */
   private RangeSet<Double> covered(Predicate<Span> counts, double fromS, double toS) {
     RangeSet<Double> covered = TreeRangeSet.create();

@@ -187,6 +187,11 @@ public final class GuestHistory {
     return stops;
   }
 
+  /** Whether one of these hosts had held a copy of it by then. */
+  boolean wasOn(Collection<String> hosts, double byS) {
+    return stays.stream().anyMatch(stay -> stay.fromS <= byS && hosts.contains(stay.host));
+  }
+
   boolean diedBy(double atS) {
     Event end = died() ? runs.getLast().end : null;
     return end != null && end.atS() <= atS;

@@ -88,22 +88,15 @@ final class ObedienceCheck {
 
   /** Whether a fault hit just then, and the cluster need not yet know what came of the stop. */
   private static boolean isUnheard(Night night, String destination, double stopS, double atS) {
-    RangeSet<Double> held = night.faults.heldUp(List.of(destination), stopS, atS);
-    return held.intersects(Range.closed(stopS, stopS + Night.REACTION_S))
-        && atS - stopS <= Faults.lengthS(held) + GuestHistory.FOUND_WITHIN_S;
+    double struckByS = Math.min(atS, stopS + Night.REACTION_S);
+    return !night.faults.heldUp(List.of(destination), stopS, struckByS).isEmpty()
+        && atS <= night.faults.heardByS(destination, stopS, Night.FAILOVER_S);
   }
 
-  /** By the leader's wall clock, which must have been right since that start was set. */
+  /** By the leader's wall clock, unless that has lately been wrong. */
   private static boolean isBeforeStart(Night night, double fromS, double toS) {
-    Setting start = night.steering.startS();
-    double setS =
-        start.changes().stream()
-            .filter(change -> change.answeredS() <= fromS)
-            .mapToDouble(Setting.Change::sentS)
-            .max()
-            .orElse(fromS);
-    return start.least(fromS, toS) > toS + Night.REACTION_S
-        && !night.faults.onSchedulersClock(setS, toS);
+    return night.steering.startS().least(fromS, toS) > toS + Night.REACTION_S
+        && !night.faults.onSchedulersClock(fromS - Night.FAILOVER_S, toS);
   }
 
   /** The earliest that it can have been admitted, as faults may hold up the word of that. */

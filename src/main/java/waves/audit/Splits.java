@@ -102,9 +102,7 @@ final class Splits {
 
   private static double noticedS(Night night, Run run) {
     double endS = requireNonNull(run.end).atS();
-    double heardS =
-        endS + Faults.lengthS(night.faults.heldUp(List.of(run.start.host()), endS, night.endS));
-    return heardS + GuestHistory.FOUND_WITHIN_S;
+    return night.faults.heardByS(run.start.host(), endS, GuestHistory.FOUND_WITHIN_S);
   }
 
   private static Split split(

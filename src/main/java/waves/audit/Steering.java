@@ -34,6 +34,8 @@ final class Steering {
           .thenComparingDouble(Request::atS);
 
   private final Site site;
+  private final Map<String, GuestHistory> guests;
+  private final Groups groups;
   private final Set<String> behind;
   private final List<Request> toAll = new ArrayList<>();
   private final List<Request> ofHosts = new ArrayList<>();
@@ -49,6 +51,8 @@ final class Steering {
       List<Request> requests,
       List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
+    this.guests = guests;
+    this.groups = groups;
     behind =
         site.hosts().stream()
             .filter(host -> host.hall().equals(site.evacuation().from()))
@@ -159,9 +163,7 @@ final class Steering {
     Map<String, Request> subjects = new LinkedHashMap<>();
     guests.forEach((name, guest) -> {
       double boundS = Math.max(request.atS(), guest.firstOnS(hosts, request.sentS()));
-      if (boundS > request.atS() && mayBindAnyway(request, hosts, guest)) {
-        subjects.put(name, inDoubt(request));
-      } else if (Double.isFinite(boundS)) {
+      if (Double.isFinite(boundS)) {
         subjects.put(
             name,
             new Request(
@@ -171,6 +173,8 @@ final class Steering {
                 request.names(),
                 request.value(),
                 request.outcome()));
+      } else if (mayBindAnyway(request, hosts, guest)) {
+        subjects.put(name, inDoubt(request));
       }
     });
     return subjects;
@@ -181,11 +185,10 @@ final class Steering {
    * hall from these hosts is followed by a mate that turns up.
    */
   private boolean mayBindAnyway(Request request, Set<String> hosts, GuestHistory guest) {
-    return guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())
-        || (request.action() == Action.EVACUATE_HOSTS
-            && guest.firstOnS(behind, request.sentS()) > request.sentS()
-            && guest.stays.stream()
-                .anyMatch(stay -> stay.fromS <= request.atS() && hosts.contains(stay.host)));
+    return guest.wasOn(hosts, request.atS())
+        && (guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())
+            || (request.action() == Action.EVACUATE_HOSTS
+                && guest.firstOnS(behind, request.sentS()) > request.sentS()));
   }
 
   /**
@@ -211,11 +214,19 @@ final class Steering {
       if (request.action() == Action.MOVE_BACK) {
         // Emptying the host that it is bound for calls that off.
         ofHosts.stream()
-            .filter(later -> later.atS() >= request.sentS())
+            .filter(later -> later.atS() >= request.sentS() && mayBeBoundFor(vm, later))
             .forEach(later -> changes.add(change(later, false, 1)));
       }
     }
     return new Setting(0, changes);
+  }
+
+  /** Whether it empties the whole hall, or a host that the VM or a mate had left or was sent to. */
+  private boolean mayBeBoundFor(Vm vm, Request emptying) {
+    return emptying.names().containsAll(behind)
+        || groups.possibleUnit(vm.name(), emptying.sentS(), emptying.atS()).stream()
+            .map(name -> requireNonNull(guests.get(name)))
+            .anyMatch(guest -> guest.wasOn(emptying.names(), emptying.atS() + Night.REACTION_S));
   }
 
   /** Whether the VM is to go back into the hall. */

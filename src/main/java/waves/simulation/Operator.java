@@ -2,6 +2,8 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +53,7 @@ final class Operator {
   private final Log log;
   private final Node node;
   private final Map<String, StatusCache> statusCaches = new HashMap<>();
+  private final Set<String> notInForce = new HashSet<>();
   private int commands;
   private int vmsReadSinceRacks;
   private double racksAskedAtS;
@@ -69,7 +72,8 @@ final class Operator {
     ask(body, PATIENCE_S, then);
   }
 
-  void ask(Command.Builder body, double patienceS, Consumer<@Nullable Reply> then) {
+  /** The same, and returns its id. */
+  String ask(Command.Builder body, double patienceS, Consumer<@Nullable Reply> then) {
     Command command = body.setId("command-" + ++commands).setUser(node.name).build();
     double sentS = scene.nowS();
     Site asKnown = files;
@@ -96,12 +100,19 @@ final class Operator {
                 command,
                 Veto.NONE,
                 reply -> {
-                  if (reply.getResult() != Reply.Result.NOT_LEADER
-                      && reply.getResult() != Reply.Result.NOT_IN_FORCE) {
+                  if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
+                    notInForce.add(command.getId());
+                  } else if (reply.getResult() != Reply.Result.NOT_LEADER) {
                     carry(replica.node, node, () -> once.accept(reply));
                   }
                 },
                 replica.node.nowS()));
+    return command.getId();
+  }
+
+  /** Whether a leader has said that this command is logged, and waits for a silent host. */
+  boolean heardNotInForce(String id) {
+    return notInForce.contains(id);
   }
 
   /** Reads the status of these VMs, and hands on the first answer. */

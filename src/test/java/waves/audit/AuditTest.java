@@ -328,6 +328,24 @@ class AuditTest {
       holds(webWaitsUntil(30).fault(10.01, 30, Scope.AGENTS, "b1"));
     }
 
+    @Test
+    void aGroupMayTurnRoundForAMemberWhoseDeathCannotBeKnownYet() {
+      History night =
+          new History()
+              .move("solo", "a1", "b1", 8, 0.05)
+              .add(new Event.Crashed(10, "web", "a1"))
+              .add(new Event.Crashed(10, "db", "a2"))
+              .fault(10, 100, Scope.HYPERVISORS, "a1")
+              .add(new Event.Created(50, "db", "b2", 1_000_000_000, 1, 0))
+              .add(new Event.Running(50, "db", "b2", 0, 0))
+              .add(new Event.Receiving(60, "db", "a2"))
+              .add(new Event.Destroyed(61, "db", "a2"))
+              .read(110, "web", "a1", Standing.UNREQUESTED)
+              .read(110, "db", "b2", Standing.MOVED);
+      holds(night.fault(10, 100, Scope.AGENTS, "a2"));
+      breaks("durable", night.ask(52, Action.CANCEL, 0, "db"));
+    }
+
     /** It stops before a pause of the evacuation, and its mate switches over after that. */
     private History webWaitsUntil(double resumeS) {
       return new History()

@@ -5,6 +5,7 @@ import static waves.control.proto.Reply.Result.ACCEPTED;
 import static waves.control.proto.Reply.Result.REFUSED;
 import static waves.scheduler.api.VmStatus.State.IN_DOUBT;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,18 @@ class DoubtTest {
     assertThat(drill.pass(5).runs(VM)).hasSize(2);
     assertThat(vm().state()).isEqualTo(VmStatus.State.GONE);
     assertThat(drill.judge().findings()).isEmpty();
+  }
+
+  @Test
+  void aResolveIsNotRefusedForTheListingsThatLaterCommandsAskFor() {
+    inDoubt();
+    List<Reply> replies = new ArrayList<>();
+    Command.Builder word = Command.newBuilder().setResolveVm(VM);
+    drill.simulation.operator.ask(word, replies::add);
+    for (int i = 0; i < 3_000 && replies.isEmpty(); i++) {
+      drill.pass(0.001).simulation.operator.ask(word, _ -> {});
+    }
+    assertThat(replies).extracting(Reply::getResult).containsExactly(ACCEPTED);
   }
 
   @Test

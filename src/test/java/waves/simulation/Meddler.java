@@ -235,9 +235,9 @@ final class Meddler {
           .forEach(host -> ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host))));
     }
     // A VM that joined an excluded group stays excluded when the others have left it.
-    Exclude.Builder all =
-        Exclude.newBuilder().addAllVms(site.vms().stream().map(Vm::name).toList());
-    ask(Command.newBuilder().setExclude(all));
+    if (!files.regrouped().isEmpty()) {
+      ask(Command.newBuilder().setExclude(Exclude.newBuilder().addAllVms(files.regrouped())));
+    }
     ask(Command.newBuilder().setSetPaused(false));
     SetSchedule.Builder now = SetSchedule.newBuilder().setStartEpochMs(inS(0));
     ask(Command.newBuilder().setSetSchedule(now.setDeadlineEpochMs(inS(3600))));
@@ -285,12 +285,12 @@ final class Meddler {
 
   private Reply answerTo(Command.Builder command) {
     List<Reply> replies = new ArrayList<>();
-    simulation.operator.ask(
+    String id = simulation.operator.ask(
         command, INSISTS_S, reply -> replies.add(requireNonNull(reply, "no scheduler answered")));
     double impatientAtS = simulation.scene.nowS() + Operator.PATIENCE_S;
     while (replies.isEmpty()) {
       simulation.pass(0.1);
-      if (simulation.scene.nowS() > impatientAtS && !command.hasResolveHostOff()) {
+      if (simulation.scene.nowS() > impatientAtS && simulation.operator.heardNotInForce(id) && !command.hasResolveHostOff()) {
         // As the answer says, while a budget waits for a host that is off.
         upheavals.hostsOff().forEach(host -> insist(Command.newBuilder().setResolveHostOff(host)));
         impatientAtS = Double.POSITIVE_INFINITY;

@@ -34,6 +34,7 @@ import waves.world.generate.Trait;
  */
 final class Ordeal {
   private static final double TROUBLE_S = 60;
+  private static final int RETRY_S = 60;
   private static final double MOST_ROUND_TRIP_S = 0.05;
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
   private static final List<Double> UPSETS_PER_S = List.of(0.0, 0.3, 1.0, 2.0);
@@ -122,13 +123,34 @@ final class Ordeal {
     List<Event> evidence = meddler.hearsay.sift(simulation.finish(meddler::keepWatch));
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
+    List<LoggedCosts.Figure> costs =
+        ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation());
+    awaitRetries(evidence);
     List<String> leftovers = leftovers(simulation);
     return new Result(
         Audit.judge(night),
         leftovers.isEmpty() ? follower.errors() : leftovers,
         evidence,
         meddler.hearsay.repeats(),
-        ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation()));
+        costs);
+  }
+
+  /** A blocked VM is tried again every few minutes, and the run may have ended in such a try. */
+  private void awaitRetries(List<Event> evidence) {
+    Map<String, Event.Standing> standings = new HashMap<>();
+    for (Event event : evidence) {
+      if (event instanceof Event.StatusRead read) {
+        standings.put(read.vm(), read.standing());
+      }
+    }
+    for (int waitedS = 0; waitedS < RETRY_S; waitedS++) {
+      if (!(simulation.ledger() instanceof Ledger ledger)
+          || ledger.attempts().all().stream()
+              .noneMatch(open -> standings.get(open.getVm()) == Event.Standing.BLOCKED)) {
+        return;
+      }
+      simulation.pass(1);
+    }
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */

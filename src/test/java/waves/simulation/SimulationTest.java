@@ -15,9 +15,17 @@ import waves.audit.evidence.Event;
 import waves.world.Fault;
 
 class SimulationTest {
-  /** The first that {@code bench/faults} runs. A seed that fails gets a scripted test. */
+  /**
+   * The first that {@code bench/faults} runs, and some that once failed. Any change to the draws
+   * changes their runs, so a seed that fails also gets a scripted test.
+   */
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 76);
+    return LongStream.concat(
+        LongStream.rangeClosed(1, 76),
+        LongStream.of(
+            104, 219, 240, 284, 337, 392, 900, 411, 413, 458, 487, 547, 803, 913, 1016, 1041, 1705,
+            1964, 2096, 2363, 2921, 3197, 3831, 3979, 4363, 5286, 6439, 8162, 2005, 2044, 3727,
+            4125, 6827, 7151));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ final class SiteFiles {
 
   static final String GHOST_VM = "ghost-vm";
 
+  private final Set<String> regrouped = new TreeSet<>();
   private final Simulation simulation;
   private final SplittableRandom random;
   private final Map<String, String> lastHosts = new HashMap<>();
@@ -72,8 +74,26 @@ final class SiteFiles {
                 .toList());
     if (!taken.test(random.nextBoolean() ? stale() : fresh())) {
       site = before;
+    } else {
+      noteRegrouped(before, changes.keySet());
+      noteRegrouped(site, changes.keySet());
     }
     simulation.operator.files = site;
+  }
+
+  private void noteRegrouped(Site grouping, Set<String> changed) {
+    Set<String> groups = new HashSet<>();
+    grouping.vms().stream()
+        .filter(vm -> changed.contains(vm.name()) && !vm.affinityGroup().isEmpty())
+        .forEach(vm -> groups.add(vm.affinityGroup()));
+    grouping.vms().stream()
+        .filter(vm -> groups.contains(vm.affinityGroup()))
+        .forEach(vm -> regrouped.add(vm.name()));
+  }
+
+  /** The VMs that have joined or left a group, and the mates that they had. */
+  Set<String> regrouped() {
+    return regrouped;
   }
 
   private static Vm inGroup(Vm vm, String group) {

@@ -1,5 +1,9 @@
 package waves.simulation;
 
+import waves.control.SchedulerCore;
+import waves.control.proto.Outcome;
+import waves.control.proto.Step;
+import waves.control.leader.LeaderView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +25,7 @@ import waves.world.Fault;
 /** What befalls a hall beside the drawn faults: hosts lose power, and guests come and go. */
 final class Upheavals {
   private static final int MOST_HOSTS_OFF = 2;
+  private static final double REJOIN_S = 3;
 
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -98,7 +103,7 @@ final class Upheavals {
     for (Attempt attempt : incoming) {
       if (hypervisor(host).holding(attempt).equals(Holding.own(GuestState.RUNNING))) {
         diedUnheard.add(attempt);
-      } else {
+      } else if (diedUnheard.stream().noneMatch(died -> died.getId() == attempt.getId())) {
         simulation.halls.stillborn.add(attempt);
       }
     }
@@ -115,11 +120,27 @@ final class Upheavals {
 
   /** As the runbook says for a guest in doubt whose disks may have changed. */
   private void endOutdatedCopies() {
-    for (Attempt attempt : diedUnheard) {
-      if (hypervisor(attempt.getSource()).holding(attempt).equals(Holding.own(GuestState.PAUSED))) {
+    Replica leader = simulation.log.leader();
+    SchedulerCore core = leader == null ? null : leader.core();
+    if (leader != null && core != null && diedUnheard.stream().anyMatch(this::isHeldAtSource)) {
+      core.read(view -> view.ifPresent(this::endOutdatedCopies), leader.node.nowS());
+    }
+  }
+
+  private void endOutdatedCopies(LeaderView view) {
+    for (LeaderView.Unsettled move : view.unsettled()) {
+      Attempt attempt = move.attempt();
+      if (move.destination() == Step.IN_DOUBT
+          && attempt.getOutcome() == Outcome.COMMITTED
+          && diedUnheard.stream().anyMatch(died -> died.getId() == attempt.getId())
+          && isHeldAtSource(attempt)) {
         hypervisor(attempt.getSource()).delete(attempt.getVm());
       }
     }
+  }
+
+  private boolean isHeldAtSource(Attempt attempt) {
+    return hypervisor(attempt.getSource()).holding(attempt).equals(Holding.own(GuestState.PAUSED));
   }
 
   /** Of a host that has a move to settle, which then refuses to resume its guest. */
@@ -168,7 +189,7 @@ final class Upheavals {
   void end() {
     over = true;
     hostsOff().forEach(this::restorePower);
-    endOutdatedCopies();
+    simulation.scene.agenda.every(1, this::endOutdatedCopies);
   }
 
   private void noteDeath(Ledger ledger, Vm vm) {
@@ -189,7 +210,7 @@ final class Upheavals {
     Runnable restore = off.remove(host);
     if (restore != null) {
       restore.run();
-      endOutdatedCopies();
+      simulation.scene.agenda.after(REJOIN_S, this::endOutdatedCopies);
     }
   }
 

@@ -2,6 +2,8 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import waves.control.proto.Attempt;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +160,29 @@ class WindowsTest {
         Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
     Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
     assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
+  }
+
+  @Test
+  void aGroupTurnsBackIfItsLostMemberCannotFollowInItsWindow() {
+    Drill drill =
+        new Drill(
+            Drill.hall(
+                2,
+                vm ->
+                    timed(
+                        Drill.inGroup(vm).withMemory(vm.name().equals("vm0") ? 48L << 30 : 1L << 30),
+                        null,
+                        80)));
+    drill.at(
+        Fault.Step.RESUME,
+        _ -> {
+          Attempt large = Iterables.getOnlyElement(drill.ledger().attempts().ofVm("vm0"));
+          drill.simulation.halls.host(large.getDestination()).crash(large);
+        });
+    Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
+    assertThat(summary.findings()).doesNotContainKeys("affinity", "windows");
+    assertThat(summary.longestSplitS()).isBetween(1.0, 40.0);
+    assertThat(drill.runs("vm1")).hasSize(3).endsWith("a1");
   }
 
   private static World staged(double closesS) {

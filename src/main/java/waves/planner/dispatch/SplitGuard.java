@@ -3,6 +3,9 @@ package waves.planner.dispatch;
 import static java.util.function.UnaryOperator.identity;
 import static waves.planner.dispatch.SplitWays.OVERDUE_S;
 
+import waves.site.SwitchWindow;
+import waves.site.Vm;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -140,6 +143,13 @@ final class SplitGuard {
     return limitS - (double) (cluster.epochMs() - each.sinceEpochMs()) / 1e3;
   }
 
+  private double windowLeftS(Split each) {
+    List<Vm> members =
+        cluster.members(each.group()).stream().map(cluster::vm).filter(Objects::nonNull).toList();
+    return SwitchWindow.of(members, cluster.controls().acknowledgedEpochMs())
+        .closesInS(cluster.epochMs());
+  }
+
   /** When a group that has turned back may be staged again. */
   double restsUntilS(String name) {
     Setback last = setbacks.get(name);
@@ -187,6 +197,14 @@ final class SplitGuard {
     double stalledS = stalled ? nowS - stalledSinceS.computeIfAbsent(each.group(), _ -> nowS) : 0;
     if (turns > 0 && stalledS > OVERDUE_S) {
       ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
+    }
+    // A member that was lost in the commit can split a group at any time in its window.
+    double windowS = windowLeftS(each);
+    if (turns == 0
+        && backS < windowS
+        && windowS < Math.min(leftS, MARGIN * backS + TURNING_S)
+        && (stalledS > OVERDUE_S || (onS > windowS && backS < onS))) {
+      return true;
     }
     // Each turn throws copies away, so it waits twice as long before the next.
     double patienceS = turns == 0 ? 0 : Math.scalb(TURNING_S, turns - 1);
