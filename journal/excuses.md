@@ -29,7 +29,7 @@ With the first rows alone, seeds 1 to 500 showed no new failure. The wider opera
 | A VM joined an excluded group, or took its request into a new one. | the audit's | it shares a group's state at a regrouping |
 | A cancelled group went on, since a member had crossed, or had died there unseen. | the audit's | a death ends a split for commands only once it can be known |
 | Emptying a host asked for a guest that had since been booted elsewhere. | the audit's | such a request is in doubt |
-| A start time was set while the leader's clock was 30 s ahead. | assumed by the promise | not judged |
+| A start time was set while the leader's clock was 30 s ahead. | assumed by the promise | not judged for 10 s after that fault |
 
 A split that is open when the halls are swapped, as in seed 2842 of 8f7d040, is followed into the next evacuation
 (`AuditTest.aSplitIsFollowedIntoTheNextEvacuation`). That seed now draws another run.
@@ -52,3 +52,23 @@ Seeds are of 7d3856f, unless another commit is named.
 | 4216, 4871 | A staged group went on after a later start, or a cancel. One member was committed to a host that lost power before it ran there. | the audit's: that group is crossing, and nobody can know otherwise | A mate that stopped earlier counts as across while a fault keeps its outcome unknown. |
 | 4031 | `return` moved a VM that had been moved into the hall and then evacuated. | the audit's, and the manual said both | Such a VM must return. |
 | 4143 | Status named a rebooted guest's old host for 15 s. | the simulator's: its agents lacked the watch on guests that real ones have | They have it. |
+| 865 of 1658fe1 | The run ended while a blocked group was being tried again, as it is every five minutes. | the harness's | Such a try has 60 s to end. |
+| 8819 of 680fd0b | A `resolve` was refused again and again. | the leader's | [fixed](bugs/resolve-is-refused-for-a-later-listing.md) |
+| 7437 of 680fd0b | A group turned round for a member whose death on a silent host could not be known, just after a mate was booted again. | the audit's: it took both changes as known, or neither | It also takes a boot as known before a death. |
+
+## Narrowed again
+
+A second reading found some of the new excuses wider than the promises.
+
+| excuse | is now |
+| --- | --- |
+| a lost member's split behind a closed window | none |
+| a death that the cluster need not know of | only faults that follow it with no gap of 30 s |
+| emptying a host, for a guest that was booted again | in doubt only if the guest had been on that host |
+| emptying a host, for a move back | in doubt only if it is the whole hall, or the group had been on that host or sent to it |
+| a scheduler's wrong clock, for the start time | 10 s |
+| the operator lifts exclusions at the end | only those of VMs that were regrouped, and of their mates |
+| the operator declares hosts off for a slow command | only after `NOT_IN_FORCE` |
+| the operator ends a source's outdated copy | only while the VM is in doubt |
+
+A group that was found split still does not count during a pause, before the start or outside its window: the manual says that it waits then.

@@ -218,7 +218,8 @@ public final class GuestHistory {
             last.deleted
                 ? new Event.Deleted(atS, vm.name(), host())
                 : new Event.Crashed(atS, vm.name(), host()));
-        if (last.end instanceof Event.Stopped) {
+        if (last.end instanceof Event.Stopped
+            || receivings.stream().anyMatch(carried -> carried.atS() == atS)) {
           // It may have been committed to a destination that never ran it.
           events.add(new Event.Receiving(atS, vm.name(), destinationAt(atS)));
           events.add(new Event.Crashed(atS, vm.name(), destinationAt(atS)));

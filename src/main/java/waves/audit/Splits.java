@@ -47,17 +47,18 @@ final class Splits {
   private Splits() {}
 
   static List<Split> of(Night night, String group) {
-    return of(night, group, run -> requireNonNull(run.end).atS());
+    return of(night, group, run -> requireNonNull(run.end).atS(), true);
   }
 
-  private static List<Split> of(Night night, String group, ToDoubleFunction<Run> endsAtS) {
+  /** With {@code bootsWait}, a member's boot counts only once its earlier life has ended. */
+  private static List<Split> of(Night night, String group, ToDoubleFunction<Run> endsAtS, boolean bootsWait) {
     List<Member> members = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (GuestHistory guest : night.members(group)) {
       var member = new Member();
       member.host = guest.vm().host();
       members.add(member);
-      addMoves(guest, member, endsAtS, changes);
+      addMoves(guest, member, endsAtS, bootsWait, changes);
       for (Groups.Grouping grouping : night.groups.groupings) {
         boolean in = group.equals(grouping.byVm().get(guest.vm().name()));
         double atS = in ? grouping.answeredS() : grouping.sentS();
@@ -95,8 +96,11 @@ final class Splits {
   static Stream<Split> around(Night night, GuestHistory guest, double fromS, double toS) {
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
         .flatMap(group ->
-            Stream.concat(
-                of(night, group).stream(), of(night, group, run -> noticedS(night, run)).stream()))
+            Stream.of(
+                    of(night, group),
+                    of(night, group, run -> noticedS(night, run), true),
+                    of(night, group, run -> noticedS(night, run), false))
+                .flatMap(List::stream))
         .filter(split -> split.fromS <= toS && fromS <= split.toS);
   }
 
@@ -122,7 +126,7 @@ final class Splits {
   }
 
   private static void addMoves(
-      GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, List<Change> changes) {
+      GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, boolean bootsWait, List<Change> changes) {
     for (Pause pause : guest.pauses) {
       changes.add(
           new Change(
@@ -143,7 +147,7 @@ final class Splits {
                   .filter(stopS -> stopS > next.start.atS())
                   .findFirst()
                   .orElse(Double.POSITIVE_INFINITY);
-          double bootS = Math.clamp(endS, next.start.atS(), movedS);
+          double bootS = Math.clamp(endS, next.start.atS(), bootsWait ? movedS : next.start.atS());
           changes.add(new Change(bootS, false, () -> member.put(next.start.host(), false)));
         }
       }

@@ -19,13 +19,16 @@ final class Resolutions {
   /** A stream that was answered so lately has a live host at its far end. */
   private static final double ANSWERED_S = 3;
 
-  private record Held(Command command, DoubleConsumer submit, double untilS) {}
+  private record Held(Command command, DoubleConsumer submit, long relist, double untilS) {}
 
   private final Ledger ledger;
   private final AgentRegistry registry;
   private final Flights flights;
   private final double rollCallEndsAtS;
   private final List<Held> held = new ArrayList<>();
+
+  /** While a command is submitted, its own request for listings. Others may have followed it. */
+  private long relist;
 
   Resolutions(Ledger ledger, AgentRegistry registry, Flights flights, double electedAtS) {
     this.ledger = ledger;
@@ -36,11 +39,13 @@ final class Resolutions {
 
   /** Submits once the agents have had their chance to contradict the command. */
   void whenKnown(Command command, DoubleConsumer submit, double nowS) {
-    boolean relists = inDoubt(command) != null;
-    if (relists) {
-      registry.relistAll();
+    Flight flight = inDoubt(command);
+    if (flight == null) {
+      submitIfKnown(new Held(command, submit, 0, nowS), nowS);
+      return;
     }
-    submitIfKnown(new Held(command, submit, relists ? nowS + RELISTING_S : nowS), nowS);
+    registry.relistAll();
+    submitIfKnown(new Held(command, submit, flight.sender.relist, nowS + RELISTING_S), nowS);
   }
 
   void tick(double nowS) {
@@ -61,6 +66,7 @@ final class Resolutions {
     if (unheard || unlisted) {
       held.add(each);
     } else {
+      relist = each.relist;
       each.submit.accept(nowS);
     }
   }
@@ -112,7 +118,10 @@ final class Resolutions {
     if (ledger.agent(source).getOff()) {
       return null;
     }
-    if (!registry.reachable(source) || !flight.sender.isThroughWith(flight.sender.relist)) {
+    boolean listed =
+        flight.sender.isThroughWith(flight.sender.relist)
+            || (relist != 0 && flight.sender.isThroughWith(relist));
+    if (!registry.reachable(source) || !listed) {
       return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
           .formatted(source, vm);
     }
