@@ -72,3 +72,10 @@ A second reading found some of the new excuses wider than the promises.
 | the operator ends a source's outdated copy | only while the VM is in doubt |
 
 A group that was found split still does not count during a pause, before the start or outside its window: the manual says that it waits then.
+
+## Seeds that still fail
+
+| seed | finding | open bug |
+| --- | --- | --- |
+| 1175 | `placement` | [unseen-vm-loses-its-rules](bugs/unseen-vm-loses-its-rules.md) |
+| 1856 | `safe-racks`: a host that was declared off was powered on again while cut off, and a guest was booted there | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |

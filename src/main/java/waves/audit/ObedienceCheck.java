@@ -1,7 +1,6 @@
 package waves.audit;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;

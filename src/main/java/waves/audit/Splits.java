@@ -51,7 +51,8 @@ final class Splits {
   }
 
   /** With {@code bootsWait}, a member's boot counts only once its earlier life has ended. */
-  private static List<Split> of(Night night, String group, ToDoubleFunction<Run> endsAtS, boolean bootsWait) {
+  private static List<Split> of(
+      Night night, String group, ToDoubleFunction<Run> endsAtS, boolean bootsWait) {
     List<Member> members = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (GuestHistory guest : night.members(group)) {
@@ -126,7 +127,11 @@ final class Splits {
   }
 
   private static void addMoves(
-      GuestHistory guest, Member member, ToDoubleFunction<Run> endsAtS, boolean bootsWait, List<Change> changes) {
+      GuestHistory guest,
+      Member member,
+      ToDoubleFunction<Run> endsAtS,
+      boolean bootsWait,
+      List<Change> changes) {
     for (Pause pause : guest.pauses) {
       changes.add(
           new Change(

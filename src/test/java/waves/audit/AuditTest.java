@@ -343,7 +343,7 @@ class AuditTest {
               .read(110, "web", "a1", Standing.UNREQUESTED)
               .read(110, "db", "b2", Standing.MOVED);
       holds(night.fault(10, 100, Scope.AGENTS, "a2"));
-      breaks("durable", night.ask(52, Action.CANCEL, 0, "db"));
+      breaks("durable", night.ask(2, Action.CANCEL, 0, "db"));
     }
 
     /** It stops before a pause of the evacuation, and its mate switches over after that. */

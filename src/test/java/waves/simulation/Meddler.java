@@ -285,12 +285,17 @@ final class Meddler {
 
   private Reply answerTo(Command.Builder command) {
     List<Reply> replies = new ArrayList<>();
-    String id = simulation.operator.ask(
-        command, INSISTS_S, reply -> replies.add(requireNonNull(reply, "no scheduler answered")));
+    String id =
+        simulation.operator.ask(
+            command,
+            INSISTS_S,
+            reply -> replies.add(requireNonNull(reply, "no scheduler answered")));
     double impatientAtS = simulation.scene.nowS() + Operator.PATIENCE_S;
     while (replies.isEmpty()) {
       simulation.pass(0.1);
-      if (simulation.scene.nowS() > impatientAtS && simulation.operator.heardNotInForce(id) && !command.hasResolveHostOff()) {
+      if (simulation.scene.nowS() > impatientAtS
+          && simulation.operator.heardNotInForce(id)
+          && !command.hasResolveHostOff()) {
         // As the answer says, while a budget waits for a host that is off.
         upheavals.hostsOff().forEach(host -> insist(Command.newBuilder().setResolveHostOff(host)));
         impatientAtS = Double.POSITIVE_INFINITY;

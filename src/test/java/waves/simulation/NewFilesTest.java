@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -112,6 +113,21 @@ class NewFilesTest {
 
       assertThat(night.pass(150).ledger().fleet().vmsLeft()).as("%d ms", earlyMs).isZero();
     }
+  }
+
+  @Test
+  @KnownBug(value = "unseen-vm-loses-its-rules", failsWith = "its limit")
+  void aVmThatNoHypervisorListedKeepsItsRowWhenFilesDropIt() {
+    Site site = withVm0(vm -> vm.withLimits(0.1, 0));
+    Hypervisor a0 = drill.simulation.halls.host("a0").hypervisor;
+    a0.delete("vm0");
+    drill.pass(1).survey(site);
+    drill.survey(site.withVms(site.vms().subList(1, 2)));
+    a0.boot(site.vms().getFirst());
+
+    assertThat(drill.pass(5).ledger().fleet().get("vm0").vm().maxDowntimeS())
+        .as("its limit")
+        .isEqualTo(0.1);
   }
 
   /** While vm0 is being copied. */

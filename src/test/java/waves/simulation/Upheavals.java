@@ -1,9 +1,5 @@
 package waves.simulation;
 
-import waves.control.SchedulerCore;
-import waves.control.proto.Outcome;
-import waves.control.proto.Step;
-import waves.control.leader.LeaderView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,11 +8,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
+import waves.control.SchedulerCore;
 import waves.control.host.Holding;
+import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
+import waves.control.proto.Outcome;
+import waves.control.proto.Step;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;

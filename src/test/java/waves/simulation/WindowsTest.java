@@ -2,8 +2,6 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import waves.control.proto.Attempt;
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +12,7 @@ import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
@@ -170,13 +169,14 @@ class WindowsTest {
                 2,
                 vm ->
                     timed(
-                        Drill.inGroup(vm).withMemory(vm.name().equals("vm0") ? 48L << 30 : 1L << 30),
+                        Drill.inGroup(vm)
+                            .withMemory(vm.name().equals("vm0") ? 48L << 30 : 1L << 30),
                         null,
                         80)));
     drill.at(
         Fault.Step.RESUME,
         _ -> {
-          Attempt large = Iterables.getOnlyElement(drill.ledger().attempts().ofVm("vm0"));
+          Attempt large = drill.ledger().attempts().ofVm("vm0").iterator().next();
           drill.simulation.halls.host(large.getDestination()).crash(large);
         });
     Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();

@@ -3,14 +3,12 @@ package waves.planner.dispatch;
 import static java.util.function.UnaryOperator.identity;
 import static waves.planner.dispatch.SplitWays.OVERDUE_S;
 
-import waves.site.SwitchWindow;
-import waves.site.Vm;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -24,6 +22,8 @@ import waves.planner.Unit;
 import waves.planner.WireRate;
 import waves.site.Link;
 import waves.site.Site;
+import waves.site.SwitchWindow;
+import waves.site.Vm;
 
 /**
  * Watches the declared groups that are in both halls, and turns round one that will not make it. If
