@@ -4,11 +4,19 @@
 folder=$1
 shift
 
-any_out() { compgen -G "$folder/*" >/dev/null; }
+shopt -s nullglob
+
+look() { out=("$folder"/*) && ((${#out[@]})); }
+
+still_out() {
+  for ticket in "${out[@]}"; do [[ -e $ticket ]] && return; done
+  return 1
+}
 
 while read -r; do
-  while any_out && read -r -t 1; do :; done
-  if any_out; then "$@" </dev/null; fi
+  while look && read -r -t 1; do :; done
+  # Only a ticket that was out for the whole silence counts. A newer one's line is still to come.
+  if still_out; then "$@" </dev/null; fi
 done
-if any_out; then "$@" </dev/null; fi
+if look; then "$@" </dev/null; fi
 rm -rf "$folder"

@@ -1,8 +1,10 @@
 package waves.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,26 @@ class DeputyTest {
         assertThat(deputy.dismiss(attempt)).isFalse();
       }
     }
+  }
+
+  /** The shell's own {@code read} is replaced, to put the ticket out as a silence ends. */
+  @Test
+  void aTicketThatHasJustComeOutStartsNoRescue() throws Exception {
+    Path folder = Files.createDirectory(taken.resolve("tickets"));
+    new Tickets(folder).put(1, "vm");
+    String script =
+        """
+        read() {
+          if [[ $2 == -t ]]; then mv "$folder/1" "$folder/2"; return 142; fi
+          [[ -e $folder/1 ]] || exit 0
+        }
+        """
+            + Resources.toString(Resources.getResource(Deputy.class, "deputy.sh"), UTF_8);
+    Process shell =
+        new ProcessBuilder("bash", "-c", script, "deputy", folder.toString(), "echo", "rescue")
+            .start();
+    assertThat(shell.getInputStream()).isEmpty();
+    assertThat(folder.resolve("2")).exists();
   }
 
   @Test
