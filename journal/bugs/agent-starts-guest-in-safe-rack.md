@@ -1,13 +1,10 @@
-# A rack was called safe, and then an agent started a guest in it
+# A rack was called safe, and then its agent started a guest in it
 
-**Found by** a reading of the libvirt driver, and shown by a model-run test. A host with a withheld autostart booted, and was
-called safe for up to 6 s before the leader's word started the guest.
+**Found by** a model-run test of the libvirt driver. A host booted with a guest's autostart withheld. Its agent listed no guests, the rack
+was safe for about 6 s, and then the agent started the guest on the leader's word.
 
-**Cause.** Only the settling of an attempt waited for that word. The listing of a later boot did not.
+**Cause.** Nothing ordered that start before the first listing, and the listing did not tell of it.
 
-**Fix.** An agent gives no empty listing until it has had the word on each withheld guest, and has settled the landings that
-earlier agents left.
+**Fix.** [No agent starts a guest](blind-host-counts-as-empty.md), so no start is owed. That file has the cost.
 
-**Test.** `WithheldAutostartsTest.aHostIsNotListedAsEmptyWhileItMayHaveAGuestToStart`. The landings' case has none.
-
-**Cost.** Such a host shows as not answering until the leader can say, and for up to 5 s more.
+**Test.** `LibvirtDriverIT.aCopyThatWasEndedByHandGetsItsAutostartBackOnlyWhereItRunsAndBelongs`.

@@ -11,16 +11,13 @@ after a reboot had the same flaw: it went by the welcome, which cannot know of a
 
 Settling now restores autostart only for the attempt's own live copy. Otherwise the definition is labelled `WITHHELD`,
 and the agent asks the leader whether the guest belongs here (`Belonging`). It does if the log has it on this host, no
-move of it is open, and no other connected host lists it. An answer counts for a second. A boot's first answer is its
-only chance to start the guest, so none starts by surprise days later. Autostart returns when the guest runs here and
-belongs here. The source asks before it reports the attempt done, so its rack is not called safe just before a start.
+move of it is open, and no other host holds it. An answer counts for a second. Autostart returns when the guest runs here
+and belongs here. At first the agent also started the guest on that word, which [was unsound](blind-host-counts-as-empty.md).
 
 Checking the welcome's list of guests was the smaller fix, and was not built: it is as old as the agent, and does not
 cover [the runbook's case](runbook-reboot-leaves-autostart-at-source.md).
 
 Tests: `BelongingTest`, `WithheldAutostartsTest`, and `LibvirtDriverIT`'s
-`aSourceThatRebootsInASwitchoverStartsItsGuestOnlyIfThatStays` and `hostsThatRebootAfterTheLandingStillSettle`.
+`aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator` and `hostsThatRebootAfterTheLandingStillSettle`.
 
-Cost: a new message, `Belongs`, and none in the log. Such a guest starts only when there is a leader that has called its
-roll, and after the move's other end has settled, if that is connected. A guest that was booted on a host whose agent is
-silent is unknown to the leader, and [can still be started here](unseen-copy-is-started-again.md), as libvirt's own autostart would.
+Cost: a new message, `Belongs`, and none in the log.

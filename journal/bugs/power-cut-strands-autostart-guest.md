@@ -1,12 +1,16 @@
-# No host started a guest whose hosts both rebooted after its commit
+# A guest whose host boots in its switchover is not autostarted (open)
 
-**Found by** a model-run test of the libvirt driver. The guest had autostart, and stayed off at every boot.
+**Found by** a model-run test of the libvirt driver. Both hosts lost power just after the commit. The log had the guest as gone on the
+destination, whose agent deleted its definition. The source kept the only one, with autostart off, and status gave no advice.
 
-**Cause.** A revert with no copy left records the guest as gone on the destination, where it last ran. The agents treat it as
-any revert, so only the source keeps the definition. The leader told that source that the guest belonged elsewhere.
+**Cause.** Autostart is off at both ends from the stop until the outcome is settled, so that no boot runs the guest twice.
 
-**Fix.** The ledger notes the source (`reverted_to`), and the guest belongs there until it is seen anywhere.
+**Mended.** Status names the host that has the definition, and gives the command that starts the guest. Once it runs there the log follows
+it, and autostart returns. `VmRowsTest.aGuestThatNoBootWillStartIsToldWhereItsDefinitionIs` shows the advice. It is given only while
+that host's agent lists its guests.
 
-**Test.** `BelongingTest.aGuestThatLostBothCopiesAfterItsCommitBelongsAtItsSourceUntilItIsSeen`.
+**Still open.** Nothing starts the guest unasked, here or when only the host that keeps it boots. Agents once did, on the leader's word.
+That [ran a guest twice](blind-host-counts-as-empty.md) and [started one in a safe rack](agent-starts-guest-in-safe-rack.md), and was
+removed. 4c99291 started this guest at its source, and could still run a guest twice. A sound start needs a lock that a start by hand takes too.
 
-**Cost.** One field of a VM's state, in format 3.
+**Test.** `LibvirtDriverIT.anAutostartGuestRunsAgainAfterBothHostsLosePowerInItsSwitchover`, expected to fail.

@@ -7,9 +7,8 @@ third host. The source's agent then settled the reverted attempt and turned auto
 
 The cause and the fix are those of [the late agent's start](late-agent-starts-guest-that-runs-elsewhere.md). This case
 adds one rule: a shut-off domain never gets its autostart back, even while the log has the guest on its host, since the
-operator may be about to boot it anywhere. The label keeps the setting, and the agent stands in for it at each boot.
+operator may be about to boot it anywhere. The label keeps the setting until somebody starts the guest there.
 
 Test: `LibvirtDriverIT.aCopyThatWasEndedByHandGetsItsAutostartBackOnlyWhereItRunsAndBelongs`.
 
-Cost: such a guest starts at a boot only if the agent and a leader are up. While its definition stays, the agent asks
-the leader about it every 2 s.
+Cost: no boot starts such a guest, and status says so.

@@ -4,9 +4,9 @@
 
 **Cause.** Autostart was off for the whole copy, and nothing made up for the start that this suppressed.
 
-**Fix.** It is off only from the stop. If the host boots then, the stored label outlives the driver's note, and the agent
-starts the guest once the log has left it there.
+**Fix.** It is off only from the stop. If the host boots then, the guest stays off, and
+[status says how to start it](power-cut-strands-autostart-guest.md).
 
-**Test.** `LibvirtDriverIT.aSourceThatRebootsInASwitchoverStartsItsGuestOnlyIfThatStays`.
+**Test.** `LibvirtDriverIT.aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator`.
 
 **Cost.** See [the design](../libvirt-custody.md) for the pause.

@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -36,12 +34,6 @@ final class Guests {
   private final Loop loop;
   private final WithheldAutostarts autostarts;
 
-  /** The landings that earlier agents left unsettled, until they are. */
-  private final Set<String> arriving = ConcurrentHashMap.newKeySet();
-
-  private volatile boolean hadArrivals;
-  private volatile boolean arrivalsSorted;
-
   Guests(Machinery machinery, WithheldAutostarts autostarts) {
     this.autostarts = autostarts;
     this.machinery = machinery;
@@ -53,23 +45,13 @@ final class Guests {
   void list() {
     commands.aside(
         () -> {
-          boolean sorted = arrivalsSorted;
-          boolean settling = !arriving.isEmpty();
-          List<Guest> guests = autostarts.guests().stream().map(this::withAddresses).toList();
-          if (guests.isEmpty() && (sorted ? settling : mayHaveArrivals())) {
-            throw new IOException("a guest that has arrived may yet have to be started");
-          }
+          List<Guest> guests = hypervisor.guests().stream().map(this::withAddresses).toList();
           loop.post((core, nowS) -> core.listed(guests, nowS));
         },
         failure -> {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
-  }
-
-  /** In this order, since an arrival is noted here before the hypervisor forgets it. */
-  private boolean mayHaveArrivals() throws IOException {
-    return !hypervisor.unsettledArrivals().isEmpty() || hadArrivals;
   }
 
   /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
@@ -184,11 +166,10 @@ final class Guests {
     carryOut(attempt, "settled", () -> settle(attempt.getVm(), attempt.getId(), ending));
   }
 
-  /** A guest that is due to start does so first, or its host could be called empty meanwhile. */
   private void settle(String vm, long attempt, Ending ending) throws IOException {
     hypervisor.settle(vm, attempt, ending);
     if (ending == Ending.STAYED || ending == Ending.ARRIVED) {
-      autostarts.review(vm);
+      var _ = autostarts.follow(vm);
     }
   }
 
@@ -196,10 +177,7 @@ final class Guests {
   void settleArrival(String vm, long attempt) {
     commands.inOrder(
         vm,
-        () -> {
-          settle(vm, attempt, Ending.ARRIVED);
-          arriving.remove(vm);
-        },
+        () -> settle(vm, attempt, Ending.ARRIVED),
         failure -> {
           LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
           later(() -> settleArrival(vm, attempt));
@@ -210,16 +188,12 @@ final class Guests {
     commands.aside(
         () -> {
           Map<String, Long> arrivals = hypervisor.unsettledArrivals();
-          hadArrivals = !arrivals.isEmpty();
-          loop.post((core, _) -> {
-            arrivals.forEach((vm, attempt) -> {
-              if (core.hasLanded(vm, attempt)) {
-                arriving.add(vm);
-                settleArrival(vm, attempt);
-              }
-            });
-            arrivalsSorted = true;
-          });
+          loop.post((core, _) ->
+              arrivals.forEach((vm, attempt) -> {
+                if (core.hasLanded(vm, attempt)) {
+                  settleArrival(vm, attempt);
+                }
+              }));
         },
         _ -> later(this::settleEarlierArrivals));
   }

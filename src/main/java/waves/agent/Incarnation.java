@@ -89,7 +89,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
     autostarts =
         new WithheldAutostarts(
-            hypervisor, question -> loop.post((agent, _) -> agent.ask(question)));
+            hypervisor,
+            question -> loop.post((agent, _) -> agent.ask(question)),
+            vms -> loop.post((agent, nowS) -> agent.withheld(vms, nowS)));
     guests = new Guests(machinery, autostarts);
     boolean real =
         addresses.values().stream()

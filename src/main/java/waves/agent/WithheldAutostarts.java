@@ -1,9 +1,7 @@
 package waves.agent;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,13 +12,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Belongs;
 
 /**
- * Gets the leader's word on each guest whose {@linkplain Hypervisor#withholdsAutostart autostart is
- * withheld}, for as long as it is.
+ * Reports the guests whose {@linkplain Hypervisor#withholdsAutostart autostart is withheld}, and
+ * gets the leader's word on each that somebody has started here.
  */
 final class WithheldAutostarts {
   private static final Logger LOG = LoggerFactory.getLogger(WithheldAutostarts.class);
@@ -31,11 +28,13 @@ final class WithheldAutostarts {
 
   private final Hypervisor hypervisor;
   private final Consumer<Belongs> leader;
+  private final Consumer<Set<String>> report;
   private final Set<String> vms = ConcurrentHashMap.newKeySet();
-  private final Set<String> reviewed = ConcurrentHashMap.newKeySet();
   private final Map<Long, BlockingQueue<Belongs>> questions = new ConcurrentHashMap<>();
 
-  WithheldAutostarts(Hypervisor hypervisor, Consumer<Belongs> leader) {
+  WithheldAutostarts(
+      Hypervisor hypervisor, Consumer<Belongs> leader, Consumer<Set<String>> report) {
+    this.report = report;
     this.hypervisor = hypervisor;
     this.leader = leader;
   }
@@ -47,6 +46,7 @@ final class WithheldAutostarts {
         while (!findEarlier()) {
           Thread.sleep(REVIEW_EVERY);
         }
+        report();
         while (true) {
           vms.forEach(this::tryReview);
           Thread.sleep(REVIEW_EVERY);
@@ -57,32 +57,25 @@ final class WithheldAutostarts {
     });
   }
 
-  /** Does nothing for most VMs. For one that is withheld, it throws if the leader does not say. */
+  /** Notes whether the VM is withheld, and returns that. It never waits for the leader. */
+  boolean follow(String vm) throws IOException {
+    boolean withheld = hypervisor.withholdsAutostart(vm);
+    if (withheld ? vms.add(vm) : vms.remove(vm)) {
+      report();
+    }
+    return withheld;
+  }
+
+  /** For a withheld VM that has a copy here, it throws if the leader does not say. */
   void review(String vm) throws IOException {
-    if (hypervisor.withholdsAutostart(vm)) {
-      vms.add(vm);
+    if (follow(vm) && hypervisor.guest(vm).isPresent()) {
       hypervisor.reviewAutostart(vm, belongsHere(vm));
-      reviewed.add(vm);
-    } else {
-      vms.remove(vm);
+      var _ = follow(vm);
     }
   }
 
-  /**
-   * Lists the guests. An empty list can have a rack called safe to power off, so it is given only
-   * once this agent has no guest to start. Until then this throws.
-   */
-  List<Guest> guests() throws IOException {
-    List<Guest> guests = hypervisor.guests();
-    if (!guests.isEmpty()) {
-      return guests;
-    }
-    Set<String> before = Set.copyOf(reviewed);
-    for (String vm : Sets.difference(hypervisor.withheldAutostarts(), before)) {
-      review(vm);
-    }
-    // One that has just been started may have lost its label already.
-    return vms.isEmpty() && reviewed.isEmpty() ? guests : hypervisor.guests();
+  private synchronized void report() {
+    report.accept(Set.copyOf(vms));
   }
 
   void answered(Belongs answer) {

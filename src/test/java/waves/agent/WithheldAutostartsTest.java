@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,6 @@ import waves.control.proto.Belongs;
 
 final class WithheldAutostartsTest {
   private static final String WITHHELD = "db";
-  private static final Guest STARTED = new Guest(WITHHELD, Guest.State.RUNNING, 1, 1);
 
   private final List<Object> words = new ArrayList<>();
   private final Hypervisor hypervisor =
@@ -27,12 +27,13 @@ final class WithheldAutostartsTest {
           (_, method, arguments) ->
               switch (method.getName()) {
                 case "withholdsAutostart" -> arguments[0].equals(WITHHELD);
-                case "withheldAutostarts" -> Set.of(WITHHELD);
-                case "guests" -> words.contains(true) ? List.of(STARTED) : List.of();
+                case "guest" -> Optional.of(new Guest(WITHHELD, Guest.State.RUNNING, 1, 1));
                 default -> words.add(arguments[1]);
               });
+  private final List<Set<String>> reports = new ArrayList<>();
   private UnaryOperator<Belongs.Builder> leader = UnaryOperator.identity();
-  private final WithheldAutostarts autostarts = new WithheldAutostarts(hypervisor, this::answer);
+  private final WithheldAutostarts autostarts =
+      new WithheldAutostarts(hypervisor, this::answer, reports::add);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -41,6 +42,7 @@ final class WithheldAutostartsTest {
     autostarts.review("other");
     autostarts.review(WITHHELD);
     assertThat(words).containsExactly(here);
+    assertThat(reports).containsExactly(Set.of(WITHHELD));
   }
 
   @Test
@@ -48,17 +50,6 @@ final class WithheldAutostartsTest {
     leader = answer -> answer.setHere(true).setNumber(answer.getNumber() + 1);
     assertThatIOException().isThrownBy(() -> autostarts.review(WITHHELD));
     assertThat(words).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aHostIsNotListedAsEmptyWhileItMayHaveAGuestToStart(boolean here) throws IOException {
-    leader = answer -> answer.setNumber(answer.getNumber() + 1);
-    assertThatIOException().isThrownBy(autostarts::guests);
-    leader = answer -> answer.setHere(here);
-    assertThat(autostarts.guests()).isEqualTo(here ? List.of(STARTED) : List.of());
-    assertThat(autostarts.guests()).hasSize(here ? 1 : 0);
-    assertThat(words).containsExactly(here);
   }
 
   private void answer(Belongs question) {

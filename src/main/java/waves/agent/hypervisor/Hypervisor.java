@@ -213,9 +213,8 @@ public interface Hypervisor extends Closeable {
   }
 
   /**
-   * Takes the log's present word on such a VM. If it belongs here, it is started in place of an
-   * autostart that this boot has missed, and has its autostart back once it runs. The first word of
-   * a boot, either way, is that boot's only chance to start it.
+   * Takes the leader's present word on such a VM. One that runs here and belongs here has its
+   * autostart back. It never starts a guest.
    */
   default void reviewAutostart(String vm, boolean belongsHere) throws IOException {}
 

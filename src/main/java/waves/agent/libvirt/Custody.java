@@ -156,9 +156,6 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       definitions.keep(domain, owed);
       return;
     }
-    if (note != null || Label.BLANK.equals(label)) {
-      var _ = notes.spendBoot(vm);
-    }
     definitions.withhold(domain, attempt, owed);
     LOG.info("autostart stays off until the guest runs here, and belongs here vm={}", vm);
   }
@@ -169,22 +166,18 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
   }
 
   /**
-   * A shut-off domain keeps its label, since whoever ended it saw autostart off and may boot it on
-   * any host. Its next boot here then goes by the log too.
+   * A shut-off domain keeps its label, and is never started: whoever saw it off may have booted it
+   * on any host, or have switched off its rack.
    */
   void reviewAutostart(boolean belongsHere) throws IOException {
     var definitions = new Definitions(libvirt);
     Domain domain = libvirt.find(vm).orElse(null);
     Autostart owed = domain == null ? null : definitions.withheld(domain).orElse(null);
-    if (domain == null || owed == null) {
-      return;
-    }
-    boolean booted = notes.spendBoot(vm);
-    if (belongsHere && booted && !domain.isActive()) {
-      definitions.start(domain);
-    }
-    if (belongsHere && libvirt.state(domain) != State.OFF) {
-      definitions.keep(domain, new Autostart(owed.always(), owed.once() && !booted));
+    if (belongsHere && domain != null && owed != null) {
+      State state = libvirt.state(domain);
+      if (state != State.OFF && state != State.STARTING) {
+        definitions.keep(domain, owed);
+      }
     }
   }
 

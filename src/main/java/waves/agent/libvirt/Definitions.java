@@ -34,7 +34,7 @@ record Definitions(Libvirt libvirt) {
     FOUND,
     /**
      * The attempt left the guest here, but its copy was gone by then. Autostart stays off until the
-     * log says that the guest belongs here.
+     * guest runs here, and the leader says that it belongs here.
      */
     WITHHELD
   }
@@ -171,16 +171,6 @@ record Definitions(Libvirt libvirt) {
           "left a definition that is in use, was edited, or is not this move's vm={} attempt={}",
           domain.name(),
           attempt);
-    }
-  }
-
-  /** Like libvirt's own autostart, it tries once. */
-  void start(Domain domain) throws IOException {
-    try {
-      libvirt.start(domain);
-      LOG.info("started a guest whose autostart was held back vm={}", domain.name());
-    } catch (Refused e) {
-      LOG.warn("cannot start vm={} cause=\"{}\"", domain.name(), e.getMessage());
     }
   }
 

@@ -71,16 +71,6 @@ final class Notes {
     }
   }
 
-  /** Notes that this boot owes the VM no start, and returns whether it did until now. */
-  synchronized boolean spendBoot(String vm) throws IOException {
-    Path spent = file(vm, "spent");
-    if (Files.exists(spent) && Files.readString(spent).equals(boot)) {
-      return false;
-    }
-    Files.writeString(spent, boot);
-    return true;
-  }
-
   /**
    * Takes over what the first release's agent left: a mark for each copy that it had not resumed,
    * and each definition that it had yet to store.

@@ -33,6 +33,7 @@ final class Census {
   private boolean stirred;
   private Set<String> glanced = Set.of();
   private double dueAtS;
+  private List<String> withheld = List.of();
 
   private Listing latest = Listing.getDefaultInstance();
   private long acknowledged;
@@ -77,6 +78,13 @@ final class Census {
     }
   }
 
+  void withheld(Set<String> vms, double nowS) {
+    withheld = vms.stream().sorted().toList();
+    if (!withheld.equals(latest.getWithheldList())) {
+      listSoon(nowS);
+    }
+  }
+
   void granted(Grant grant, double nowS) {
     acknowledged = grant.getListingSeq();
     if (grant.getRelist() != 0 && grant.getRelist() != relist) {
@@ -108,6 +116,7 @@ final class Census {
         || latest.getFinished() != finishedWhenAsked
         || latest.getRelist() != relistWhenAsked
         || !latest.getGuestsList().equals(known)
+        || !latest.getWithheldList().equals(withheld)
         || hasProgramNews()) {
       latest =
           Listing.newBuilder()
@@ -117,6 +126,7 @@ final class Census {
               .setRelist(relistWhenAsked)
               .setAnswered(guests != null)
               .addAllGuests(known)
+              .addAllWithheld(withheld)
               .addAllPrograms(programs.results())
               .build();
       sendAtS = nowS;

@@ -310,6 +310,14 @@ public final class HostAgent {
     }
   }
 
+  /** The VMs whose autostart a move has left off on this host. */
+  public void withheld(Set<String> vms, double nowS) {
+    if (member != null) {
+      member.census().withheld(vms, nowS);
+      advance(nowS);
+    }
+  }
+
   /** {@code failure} is empty if the resume program succeeded. */
   public void programEnded(String vm, String failure, double nowS) {
     programs.ended(vm, failure);

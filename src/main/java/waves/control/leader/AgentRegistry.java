@@ -205,16 +205,12 @@ final class AgentRegistry {
       return;
     }
     Map<String, Listing> listings = new LinkedHashMap<>();
-    Map<String, Listing> lastSeen = new LinkedHashMap<>();
     for (Session session : sessions.values()) {
       if (session.listing instanceof Listing listing) {
         listings.put(session.host, listing);
       }
-      if (session.lastAnswered instanceof Listing last && !last.equals(session.listing)) {
-        lastSeen.put(session.host, last);
-      }
     }
-    Belonging found = Belonging.of(ledger, question.getVm(), host, listings, lastSeen);
+    Belonging found = Belonging.of(ledger, question.getVm(), host, listings);
     if (found != Belonging.UNSURE) {
       Belongs.Builder answer = question.toBuilder().setHere(found == Belonging.HERE);
       effects.send(host, ToAgent.newBuilder().setBelongs(answer).build());
@@ -239,7 +235,6 @@ final class AgentRegistry {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
-      session.lastAnswered = listing.getAnswered() ? listing : session.lastAnswered;
       unheard.remove(host);
       flows.listed(host, listing);
       changed(host);

@@ -254,7 +254,7 @@ public final class Leader {
       }
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
-      case BELONGS -> registry.answer(host, message.getBelongs());
+      case BELONGS -> prover.read(_ -> registry.answer(host, message.getBelongs()), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
       case BODY_NOT_SET -> {}
     }

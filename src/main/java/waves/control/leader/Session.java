@@ -48,9 +48,6 @@ final class Session {
   long incarnation;
   @Nullable Listing listing;
 
-  /** The last listing that its hypervisor answered, in any incarnation or connection. */
-  @Nullable Listing lastAnswered;
-
   /** The number of the last request for a new listing. They rise, also from term to term. */
   long asked;
 

@@ -1,20 +1,26 @@
 package waves.control.ledger;
 
 import java.util.Map;
+import java.util.stream.Stream;
+import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
+import waves.site.Host;
 
 /**
- * Whether a host may start a VM. An attempt's outcome cannot say: it may be days old, and the guest
- * may have been booted anywhere since.
+ * Whether a host may autostart a VM. An attempt's outcome cannot say: it may be days old, and the
+ * guest may have been booted anywhere since.
  */
 public enum Belonging {
-  /** The log has it on the host, if only as gone, and no other host is seen to hold it. */
+  /**
+   * The log has it on the host, if only as gone, and every other host is off or seen not to hold
+   * it.
+   */
   HERE,
   ELSEWHERE,
-  /** A move of it is open, or what another host holds of it is about to be known. */
+  /** A move of it is open, or what another host holds of it is not known. */
   UNSURE;
 
   /**
@@ -22,19 +28,15 @@ public enum Belonging {
    *
    * @param listings the latest of each connected host. They show a guest that was booted while the
    *     log still had it on a silent host
-   * @param lastSeen the last that each host gave, of those that cannot say now what they hold
    */
-  public static Belonging of(
-      Ledger ledger,
-      String vm,
-      String host,
-      Map<String, Listing> listings,
-      Map<String, Listing> lastSeen) {
+  public static Belonging of(Ledger ledger, String vm, String host, Map<String, Listing> listings) {
     Tracked tracked = ledger.fleet().find(vm);
-    if (tracked == null || !startsOn(tracked).equals(host)) {
+    if (tracked == null || !tracked.host().name().equals(host)) {
       return ELSEWHERE;
     }
-    boolean unsure = ledger.attempts().ofVm(vm).stream().anyMatch(Belonging::isOpen);
+    boolean unsure =
+        ledger.attempts().ofVm(vm).stream().anyMatch(Belonging::isOpen)
+            || isAnyBlind(ledger, host, listings);
     for (var entry : listings.entrySet()) {
       String other = entry.getKey();
       if (other.equals(host)) {
@@ -48,25 +50,16 @@ public enum Belonging {
         unsure = true;
       }
     }
-    for (var entry : lastSeen.entrySet()) {
-      unsure |=
-          !entry.getKey().equals(host) && mayHold(ledger, vm, entry.getKey(), entry.getValue());
-    }
     return unsure ? UNSURE : HERE;
   }
 
-  private static String startsOn(Tracked tracked) {
-    String source = tracked.state().getRevertedTo();
-    return tracked.state().getGone() && !source.isEmpty() ? source : tracked.host().name();
-  }
-
-  /** A move's own copy that does not run is no second guest. */
-  private static boolean mayHold(Ledger ledger, String vm, String host, Listing last) {
-    boolean ran =
-        last.getGuestsList().stream()
-            .anyMatch(guest -> guest.getVm().equals(vm) && guest.getState() == GuestState.RUNNING);
-    return !ledger.agent(host).getOff()
-        && (ran || (names(last, vm) && Census.isAtRest(ledger, vm, host)));
+  private static boolean isAnyBlind(Ledger ledger, String host, Map<String, Listing> listings) {
+    return Stream.concat(
+            ledger.fleet().site().hosts().stream().map(Host::name),
+            ledger.agents().stream().map(AgentState::getHost))
+        .filter(other -> !other.equals(host) && !ledger.agent(other).getOff())
+        .anyMatch(
+            other -> !listings.getOrDefault(other, Listing.getDefaultInstance()).getAnswered());
   }
 
   private static boolean isOpen(Attempt attempt) {

@@ -224,13 +224,7 @@ final class HostRecords {
     Fleet fleet = ledger.fleet();
     fleet.update(
         vm,
-        state ->
-            state
-                .setHost(host)
-                .setGone(!present)
-                .clearRevertedTo()
-                .clearProgramOwed()
-                .clearProgramFailure());
+        state -> state.setHost(host).setGone(!present).clearProgramOwed().clearProgramFailure());
     String why = ledger.agent(host).getOff() ? " was declared off" : " does not run it";
     told.ofVm(present ? Kind.FOUND : Kind.GONE, vm, present ? "" : host + why);
     fleet.reviewFound(fleet.get(vm).group(), epochMs);

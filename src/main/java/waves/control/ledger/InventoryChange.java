@@ -283,7 +283,6 @@ final class InventoryChange {
           .setHost(vm.host())
           .setHome(hasLeftCold(known, vm) ? state.getHome() : vm.host())
           .clearGone()
-          .clearRevertedTo()
           .clearMissing()
           .clearSeen();
     }

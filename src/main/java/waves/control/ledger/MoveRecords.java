@@ -341,7 +341,6 @@ final class MoveRecords {
             state
                 .setHost(host)
                 .setGone(gone)
-                .setRevertedTo(host.equals(attempt.getSource()) ? "" : attempt.getSource())
                 .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));

@@ -185,6 +185,7 @@ public final class StatusReader {
         splits,
         splitVms,
         new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
+        new Withheld(leaderFacts.hosts()),
         view.impediments(),
         leaderFacts.waits(),
         ledger.hasInventory() ? ledger.fleet().site().limits() : Limits.usual(1));

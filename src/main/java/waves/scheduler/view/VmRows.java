@@ -39,6 +39,7 @@ record VmRows(
     Map<String, SplitState> splits,
     List<String> splitVms,
     SilentHosts silent,
+    Withheld withheld,
     Impediments impediments,
     Waits waits,
     Limits siteLimits) {
@@ -95,7 +96,7 @@ record VmRows(
   VmStatus row(Tracked vm) {
 
     State state = state(vm);
-    Reason reason = reason(vm, state);
+    Reason reason = withheld.explain(vm, reason(vm, state));
     if (vm.present() && silent.sighting(vm) instanceof String other) {
       reason =
           new Reason(

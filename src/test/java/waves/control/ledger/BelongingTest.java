@@ -1,29 +1,90 @@
 package waves.control.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import waves.control.SchedulerEffects;
+import waves.control.Tuning;
+import waves.control.leader.Leader;
+import waves.control.proto.Belongs;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
-import waves.control.proto.Revert;
+import waves.control.proto.ToAgent;
+import waves.control.proto.ToScheduler;
 
 final class BelongingTest {
   private static final String VM = "lone";
 
   private final LedgerFixture log = new LedgerFixture();
   private final Map<String, Listing> listings = new HashMap<>();
-  private final Map<String, Listing> lastSeen = new HashMap<>();
+
+  @BeforeEach
+  void everyHostListsNothing() {
+    LedgerFixture.SITE
+        .hosts()
+        .forEach(host -> listings.put(host.name(), current(host.name()).build()));
+  }
+
+  @Test
+  void aHostThatCannotListItsGuestsMayHoldItUntilItIsDeclaredOff() {
+    assertThat(on("a1")).isEqualTo(Belonging.HERE);
+    listings.put("b1", current("b1").setAnswered(false).build());
+    assertThat(on("a1")).isEqualTo(Belonging.UNSURE);
+    listings.remove("b1");
+    assertThat(on("a1")).isEqualTo(Belonging.UNSURE);
+    log.command(Command.newBuilder().setResolveHostOff("b1"));
+    assertThat(on("a1")).isEqualTo(Belonging.HERE);
+  }
+
+  @Test
+  void aLeaderAnswersOnlyOnceItHasShownThatItStillLeads() {
+    List<Object> out = new ArrayList<>();
+    SchedulerEffects effects =
+        Reflection.newProxy(
+            SchedulerEffects.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "epochMs" -> log.nowMs();
+                  case "submit", "send" -> out.add(arguments[1]);
+                  default -> null;
+                });
+    var leader =
+        new Leader(
+            1,
+            log.ledger,
+            Tuning.forScale(1),
+            _ -> fail("no plan is needed"),
+            effects,
+            listings.keySet(),
+            0);
+    listings.forEach((host, listing) ->
+        leader.received(
+            host, ToScheduler.newBuilder().setListing(listing.toBuilder().setSeq(1)).build(), 0));
+    Belongs.Builder question = Belongs.newBuilder().setVm(VM);
+    leader.received("a1", ToScheduler.newBuilder().setBelongs(question).build(), 0);
+    ToAgent answer = ToAgent.newBuilder().setBelongs(question.setHere(true)).build();
+    assertThat(out).doesNotContain(answer);
+    Entry proof = (Entry) out.getLast();
+    leader.applied(1, proof, log.ledger.apply(proof), 0);
+    assertThat(out).contains(answer);
+  }
 
   @Test
   void aGuestThatWasBootedElsewhereNoLongerBelongsWhereItsAttemptLeftIt() {
-    log.admit(VM, "b1", false);
+    long attempt = log.admit(VM, "b1", false);
     assertThat(on("a1")).isEqualTo(Belonging.UNSURE);
     log.command(Command.newBuilder().setResolveHostOff("a1"));
+    log.settle(attempt, "b1");
+    listings.remove("a1");
     assertThat(on("a1")).isEqualTo(Belonging.HERE);
     log.list("b2", LedgerFixture.row(VM));
     assertThat(on("a1")).isEqualTo(Belonging.ELSEWHERE);
@@ -49,44 +110,6 @@ final class BelongingTest {
     assertThat(on("a1")).isEqualTo(Belonging.HERE);
   }
 
-  @Test
-  void aHostThatWasLastSeenToHoldItIsWaitedForUntilItIsDeclaredOff() {
-    lists("b2");
-    lastSeen.putAll(listings);
-    listings.clear();
-    assertThat(on("a1")).isEqualTo(Belonging.UNSURE);
-    log.restart("b2");
-    assertThat(on("a1")).isEqualTo(Belonging.UNSURE);
-    log.command(Command.newBuilder().setResolveHostOff("b2"));
-    assertThat(on("a1")).isEqualTo(Belonging.HERE);
-  }
-
-  /** Its destination removes the definition, as after any revert. */
-  @Test
-  void aGuestThatLostBothCopiesAfterItsCommitBelongsAtItsSourceUntilItIsSeen() {
-    long attempt = log.admit(VM, "b1", false);
-    log.commit(attempt);
-    long incarnation = log.ledger.agent("b1").getIncarnation();
-    log.apply(
-        Entry.newBuilder()
-            .setRevert(
-                Revert.newBuilder().setAttempt(attempt).setIncarnation(incarnation).setGone(true)));
-    log.settle(attempt, "a1", "b1");
-    assertThat(log.hostOf(VM)).isEqualTo("b1");
-    assertThat(on("a1")).isEqualTo(Belonging.HERE);
-    assertThat(on("b1")).isEqualTo(Belonging.ELSEWHERE);
-    log.list("b2", LedgerFixture.row(VM));
-    log.list("b2");
-    assertThat(on("a1")).isEqualTo(Belonging.ELSEWHERE);
-  }
-
-  @Test
-  @KnownBug(value = "unseen-copy-is-started-again", failsWith = "b2 may run it")
-  void aHostThatHasNeverListedIsWaitedFor() {
-    log.restart("b2");
-    assertThat(on("a1")).as("the word, while b2 may run it").isEqualTo(Belonging.UNSURE);
-  }
-
   private void lists(String host) {
     Listing.Builder listing = current(host);
     listing.addGuestsBuilder().setVm(VM).setState(GuestState.RUNNING);
@@ -101,6 +124,6 @@ final class BelongingTest {
   }
 
   private Belonging on(String host) {
-    return Belonging.of(log.ledger, VM, host, listings, lastSeen);
+    return Belonging.of(log.ledger, VM, host, listings);
   }
 }

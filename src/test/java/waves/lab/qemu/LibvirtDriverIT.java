@@ -357,7 +357,7 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  void aSourceThatRebootsInASwitchoverStartsItsGuestOnlyIfThatStays() throws IOException {
+  void aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator() throws IOException {
     copyAndHold(source, destination);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     source.stopAndFinish(VM);
@@ -367,6 +367,10 @@ final class LibvirtDriverIT extends HypervisorContract {
     source.settle(VM, 1, Ending.STAYED);
     assertThat(states(source)).as("the guests, on the outcome alone").isEmpty();
     assertThat(definition(SOURCE)).isEqualTo("manual");
+    source.reviewAutostart(VM, true);
+    assertThat(states(source)).as("the guests, on the leader's word").isEmpty();
+    assertThat(source.withheldAutostarts()).containsExactly(VM);
+    administer(SOURCE, Libvirt::start);
     source.reviewAutostart(VM, true);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
@@ -385,9 +389,8 @@ final class LibvirtDriverIT extends HypervisorContract {
 
     source = loseNotes(SOURCE);
     assertThat(source.withheldAutostarts()).containsExactly(VM);
-    source.reviewAutostart(VM, false);
     source.reviewAutostart(VM, true);
-    assertThat(states(source)).as("the guests, once the boot's chance has passed").isEmpty();
+    assertThat(states(source)).as("the guests, after a later boot").isEmpty();
 
     administer(SOURCE, Libvirt::startPaused);
     source.reviewAutostart(VM, false);
@@ -407,11 +410,27 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(destination.unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
     land();
     assertThat(states(destination)).as("the guests, on the outcome alone").isEmpty();
+    administer(DESTINATION, Libvirt::start);
     destination.reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("none");
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
     assertThat(destination.unsettledArrivals()).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(
+      value = "power-cut-strands-autostart-guest",
+      failsWith = "the guests after the power cut")
+  void anAutostartGuestRunsAgainAfterBothHostsLosePowerInItsSwitchover() throws IOException {
+    copyWhole(source, destination);
+    source = reboot(SOURCE);
+    destination = reboot(DESTINATION);
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    source.settle(VM, 1, Ending.STAYED);
+    source.reviewAutostart(VM, true);
+    assertThat(states(source)).as("the guests after the power cut").isNotEmpty();
   }
 
   @Test

@@ -42,8 +42,22 @@ class VmRowsTest {
   private final Map<String, OpenAttempt> flights = new HashMap<>();
   private final Map<String, Obstacle> blocked = new HashMap<>();
   private final Set<String> silent = new HashSet<>();
+  private final List<HostFacts> listed = new ArrayList<>();
   private final VmRows rows =
       rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of(), List.of()), Waits.NONE);
+
+  @Test
+  void aGuestThatNoBootWillStartIsToldWhereItsDefinitionIs() {
+    Listing listing = Listing.newBuilder().addWithheld("db").build();
+    listed.add(new HostFacts(SOURCE, AgentState.getDefaultInstance(), true, listing));
+    Tracked moved = vm("db", DESTINATION);
+    assertThat(rows.row(moved).reason()).doesNotContain("autostart");
+    assertThat(rows.row(vm("db", SOURCE)).reason()).contains("autostart stays off");
+    VmState state = moved.state().toBuilder().setGone(true).setSeen(true).build();
+    VmStatus gone = rows.row(new Tracked(moved.listed(), moved.vm(), DESTINATION, state));
+    assertThat(gone.reason()).contains("its definition on a-1 with autostart off");
+    assertThat(gone.fix()).isEqualTo("virsh start --domain db");
+  }
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
@@ -219,6 +233,7 @@ class VmRowsTest {
         Map.of(),
         List.of(),
         silence,
+        new Withheld(listed),
         Impediments.NONE,
         waits,
         Limits.usual(1));
