@@ -79,3 +79,7 @@ A group that was found split still does not count during a pause, before the sta
 | --- | --- | --- |
 | 1175 | `placement` | [unseen-vm-loses-its-rules](bugs/unseen-vm-loses-its-rules.md) |
 | 1856 | `safe-racks`: a host that was declared off was powered on again while cut off, and a guest was booted there | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |
+| 10376 | `affinity` | [lost-member-leaves-group-split-past-window](bugs/lost-member-leaves-group-split-past-window.md) |
+| 10508 | `windows`: a staged member switched over outside its window, in a third evacuation | not traced; the audit may be at fault |
+
+These are of 2956e01. Seeds 1 to 2,000 were run just before it, and 10,001 to 11,000 on it.
