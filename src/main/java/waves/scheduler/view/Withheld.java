@@ -24,8 +24,8 @@ final class Withheld {
       String host = hosts.contains(last) ? last : hosts.getFirst();
       return new Reason(
           ("%s A move that was cut short left its definition on %s with autostart off, so nothing"
-               + " will start it. If it should run, check that no host runs it, then start it on"
-               + " %s.")
+                  + " will start it. If it should run, check that no host runs it, then start it on"
+                  + " %s.")
               .formatted(reason.text(), host, host),
           Reason.option("virsh start --domain", vm.name()));
     } else if (vm.present() && hosts.contains(last)) {
