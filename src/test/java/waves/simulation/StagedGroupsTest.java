@@ -25,6 +25,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.SplitState;
+import waves.site.CompressionPolicy;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
@@ -169,6 +170,48 @@ class StagedGroupsTest {
     assertThat(drill.ask(Command.newBuilder().setSetVmLimits(none)).getMessage())
         .contains("group group is split");
     assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @Test
+  void noFilesEndItsCompressionOrRenameItsLinks() {
+    Drill drill = split();
+    Site raw = drill.simulation.scene.world.site();
+    Site site =
+        raw.withLimits(raw.limits().withCompression(true))
+            .withHosts(raw.hosts().stream().map(host -> host.withMigrationCores(16)).toList());
+    assertThat(survey(drill, site).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    var never = new CompressionPolicy(false, null);
+    Link link = site.links().getFirst();
+    var renamed = new Link("renamed", link.hallA(), link.hallB(), link.bytesPerS(), link.mtu());
+    assertThat(
+            List.of(
+                site.withLimits(site.limits().withCompression(false)),
+                site.withVms(site.vms().stream().map(vm -> vm.withCompression(never)).toList()),
+                site.withHosts(site.hosts().stream().map(h -> h.withMigrationCores(0)).toList()),
+                changed(site, List.of(renamed), site.limits())))
+        .allSatisfy(files ->
+            assertThat(survey(drill, files).getMessage()).contains("group group is split"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatNoBudgetCouldMakeWholeDoesNotHoldOneUp(boolean evacuating) {
+    World hall =
+        Drill.hall(
+            3,
+            vm -> switch (vm.name()) {
+              case "vm0" -> Drill.inGroup(vm).withColdMoveReason("GPU");
+              case "vm1" -> Drill.inGroup(vm).on("b0");
+              default -> vm;
+            });
+    var drill = new Drill(hall);
+    if (evacuating) {
+      drill.evacuate();
+    } else {
+      survey(drill, hall.site());
+    }
+    assertThat(drill.pass(3).ledger().fleet().isSplit("group")).isTrue();
+    assertThat(budget(drill, 0).getResult()).isEqualTo(Reply.Result.ACCEPTED);
   }
 
   @Test

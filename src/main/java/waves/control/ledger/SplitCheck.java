@@ -98,7 +98,7 @@ final class SplitCheck {
     if (now.maxSplitS() < was.maxSplitS()) {
       return "max_split_s";
     } else if (budgetBytesPerS(next) < budgetBytesPerS(old)) {
-      return "the links' budgets";
+      return "the budgets of the links, as they are named now";
     } else if (now.streamBytesPerS() < was.streamBytesPerS()
         || now.rackBudgetBytesPerS() < was.rackBudgetBytesPerS()) {
       return "the rate of a stream or a rack";
@@ -111,6 +111,10 @@ final class SplitCheck {
               && !member.state().hasMaxDowntimeS())) {
         return "the limits of " + name;
       }
+      boolean compressed = old.site().mayCompress(member.listed());
+      if (compressed && !next.site().mayCompress(vm)) {
+        return "the compression allowed for " + name;
+      }
       for (String host : List.of(member.host().name(), member.state().getLeftHost())) {
         if (old.findHost(host) instanceof Host before
             && next.findHost(host) instanceof Host after
@@ -118,12 +122,31 @@ final class SplitCheck {
           return "the rate of " + host;
         }
       }
+      if (compressed && withFewerCores(member) instanceof String host) {
+        return "the migration_cores of " + host;
+      }
     }
     return null;
   }
 
+  /** A host that loses cores, and that the member is on or could cross to, either way. */
+  private @Nullable String withFewerCores(Tracked member) {
+    Host own = member.host();
+    for (Host before : old.site().hosts()) {
+      if ((before.name().equals(own.name()) || !before.hall().equals(own.hall()))
+          && next.findHost(before.name()) instanceof Host after
+          && after.migrationCores() < before.migrationCores()) {
+        return before.name();
+      }
+    }
+    return null;
+  }
+
+  /** Of the links that are in use. Nothing says that the agents can reach one of a new name. */
   private double budgetBytesPerS(Fleet files) {
+    List<String> inUse = old.site().crossings().stream().map(Link::name).toList();
     return files.site().crossings().stream()
+        .filter(link -> inUse.contains(link.name()))
         .mapToDouble(link -> ledger.controls().budgetBytesPerS(files.site(), link))
         .sum();
   }

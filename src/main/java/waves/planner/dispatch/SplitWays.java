@@ -101,7 +101,10 @@ final class SplitWays {
   }
 
   private double timeS(List<Leg> legs, WireRate room, UnaryOperator<Vm> change) {
-    if (room.bytesPerS() <= 0) {
+    if (legs.isEmpty()) {
+      return 0;
+    } else if (room.bytesPerS() <= 0
+        || legs.stream().anyMatch(leg -> leg.member.vm().coldMoveReason() != null)) {
       return Double.POSITIVE_INFINITY;
     }
     var crossing = new CrossingTime(cluster.costs(), room);

@@ -23,6 +23,9 @@ final class LinkRoom {
   private double spanS;
   private double grownAtS = Double.POSITIVE_INFINITY;
 
+  /** When a reading last gave the link's speed, which one that lacks a port's count does too. */
+  private double speedAtS = Double.NEGATIVE_INFINITY;
+
   /** Until then a first rate is waited for, and there is no room. */
   private double awaitedUntilS = Double.NaN;
 
@@ -37,7 +40,7 @@ final class LinkRoom {
     this.link = link;
     this.share = share;
     this.budgetBytesPerS = budgetBytesPerS;
-    if (load() == null) {
+    if (load() == null && Double.isInfinite(speedAtS)) {
       capacityBytesPerS = inherited == null ? link.bytesPerS() : inherited.capacityBytesPerS();
     }
   }
@@ -48,8 +51,13 @@ final class LinkRoom {
       return;
     }
     awaitedUntilS = Double.NEGATIVE_INFINITY;
+    speedAtS = nowS;
     if (reading.partial()) {
       others.countedInPart(reading, nowS);
+      // What comes back is used only once the room is halved, since its tenants are not known.
+      if (isStale(nowS) || reading.capacityBytesPerS() < capacityBytesPerS) {
+        capacityBytesPerS = reading.capacityBytesPerS();
+      }
       return;
     }
     double endS = nowS - reading.ageS();
@@ -131,9 +139,10 @@ final class LinkRoom {
   /** What is wrong with the link, and the way out. */
   @Nullable String trouble(double chatterBytesPerS, double nowS) {
     String name = link.name();
+    boolean seenDown = capacityBytesPerS <= 0 && !LinkState.isStale(spanS, nowS - speedAtS);
     if (isAwaited(nowS)) {
       return null;
-    } else if (isStale(nowS)) {
+    } else if (isStale(nowS) && !seenDown) {
       return "%s has %s, so it gets half its %s: check the schedulers' --counters or --prometheus"
           .formatted(
               name,

@@ -115,6 +115,11 @@ public final class CounterHistory {
         .anyMatch(change -> change.after.octets - change.before.octets > octets);
   }
 
+  /** Whether it goes on counting, but no more than so much at once. */
+  boolean hasTurnedQuiet(double octets) {
+    return changes.size() >= 2 && !hasRisenBy(octets);
+  }
+
   /** Whether it has been watched for long enough to say that it did not. */
   boolean isOnStandby(double octets) {
     boolean watched =

@@ -15,6 +15,7 @@ import java.util.function.DoubleSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import waves.planner.LinkReading;
+import waves.scheduler.counters.LinkPorts.Port;
 
 /** Counters in Prometheus's text format, from a page that reads them as it is asked. */
 public final class ExporterCounters implements CounterSource {
@@ -30,9 +31,6 @@ public final class ExporterCounters implements CounterSource {
 
   private static final int USUAL_FETCHES = 5;
   private static final double LEAST_DOUBT_S = 0.01;
-
-  /** A page may repeat a set of labels, so a port is also known by how many came before it. */
-  private record Port(Map<String, String> labels, long repeat) {}
 
   private final Endpoint exporter;
   private final DoubleSupplier clockS;
@@ -74,8 +72,7 @@ public final class ExporterCounters implements CounterSource {
       List<Series<Double>> octets = metrics.get(OCTETS);
       List<Series<CounterHistory>> counted = new ArrayList<>();
       for (Series<Double> series : octets) {
-        long alike = counted.stream().filter(each -> each.labels().equals(series.labels())).count();
-        var port = new Port(series.labels(), alike);
+        var port = Port.after(counted, series);
         CounterHistory history = before.getOrDefault(port, new CounterHistory());
         histories.put(port, history);
         Double ours =

@@ -1,7 +1,9 @@
 package waves.scheduler.counters;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import waves.planner.LinkReading;
@@ -19,7 +21,16 @@ final class LinkPorts {
    */
   private static final double STANDBY_SHARE = 1e-4;
 
+  /** A set of labels may be repeated, so a port is also known by how many came before it. */
+  record Port(Map<String, String> labels, long repeat) {
+    static Port after(List<? extends Series<?>> earlier, Series<?> port) {
+      long alike = earlier.stream().filter(each -> each.labels().equals(port.labels())).count();
+      return new Port(port.labels(), alike);
+    }
+  }
+
   private final String link;
+  private final Map<Port, BusyPort> busy = new HashMap<>();
   private double knownBitsPerS;
   private List<Object> knownPorts = List.of();
 
@@ -55,8 +66,15 @@ final class LinkPorts {
     boolean someBusy = up.stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
     List<LinkReading> readings = new ArrayList<>();
     int sound = 0;
+    List<BusyPort> watched = new ArrayList<>();
     for (Series<CounterHistory> port : up) {
-      boolean standby = port.value().isOnStandby(standbyOctets);
+      var name = Port.after(counted.subList(0, counted.indexOf(port)), port);
+      if (bitsPerS > 0 && port.value().hasRisenBy(standbyOctets)) {
+        busy.computeIfAbsent(name, _ -> new BusyPort());
+      } else if (port.value().hasTurnedQuiet(standbyOctets)) {
+        busy.remove(name);
+      }
+      boolean standby = !busy.containsKey(name) && port.value().isOnStandby(standbyOctets);
       if (someBusy && standby) {
         sound++;
       } else {
@@ -65,6 +83,10 @@ final class LinkPorts {
           return reading;
         }
         readings.add(reading.get());
+        if (busy.get(name) instanceof BusyPort known) {
+          known.counted(reading.get().totalBytesPerS(), bitsPerS, hasOwnSpeed(port, speeds));
+          watched.add(known);
+        }
         sound += standby || reading.get().totalBytesPerS() > 0 ? 1 : 0;
       }
     }
@@ -75,6 +97,9 @@ final class LinkPorts {
     boolean lost = hasLostAPort(bitsPerS, counted, sound);
     LinkReading sum = sum(readings);
     boolean partial = (lost && counting) || lacksAPort(speeds, counted);
+    for (BusyPort port : watched) {
+      partial |= port.isInDoubt(counting, bitsPerS);
+    }
     return Optional.of(partial ? sum.as(Kind.PARTIAL) : sum);
   }
 
@@ -85,6 +110,10 @@ final class LinkPorts {
         speeds.stream().filter(speed -> counted.stream().noneMatch(speed::overlaps)).toList();
     return uncounted.size() < speeds.size()
         && uncounted.stream().anyMatch(speed -> speed.value() > 0);
+  }
+
+  private static boolean hasOwnSpeed(Series<?> port, List<Series<Double>> speeds) {
+    return speeds.size() > 1 && speeds.stream().filter(port::overlaps).count() == 1;
   }
 
   private static boolean isDown(Series<?> port, List<Series<Double>> speeds) {

@@ -118,6 +118,23 @@ class RoomsTest {
   }
 
   @Test
+  void aLinkThatLacksAPortStillFollowsItsSpeed() {
+    rooms.counted(new LinkReading(LINK, 0, 0, 0.0, 0.2, 0), 0);
+    countInPart(CAPACITY, 0, 1);
+    assertThat(room(1)).as("what was counted while it was down is not yet stale").isZero();
+    countInPart(CAPACITY, 0, 5);
+    assertThat(room(5)).isCloseTo(1750, within(0.01));
+    countInPart(CAPACITY / 2, 1000, 6);
+    assertThat(room(6)).isEqualTo(750);
+    countInPart(0, 0, 7);
+    assertThat(rooms.warnings(0, 7)).singleElement().asString().contains("is down");
+  }
+
+  private void countInPart(double capacity, double others, double atS) {
+    rooms.counted(new LinkReading(LINK, capacity, others * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), atS);
+  }
+
+  @Test
   void aReadingThatLacksAPortCanOnlyLowerTheRoom() {
     count(2000, 0, 0);
     rooms.counted(new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), 5);

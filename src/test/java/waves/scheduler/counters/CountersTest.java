@@ -115,6 +115,36 @@ class CountersTest {
   }
 
   @Test
+  void aStuckPortStaysInDoubtWhileAnotherFlapsAndUntilItCounts() throws IOException {
+    for (int poll = 0; poll < 80; poll++) {
+      boolean down = poll > 25 && poll < 45;
+      String one = port(1, "" + 100 * (down ? 25 : poll));
+      String two = port(2, "" + 100 * (poll < 70 ? Math.min(poll, 10) : poll));
+      String page = (down ? one.replace(" 4000\n", " 0\n") : one) + two;
+      List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 15 && poll < 70) {
+        assertThat(readings).singleElement().matches(LinkReading::partial);
+      } else if (poll == 79) {
+        assertThat(readings.getFirst().partial()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aPortThatStopsAsItsTrunkSlowsIsDownAndNotStuck() throws IOException {
+    for (int poll = 0; poll < 40; poll++) {
+      String page =
+          (port(1, "" + 100 * poll) + port(2, "" + 100 * Math.min(poll, 10)))
+                  .replaceAll(CounterSource.SPEED + ".*\n", "")
+              + "%s{link=\"a\"} %d\n".formatted(CounterSource.SPEED, poll < 20 ? 8000 : 4000);
+      List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 20) {
+        assertThat(readings).singleElement().matches(reading -> !reading.partial());
+      }
+    }
+  }
+
+  @Test
   void aBusyPortThatTurnsQuietIsNotLost() throws IOException {
     for (int poll = 0; poll < 100; poll++) {
       long quiet = 10_000_000L * Math.min(poll, 20) + 25_000L * poll;

@@ -93,6 +93,19 @@ class PrometheusCountersTest {
   }
 
   @Test
+  void aStuckPortStaysInDoubtOnceItsLastChangeHasLeftTheRange() throws Exception {
+    String speed = NORTH_SPEED.replace(labels("north"), "%s");
+    series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
+    String counts = "{%s, \"values\": [[985, \"%s\"], [1000, \"%s\"], [1015, \"%s\"]]}";
+    String busy = counts.formatted(port(1), "1e9", "2e9", "3e9") + ",";
+    PrometheusCounters counters = counters(null);
+    series.put("out[5m]", busy + counts.formatted(port(2), "1e9", "2e9", "3e9"));
+    assertThat(read(counters)).singleElement().matches(reading -> !reading.partial());
+    series.put("out[5m]", busy + counts.formatted(port(2), "3e9", "3e9", "3e9"));
+    assertThat(read(counters)).singleElement().matches(LinkReading::partial);
+  }
+
+  @Test
   void aPortWithASpeedAndNoCountLeavesItsLinkUnknown() throws Exception {
     String speed = NORTH_SPEED.replace(labels("north"), "%s");
     series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
