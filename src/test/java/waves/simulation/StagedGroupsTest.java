@@ -199,11 +199,12 @@ class StagedGroupsTest {
     World hall =
         Drill.hall(
             3,
-            vm -> switch (vm.name()) {
-              case "vm0" -> Drill.inGroup(vm).withColdMoveReason("GPU");
-              case "vm1" -> Drill.inGroup(vm).on("b0");
-              default -> vm;
-            });
+            vm ->
+                switch (vm.name()) {
+                  case "vm0" -> Drill.inGroup(vm).withColdMoveReason("GPU");
+                  case "vm1" -> Drill.inGroup(vm).on("b0");
+                  default -> vm;
+                });
     var drill = new Drill(hall);
     if (evacuating) {
       drill.evacuate();
