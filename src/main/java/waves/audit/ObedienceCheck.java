@@ -43,6 +43,11 @@ final class ObedienceCheck {
    */
   private static @Nullable String against(
       Night night, GuestHistory guest, String to, double fromS, double seenS, double toS) {
+    return against(night, guest, to, fromS, toS, mateMayBeCommitted(night, guest, fromS, seenS));
+  }
+
+  private static @Nullable String against(
+      Night night, GuestHistory guest, String to, double fromS, double toS, boolean mateCrossed) {
     Steering steering = night.steering;
     Vm vm = guest.vm();
     if (steering.excluded(vm).least(fromS, toS) > 0) {
@@ -51,13 +56,12 @@ final class ObedienceCheck {
       return "its destination was cordoned";
     }
     List<Splits.Split> splits =
-        Splits.around(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();
+        Splits.perhapsKnown(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();
     double out = steering.wanted(vm).most(fromS, toS);
     double back = steering.wantedBack(vm).most(fromS, toS);
     boolean asked = (night.behind(to) ? back : out) > 0;
     boolean mayTurnRound = !splits.isEmpty();
-    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)
-        || mateMayBeCommitted(night, guest, fromS, seenS)) {
+    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS) || mateCrossed) {
       return null;
     } else if (!asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
@@ -70,8 +74,8 @@ final class ObedienceCheck {
   }
 
   /**
-   * Whether a mate had stopped earlier, and still waited for a destination that a fault held up.
-   * The log may have it across, and nobody can tell that it does not run there.
+   * Whether a mate had rightly stopped earlier, and still waited for a destination that a fault
+   * held up. The log may have it across, and nobody can tell that it does not run there.
    */
   private static boolean mateMayBeCommitted(
       Night night, GuestHistory guest, double fromS, double toS) {
@@ -82,7 +86,9 @@ final class ObedienceCheck {
         .filter(mate -> !mate.equals(guest))
         .anyMatch(mate ->
             mate.stopsDuring(fromS, toS).stream()
-                .anyMatch(stopS -> isUnheard(night, mate.destinationAt(stopS), stopS, toS)));
+                .filter(stopS -> isUnheard(night, mate.destinationAt(stopS), stopS, toS))
+                .anyMatch(stopS ->
+                    against(night, mate, mate.destinationAt(stopS), stopS, stopS, false) == null));
   }
 
   /** Whether a fault hit just then, and the cluster need not yet know what came of the stop. */

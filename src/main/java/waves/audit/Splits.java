@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,13 +96,37 @@ final class Splits {
    * has ended, for as long as the cluster need not know of that.
    */
   static Stream<Split> around(Night night, GuestHistory guest, double fromS, double toS) {
+    return during(
+        night,
+        guest,
+        fromS,
+        toS,
+        group ->
+            Stream.concat(
+                of(night, group).stream(),
+                of(night, group, run -> noticedS(night, run), true).stream()));
+  }
+
+  /** The same, and those that the cluster sees if it hears of a boot before a mate's death. */
+  static Stream<Split> perhapsKnown(Night night, GuestHistory guest, double fromS, double toS) {
+    return Stream.concat(
+        around(night, guest, fromS, toS),
+        during(
+            night,
+            guest,
+            fromS,
+            toS,
+            group -> of(night, group, run -> noticedS(night, run), false).stream()));
+  }
+
+  private static Stream<Split> during(
+      Night night,
+      GuestHistory guest,
+      double fromS,
+      double toS,
+      Function<String, Stream<Split>> ofGroup) {
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
-        .flatMap(group ->
-            Stream.of(
-                    of(night, group),
-                    of(night, group, run -> noticedS(night, run), true),
-                    of(night, group, run -> noticedS(night, run), false))
-                .flatMap(List::stream))
+        .flatMap(ofGroup)
         .filter(split -> split.fromS <= toS && fromS <= split.toS);
   }
 

@@ -329,6 +329,14 @@ class AuditTest {
     }
 
     @Test
+    void aMateThatShouldNotHaveStoppedExcusesNoSwitchover() {
+      History night =
+          webWaitsUntil(30).fault(10.01, 30, Scope.AGENTS, "b1").ask(5, Action.PAUSE, 0);
+
+      assertThat(night.judge().findings().toString()).contains("db switched over");
+    }
+
+    @Test
     void aGroupMayTurnRoundForAMemberWhoseDeathCannotBeKnownYet() {
       History night =
           new History()

@@ -1,9 +1,11 @@
 package waves.simulation;
 
+import com.google.common.collect.Sets;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -125,8 +127,7 @@ final class Ordeal {
     Ledger ledger = simulation.ledger();
     List<LoggedCosts.Figure> costs =
         ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation());
-    awaitRetries(evidence);
-    List<String> leftovers = leftovers(simulation);
+    List<String> leftovers = leftoversAfterRetries(evidence);
     return new Result(
         Audit.judge(night),
         leftovers.isEmpty() ? follower.errors() : leftovers,
@@ -135,22 +136,36 @@ final class Ordeal {
         costs);
   }
 
-  /** A blocked VM is tried again every few minutes, and the run may have ended in such a try. */
-  private void awaitRetries(List<Event> evidence) {
-    Map<String, Event.Standing> standings = new HashMap<>();
+  /**
+   * A blocked VM is tried again every few minutes, and the run may have ended in such a try. Only
+   * one that has just begun is waited for.
+   */
+  private List<String> leftoversAfterRetries(List<Event> evidence) {
+    Set<String> blocked = new HashSet<>();
+    Set<String> justBegun = new HashSet<>();
     for (Event event : evidence) {
       if (event instanceof Event.StatusRead read) {
-        standings.put(read.vm(), read.standing());
+        if (read.standing() == Event.Standing.BLOCKED) {
+          blocked.add(read.vm());
+        } else {
+          blocked.remove(read.vm());
+        }
+      } else if (event instanceof Event.Receiving start
+          && start.atS() > simulation.scene.nowS() - RETRY_S) {
+        justBegun.add(start.vm());
       }
     }
-    for (int waitedS = 0; waitedS < RETRY_S; waitedS++) {
-      if (!(simulation.ledger() instanceof Ledger ledger)
-          || ledger.attempts().all().stream()
-              .noneMatch(open -> standings.get(open.getVm()) == Event.Standing.BLOCKED)) {
-        return;
-      }
+    Set<String> retried = Sets.intersection(blocked, justBegun);
+    List<String> found = leftovers(simulation);
+    for (int waitedS = 0;
+        waitedS < RETRY_S
+            && !found.isEmpty()
+            && found.stream().allMatch(line -> retried.stream().anyMatch(line::contains));
+        waitedS++) {
       simulation.pass(1);
+      found = leftovers(simulation);
     }
+    return found;
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */

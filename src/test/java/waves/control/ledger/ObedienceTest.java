@@ -192,6 +192,9 @@ class ObedienceTest {
       // It is also the last word on the VMs that have left those hosts.
       for (Tracked vm : request.getBack() ? List.<Tracked>of() : fleet.all()) {
         if (!fleet.isBeingEmptied(vm.host().name())
+            && withMates(Stream.of(vm.name()))
+                .noneMatch(one ->
+                    cancelled.contains(one.name()) && fleet.isBeingEmptied(one.host().name()))
             && (emptied.size() == hall.size()
                 || emptied.contains(vm.state().getHome())
                 || ledger.attempts().ofVm(vm.name()).stream()

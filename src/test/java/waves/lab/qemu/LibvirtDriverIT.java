@@ -410,6 +410,8 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(destination.unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
     land();
     assertThat(states(destination)).as("the guests, on the outcome alone").isEmpty();
+    destination.reviewAutostart(VM, true);
+    assertThat(states(destination)).as("the guests, on the leader's word").isEmpty();
     administer(DESTINATION, Libvirt::start);
     destination.reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("none");
