@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.planner.LinkReading;
 import waves.site.BadInput;
 
@@ -103,6 +104,21 @@ class PrometheusCountersTest {
     assertThat(read(counters)).singleElement().matches(reading -> !reading.partial());
     series.put("out[5m]", busy + counts.formatted(port(2), "3e9", "3e9", "3e9"));
     assertThat(read(counters)).singleElement().matches(LinkReading::partial);
+  }
+
+  @Test
+  @KnownBug(value = "long-stuck-port-passes-for-idle", failsWith = "in doubt")
+  void aPortThatStuckBeforeTheSchedulerStartedIsInDoubt() throws Exception {
+    String speed = NORTH_SPEED.replace(labels("north"), "%s");
+    series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
+    String counts = "{%s, \"values\": [[985, \"%s\"], [1000, \"%s\"], [1015, \"%s\"]]}";
+    series.put(
+        "out[5m]",
+        counts.formatted(port(1), "1e9", "2e9", "3e9")
+            + ","
+            + counts.formatted(port(2), "3e9", "3e9", "3e9"));
+
+    assertThat(read(counters(null)).getFirst().partial()).as("in doubt").isTrue();
   }
 
   @Test
