@@ -807,6 +807,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
     source.stopAndFinish(WITH_IMAGE);
     Channels.newInputStream(out).readNBytes(4 << 20);
+    QemuHazardsIT.readUntilReleased(out, image);
     QemuHazardsIT.flip(image);
     ProcessHandle.current()
         .descendants()

@@ -109,6 +109,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     await().until(() -> migration().at("/ram/duplicate").asLong() > 0);
     source.stopAndFinish(VM);
     Channels.newInputStream(out).readNBytes(3 << 20);
+    readUntilReleased(out, root.resolve("disk"));
     flipDisk();
     watchdog().orElseThrow().destroyForcibly();
     source.cancel(VM);
@@ -541,6 +542,22 @@ final class QemuHazardsIT extends OrdinaryQemus {
     byte[] image = Files.readAllBytes(file);
     image[0] ^= 1;
     Files.write(file, image);
+  }
+
+  /** A final copy that breaks before QEMU has let go of the image leaves it none to open again. */
+  static void readUntilReleased(ReadableByteChannel out, Path image) throws IOException {
+    while (isHeld(image)) {
+      assertThat(Channels.newInputStream(out).readNBytes(256 << 10)).hasSize(256 << 10);
+    }
+  }
+
+  private static boolean isHeld(Path image) {
+    try {
+      Programs.run(List.of("qemu-img", "info", image.toString()));
+      return false;
+    } catch (IOException locked) {
+      return true;
+    }
   }
 
   private static void assertRefusesToResume(Hypervisor host, String why) {
