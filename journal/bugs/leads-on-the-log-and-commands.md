@@ -19,6 +19,3 @@ reason. To say so in the answer would put a whole plan before a command that ope
 
 **A window's opening is in UTC.** The reason is written by the leader, which does not know the reader's zone, and it
 ends in `Z`.
-
-**A changed `traffic.csv` under flow samples.** A preview uses the leader's blend of its samples and the last files. New
-traffic data joins it at the next `survey`.

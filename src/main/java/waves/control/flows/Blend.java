@@ -1,9 +1,11 @@
 package waves.control.flows;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import waves.control.flows.Samples.SeenFlow;
 import waves.site.Flow;
 
 /**
@@ -17,29 +19,40 @@ final class Blend {
   private static final double STANDARD_ERRORS = 4;
 
   /** A listed flow, and its samples, in units of one sample. */
-  private record Check(VmPair pair, double listedBytesPerS, double expected, double seen) {}
+  private record Check(
+      VmPair pair,
+      double listedBytesPerS,
+      double measuredBytesPerS,
+      double expected,
+      double seen) {}
 
-  private final Measurement measured;
+  private final Samples measured;
   private final Map<VmPair, Double> listed = new LinkedHashMap<>();
   private final List<Check> checks = new ArrayList<>();
 
-  private Blend(List<Flow> data, Measurement measured) {
+  Blend(List<Flow> data, Samples measured) {
     this.measured = measured;
     data.forEach(
         flow -> listed.merge(new VmPair(flow.from(), flow.to()), flow.bytesPerS(), Double::sum));
+    var watches = new Watches(measured.watchedS());
+    Map<VmPair, SeenFlow> seen =
+        Maps.uniqueIndex(measured.seen(), flow -> new VmPair(flow.from(), flow.to()));
     listed.forEach((pair, bytesPerS) -> {
-      double perRate = measured.watchedS(pair) / measured.bytesASample();
+      SeenFlow flow = seen.get(pair);
+      double perRate =
+          (flow == null ? watches.watchedS(pair) : flow.watchedS()) / measured.bytesASample();
+      double measuredBytesPerS = flow == null ? 0 : flow.bytesPerS();
       checks.add(
-          new Check(pair, bytesPerS, perRate * bytesPerS, perRate * measured.bytesPerS(pair)));
+          new Check(
+              pair,
+              bytesPerS,
+              measuredBytesPerS,
+              perRate * bytesPerS,
+              perRate * measuredBytesPerS));
     });
   }
 
-  /** The likeliest traffic. With no sample matched, nothing speaks against the data. */
-  static List<Flow> of(List<Flow> data, Measurement measured) {
-    return measured.bytesASample() == 0 ? data : new Blend(data, measured).flows();
-  }
-
-  private List<Flow> flows() {
+  List<Flow> flows() {
     double scale = scale();
     double scatter = scatter(scale);
     List<Flow> flows = new ArrayList<>();
@@ -49,7 +62,7 @@ final class Blend {
       double variance = differs(check.seen, expected) ? miss * miss : scatter * expected * expected;
       double trust = variance > 0 ? variance / (variance + expected) : 0;
       double bytesPerS =
-          trust * measured.bytesPerS(check.pair) + (1 - trust) * scale * check.listedBytesPerS;
+          trust * check.measuredBytesPerS + (1 - trust) * scale * check.listedBytesPerS;
       if (bytesPerS > 0) {
         flows.add(new Flow(check.pair.from(), check.pair.to(), bytesPerS));
       }

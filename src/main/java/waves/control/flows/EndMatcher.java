@@ -96,7 +96,7 @@ final class EndMatcher {
 
   private static Set<String> on(HostFlows host, Set<String> vms) {
     Set<String> found = new HashSet<>();
-    for (String guest : host.guests()) {
+    for (String guest : host.watchedS().keySet()) {
       if (vms.contains(guest)) {
         found.add(guest);
       }
@@ -146,7 +146,7 @@ final class EndMatcher {
   boolean isOfGuest(FlowKey key, HostFlows host) {
     Set<String> senders = senders(key);
     Set<String> receivers = receivers(key);
-    for (String guest : host.guests()) {
+    for (String guest : host.watchedS().keySet()) {
       if (senders.contains(guest) || receivers.contains(guest)) {
         return true;
       }

@@ -1,5 +1,6 @@
 package waves.control.flows;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,9 @@ final class HostFlows {
         .toList();
   }
 
-  Iterable<String> guests() {
-    return watchedS.keySet();
+  /** For how long it has sampled each guest's packets. */
+  Map<String, Double> watchedS() {
+    return Collections.unmodifiableMap(watchedS);
   }
 
   /** For how long it has sampled the VM's packets; 0 for another host's. */
@@ -41,7 +43,7 @@ final class HostFlows {
   }
 
   double watchedS(VmPair pair) {
-    return Math.max(watchedS(pair.from()), watchedS(pair.to()));
+    return Watches.watchedS(watchedS, pair);
   }
 
   /** Whether it lists every flow that it has a sample of. */

@@ -1,17 +1,15 @@
 package waves.control.flows;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.control.flows.Samples.SeenFlow;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Listing;
 import waves.control.proto.SampledFlow;
-import waves.site.Flow;
 import waves.site.Vm;
 
 /**
@@ -32,7 +30,7 @@ final class Measurement {
   }
 
   private final Map<VmPair, Tally> tallies = new LinkedHashMap<>();
-  private final ListMultimap<String, HostFlows> completeHosts = ArrayListMultimap.create(16, 1);
+  private final List<Map<String, Double>> completeHosts = new ArrayList<>();
   private double matchedBytes;
   private double foreignBytes;
   private double ambiguousBytes;
@@ -43,7 +41,7 @@ final class Measurement {
     var matcher = new EndMatcher(inventory, listings, hosts);
     for (HostFlows host : hosts) {
       if (host.isComplete()) {
-        host.guests().forEach(vm -> completeHosts.put(vm, host));
+        completeHosts.add(host.watchedS());
       }
       for (SampledFlow flow : host.flows()) {
         FlowKey key = FlowKey.of(flow);
@@ -56,7 +54,8 @@ final class Measurement {
         }
       }
     }
-    tallies.forEach((pair, tally) -> tally.watchedS += completelyWatchedS(pair));
+    var watches = new Watches(completeHosts);
+    tallies.forEach((pair, tally) -> tally.watchedS += watches.watchedS(pair));
   }
 
   private void add(VmPair pair, SampledFlow flow, HostFlows host) {
@@ -75,12 +74,12 @@ final class Measurement {
     samples += flow.getSamples();
   }
 
-  /** Those with a sample. */
-  List<Flow> flows() {
-    List<Flow> flows = new ArrayList<>(tallies.size());
-    tallies.forEach(
-        (pair, tally) -> flows.add(new Flow(pair.from(), pair.to(), tally.bytes / tally.watchedS)));
-    return flows;
+  Samples samples() {
+    List<SeenFlow> seen = new ArrayList<>(tallies.size());
+    tallies.forEach((pair, tally) ->
+        seen.add(
+            new SeenFlow(pair.from(), pair.to(), tally.bytes / tally.watchedS, tally.watchedS)));
+    return new Samples(samples > 0 ? matchedBytes / samples : 0, seen, completeHosts);
   }
 
   /** Flows that no sample has caught carry about as much as those that just one has. */
@@ -89,33 +88,6 @@ final class Measurement {
         .filter(tally -> tally.samples < LONE)
         .mapToDouble(tally -> tally.bytes / tally.watchedS)
         .sum();
-  }
-
-  /** For how long any packet of the pair would have had its chance to be sampled and reported. */
-  double watchedS(VmPair pair) {
-    Tally tally = tallies.get(pair);
-    return tally != null ? tally.watchedS : completelyWatchedS(pair);
-  }
-
-  private double completelyWatchedS(VmPair pair) {
-    double watchedS = 0;
-    for (HostFlows host : completeHosts.get(pair.from())) {
-      watchedS += host.watchedS(pair);
-    }
-    for (HostFlows host : completeHosts.get(pair.to())) {
-      watchedS += host.watchedS(pair.from()) > 0 ? 0 : host.watchedS(pair);
-    }
-    return watchedS;
-  }
-
-  double bytesPerS(VmPair pair) {
-    Tally tally = tallies.get(pair);
-    return tally == null ? 0 : tally.bytes / tally.watchedS;
-  }
-
-  /** The traffic that one sample stands for; 0 if none has been matched. */
-  double bytesASample() {
-    return samples > 0 ? matchedBytes / samples : 0;
   }
 
   SampleQuality quality() {

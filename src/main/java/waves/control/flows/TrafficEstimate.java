@@ -14,7 +14,11 @@ import waves.site.Site;
 /** What the hosts' summaries of one moment add up to. It is worked out when it is first asked. */
 public final class TrafficEstimate implements SampledTraffic {
   private record Result(
-      List<Flow> measured, List<Flow> likely, double unseenBytesPerSAVm, SampleQuality quality) {}
+      Samples samples,
+      List<Flow> measured,
+      List<Flow> likely,
+      double unseenBytesPerSAVm,
+      SampleQuality quality) {}
 
   private final Map<String, FlowSummary> summaries;
   private final Supplier<Result> result;
@@ -27,10 +31,14 @@ public final class TrafficEstimate implements SampledTraffic {
   }
 
   private static Result result(Site site, Measurement measurement) {
-    List<Flow> measured = measurement.flows();
-    List<Flow> likely = site.traffic().isEmpty() ? measured : Blend.of(site.traffic(), measurement);
+    Samples samples = measurement.samples();
     double unseen = measurement.unseenBytesPerS() / Math.max(1, site.vms().size());
-    return new Result(measured, likely, unseen, measurement.quality());
+    return new Result(
+        samples,
+        samples.flows(),
+        samples.weighedAgainst(site.traffic()),
+        unseen,
+        measurement.quality());
   }
 
   @Override
@@ -46,6 +54,10 @@ public final class TrafficEstimate implements SampledTraffic {
   @Override
   public double unseenBytesPerSAVm() {
     return result.get().unseenBytesPerSAVm;
+  }
+
+  public Samples samples() {
+    return result.get().samples;
   }
 
   public SampleQuality quality() {

@@ -3,7 +3,9 @@ package waves.scheduler.api;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import waves.control.flows.SampleQuality;
+import waves.control.flows.Samples;
 import waves.site.Flow;
 import waves.site.Site;
 import waves.site.Vm;
@@ -12,18 +14,20 @@ import waves.site.Vm;
  * What flow samples have shown the present leader.
  *
  * @param flows the likeliest traffic: the samples, weighed against the inventory's traffic data
+ * @param samples the samples alone; an earlier scheduler gives none
  */
-public record SampledFlows(Coverage coverage, List<Flow> flows) {
-  /** The files, with these flows between their VMs, unless no flow has been sampled. */
+public record SampledFlows(Coverage coverage, List<Flow> flows, @Nullable Samples samples) {
+  /** The files, with their own traffic data weighed against the samples, if there are any. */
   public Site appliedTo(Site files) {
     if (coverage.seenShare() == 0) {
       return files;
     }
     Set<String> vms = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
     return files.withTraffic(
-        flows.stream()
-            .filter(flow -> vms.contains(flow.from()) && vms.contains(flow.to()))
-            .toList());
+        (samples == null ? flows : samples.weighedAgainst(files.traffic()))
+            .stream()
+                .filter(flow -> vms.contains(flow.from()) && vms.contains(flow.to()))
+                .toList());
   }
 
   /**

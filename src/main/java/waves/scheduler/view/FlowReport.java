@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import waves.control.flows.SampleQuality;
+import waves.control.flows.Samples;
 import waves.control.flows.TrafficEstimate;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Tracked;
@@ -20,11 +21,11 @@ public final class FlowReport {
   public static Supplier<SampledFlows> of(LeaderView view) {
     if (!view.ledger().hasInventory()) {
       var none = new Coverage(0, 0, 0, new SampleQuality(0, 0, 0, 0), List.of(), List.of());
-      return () -> new SampledFlows(none, List.of());
+      return () -> new SampledFlows(none, List.of(), Samples.NONE);
     }
     TrafficEstimate traffic = view.traffic();
     List<Tracked> vms = view.ledger().fleet().copyOfAll();
-    return () -> new SampledFlows(coverage(traffic, vms), traffic.likely());
+    return () -> new SampledFlows(coverage(traffic, vms), traffic.likely(), traffic.samples());
   }
 
   private static Coverage coverage(TrafficEstimate traffic, List<Tracked> all) {

@@ -16,6 +16,7 @@ import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
+import waves.site.Flow;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.Vm;
@@ -44,6 +45,30 @@ class SteeringIT {
 
       Ack ack = client.command(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
       assertThat(ack.doesNotFit()).as(ack.message()).isTrue();
+    }
+  }
+
+  @Test
+  void aPreviewWeighsTheTrafficOfItsOwnFilesAgainstTheSamples() throws IOException {
+    List<Vm> vms = List.of(vm("web", "a-1"), vm("db", "a-1"), vm("x", "b-1"), vm("y", "b-1"));
+    var stale = new Flow("x", "y", 1e6);
+    var corrected = new Flow("y", "x", 5e9);
+    try (var cluster = new LocalCluster(folder, 1).startAll(WaveDispatcher::new);
+        ApiClient client = cluster.client(LocalCluster.OPERATOR);
+        var agent = new IdleAgent(cluster, "a-1", vms.subList(0, 2))) {
+      client.survey(site(vms).withTraffic(List.of(stale)));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> {
+            agent.sampled("web", "db", 1e11f);
+            return client.traffic().coverage().seenShare() > 0;
+          });
+
+      Site previewed = client.traffic().appliedTo(site(vms).withTraffic(List.of(corrected)));
+      assertThat(previewed.traffic())
+          .contains(corrected)
+          .doesNotContain(stale)
+          .anyMatch(flow -> flow.from().equals("web"));
     }
   }
 
