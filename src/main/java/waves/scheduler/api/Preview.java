@@ -258,25 +258,33 @@ public final class Preview {
   /** The VMs that the request itself asks for, with their declared groups. */
   private Predicate<Vm> askedBy(Evacuate request) {
     Set<String> emptied = emptied(request);
-    Set<String> groups = new HashSet<>();
-    site.moving().stream()
-        .filter(vm -> emptied.contains(vm.host()))
-        .forEach(vm -> groups.add(vm.affinityGroup()));
-    groups.remove("");
-    return vm -> emptied.contains(vm.host()) || groups.contains(vm.affinityGroup());
+    return withMates(vm -> emptied.contains(vm.host()));
   }
 
+  private Predicate<Vm> withMates(Predicate<Vm> some) {
+    Set<String> groups = new HashSet<>();
+    site.vms().stream().filter(some).forEach(vm -> groups.add(vm.affinityGroup()));
+    groups.remove("");
+    return some.or(vm -> groups.contains(vm.affinityGroup()));
+  }
+
+  /** A declared group is due, or excluded, as one, also where only these files declare it. */
   private Map<String, Goal> goals(Evacuate request) {
     Predicate<Vm> asked = askedBy(request);
+    Predicate<Vm> due = withMates(vm -> isDue(vm.name()));
+    Predicate<Vm> excluded = withMates(vm -> isIn(VmStatus.State.EXCLUDED, vm));
     Map<String, Goal> goals = new LinkedHashMap<>();
     for (Vm vm : site.moving()) {
-      VmStatus now = known.get(vm.name());
-      boolean wanted = asked.test(vm) || isDue(vm.name());
-      if (wanted && (now == null || now.state() != VmStatus.State.EXCLUDED)) {
+      boolean wanted = asked.test(vm) || (due.test(vm) && !isIn(VmStatus.State.CANCELLED, vm));
+      if (wanted && !excluded.test(vm)) {
         goals.put(vm.name(), new Goal(site.evacuation().to(), vm.host(), 0));
       }
     }
     return goals;
+  }
+
+  private boolean isIn(VmStatus.State state, Vm vm) {
+    return known.get(vm.name()) instanceof VmStatus now && now.state() == state;
   }
 
   private Set<String> emptied(Evacuate request) {
