@@ -91,6 +91,16 @@ class LinkLimitsTest {
   }
 
   @Test
+  void aBudgetComesInForceThoughASourceNeverHeardOfItsAllowance() {
+    Drill drill = new Drill(ofLargeGuests(1)).evacuate();
+    drill.until(() -> !drill.ledger().attempts().all().isEmpty());
+    drill.fault(Fault.Action.CUT_IN, "a0", 3).pass(0.5);
+    List<Reply> replies = askBudget(drill, 0);
+    drill.pass(15);
+    assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
+  }
+
+  @Test
   void aBudgetOfNothingIsNotAcknowledgedWhileASilentDestinationMayHoldAReply() {
     Drill drill = new Drill(ofLargeGuests(1)).evacuate().pass(5);
     String destination = drill.ledger().attempts().all().iterator().next().getDestination();

@@ -35,7 +35,10 @@ final class Source extends Side {
   private double nearBytes;
   private double leaseUntilS;
   private boolean streamClosed;
-  private boolean closedLanesUnasked;
+
+  /** Since the last poll. */
+  private boolean lanesChanged;
+
   private double owedUntilS = HostEffects.NOTHING_OWED;
 
   private boolean handsOn;
@@ -94,6 +97,7 @@ final class Source extends Side {
     lanes = order.getLanesList();
     nearBytes = order.getNearBytes();
     if (otherLanes) {
+      lanesChanged = true;
       bytesPerS = 0;
       for (int i = 0; i < order.getLanesCount(); i++) {
         bytesPerS += order.getLanes(i).getBytesPerS();
@@ -184,14 +188,16 @@ final class Source extends Side {
 
   /** Returns whether an answer is now awaited. */
   boolean poll(Grant inForce, double nowS) {
-    boolean active = started || !lanes.isEmpty() || progress.getLanesCount() > 0;
-    // A leader holds a lane's allowance until a poll that follows one of its own grants finds the
-    // lane closed.
-    boolean newLeader = progressGrant.getTerm() > 0 && progressGrant.getTerm() != inForce.getTerm();
+    boolean active = started || !lanes.isEmpty() || lanesChanged || progress.getLanesCount() > 0;
     // Nobody waits for figures of a final copy that is on time, and they would hold it up.
     boolean justStopped = step == Step.STOPPED && nowS - stoppedAtS < Timing.REPORT_S;
-    if (streaming() && !polling && !justStopped && (active || newLeader || closedLanesUnasked)) {
+    if (!active && !polling) {
+      // A leader holds an allowance until figures that follow its grant show the lane closed, even
+      // if no grant with that lane ever arrived. With no lane, the last figures still hold.
+      progressGrant = inForce;
+    } else if (streaming() && !polling && !justStopped) {
       polling = true;
+      lanesChanged = false;
       polledGrant = inForce;
       effects.poll(attempt);
     }
@@ -237,7 +243,7 @@ final class Source extends Side {
             .map(LaneUse::getLink)
             .toList();
     if (!stalled.isEmpty()) {
-      closedLanesUnasked = true;
+      lanesChanged = true;
       lanes = lanes.stream().filter(lane -> !stalled.contains(lane.getLink())).toList();
       applyLeases();
     }
@@ -506,14 +512,12 @@ final class Source extends Side {
             .setOverran(overran)
             .setHeldBack(heldBack)
             .setCompressing(compressing)
-            .setOwesRate(nowS < owedUntilS);
+            .setOwesRate(nowS < owedUntilS)
+            .setProgressTerm(progressGrant.getTerm())
+            .setProgressGrantSeq(progressGrant.getSeq());
     meter.report(report, outcome != Outcome.LANDED, nowS);
     if (progressAtS > Double.NEGATIVE_INFINITY) {
-      report
-          .setProgress(progress)
-          .setProgressAgeS(nowS - progressAtS)
-          .setProgressTerm(progressGrant.getTerm())
-          .setProgressGrantSeq(progressGrant.getSeq());
+      report.setProgress(progress).setProgressAgeS(nowS - progressAtS);
     }
     if (compression.hasMeasured()) {
       report

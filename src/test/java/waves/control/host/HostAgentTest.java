@@ -139,11 +139,10 @@ class HostAgentTest {
     tell(true, Outcome.UNDECIDED, 0);
     grantWithoutCopy(1, Order.newBuilder().addLanes(Lane.newBuilder().setLink("link")), 0);
     grantWithoutCopy(1, Order.newBuilder(), 1);
-    int before = did.polls;
 
     grantWithoutCopy(2, Order.newBuilder(), 2);
 
-    assertThat(did.polls).isEqualTo(before + 1);
+    assertThat(did.report.getAttempts(0).getProgress().getLanesList()).isEmpty();
     assertThat(did.report.getAttempts(0).getProgressTerm()).isEqualTo(2);
   }
 
