@@ -10,5 +10,4 @@ the link's reading is partial, whatever the other ports' speeds do and however o
 
 **Test.** `PrometheusCountersTest.aStuckPortStaysInDoubtOnceItsLastChangeHasLeftTheRange`.
 
-**Cost.** None. The memory is the process's own: a scheduler that first looks after the last change has left the range
-cannot tell the port from one on standby.
+**Cost.** None. A scheduler that first looks later has [another rule](long-stuck-port-passes-for-idle.md).

@@ -128,6 +128,15 @@ public final class CounterHistory {
     return watched && !hasRisenBy(octets);
   }
 
+  /** Whether it has counted more than so much in all, and nothing since it has been watched. */
+  boolean standsStillAbove(double octets) {
+    return changes.isEmpty() && !samples.isEmpty() && samples.getFirst().octets > octets;
+  }
+
+  double sampledAtS() {
+    return samples.isEmpty() ? Double.NEGATIVE_INFINITY : samples.getFirst().atS;
+  }
+
   /**
    * The latest rates that are known well enough. A counter that may wrap unseen between two changes
    * gives none, and migration's part is left out unless it is refreshed with the total.

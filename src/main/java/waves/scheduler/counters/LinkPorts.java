@@ -1,11 +1,14 @@
 package waves.scheduler.counters;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import waves.planner.LinkReading;
 import waves.planner.LinkReading.Kind;
 import waves.planner.LinkState;
@@ -31,7 +34,13 @@ final class LinkPorts {
 
   private final String link;
   private final Map<Port, BusyPort> busy = new HashMap<>();
+  private final VanishedPorts vanished = new VanishedPorts();
   private double knownBitsPerS;
+  private double readAtS = Double.NEGATIVE_INFINITY;
+
+  /** When the link was last read with another speed than it has now. */
+  private double oldSpeedAtS = Double.NEGATIVE_INFINITY;
+
   private List<Object> knownPorts = List.of();
 
   /** The most ports that have been busy or on standby at once, since the link last changed. */
@@ -60,21 +69,28 @@ final class LinkPorts {
     if (speeds.isEmpty() || counted.isEmpty()) {
       return Optional.empty();
     }
-    List<Series<CounterHistory>> up =
-        counted.stream().filter(port -> bitsPerS == 0 || !isDown(port, speeds)).toList();
+    Map<Port, Series<CounterHistory>> named = new LinkedHashMap<>();
+    counted.forEach(port -> named.put(Port.after(counted.subList(0, named.size()), port), port));
+    Set<Port> gone = vanished.follow(named, port -> !hasOwnSpeed(port, speeds));
+    Map<Port, Series<CounterHistory>> up =
+        Maps.filterValues(named, port -> bitsPerS == 0 || !isDown(port, speeds));
     double standbyOctets = STANDBY_SHARE * bitsPerS / 8;
-    boolean someBusy = up.stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
+    boolean someBusy = up.values().stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
     List<LinkReading> readings = new ArrayList<>();
     int sound = 0;
     List<BusyPort> watched = new ArrayList<>();
-    for (Series<CounterHistory> port : up) {
-      var name = Port.after(counted.subList(0, counted.indexOf(port)), port);
+    boolean longStill = false;
+    for (var entry : up.entrySet()) {
+      Port name = entry.getKey();
+      Series<CounterHistory> port = entry.getValue();
       if (bitsPerS > 0 && port.value().hasRisenBy(standbyOctets)) {
         busy.computeIfAbsent(name, _ -> new BusyPort());
       } else if (port.value().hasTurnedQuiet(standbyOctets)) {
         busy.remove(name);
       }
       boolean standby = !busy.containsKey(name) && port.value().isOnStandby(standbyOctets);
+      // It may have stuck before this process began to look. A port on standby counts some frames.
+      longStill |= standby && port.value().standsStillAbove(standbyOctets);
       if (someBusy && standby) {
         sound++;
       } else {
@@ -94,12 +110,22 @@ final class LinkPorts {
       return Optional.empty();
     }
     boolean counting = readings.stream().anyMatch(port -> port.totalBytesPerS() > 0);
+    oldSpeedAtS = bitsPerS == knownBitsPerS ? oldSpeedAtS : readAtS;
+    readAtS = nowS;
     boolean lost = hasLostAPort(bitsPerS, counted, sound);
     LinkReading sum = sum(readings);
-    boolean partial = (lost && counting) || lacksAPort(speeds, counted);
-    for (BusyPort port : watched) {
-      partial |= port.isInDoubt(counting, bitsPerS);
+    for (Port name : gone) {
+      if (busy.get(name) instanceof BusyPort known) {
+        known.counted(0, bitsPerS, false);
+        watched.add(known);
+      }
     }
+    boolean partial = ((lost || longStill) && counting) || lacksAPort(speeds, counted);
+    boolean settled =
+        readings.stream()
+            .filter(port -> port.totalBytesPerS() > 0)
+            .allMatch(port -> nowS - port.ageS() - port.spanS() > oldSpeedAtS);
+    partial |= BusyPort.someInDoubt(watched, counting, bitsPerS, settled);
     return Optional.of(partial ? sum.as(Kind.PARTIAL) : sum);
   }
 

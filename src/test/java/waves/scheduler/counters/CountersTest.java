@@ -133,11 +133,8 @@ class CountersTest {
   @Test
   void aPortThatStopsAsItsTrunkSlowsIsDownAndNotStuck() throws IOException {
     for (int poll = 0; poll < 40; poll++) {
-      String page =
-          (port(1, "" + 100 * poll) + port(2, "" + 100 * Math.min(poll, 10)))
-                  .replaceAll(CounterSource.SPEED + ".*\n", "")
-              + "%s{link=\"a\"} %d\n".formatted(CounterSource.SPEED, poll < 20 ? 8000 : 4000);
-      List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
+      String ports = port(1, "" + 100 * poll) + port(2, "" + 100 * Math.min(poll, 10));
+      List<LinkReading> readings = trunk(poll, poll < 20 ? 8000 : 4000, ports);
       if (poll > 20) {
         assertThat(readings).singleElement().matches(reading -> !reading.partial());
       }
@@ -168,6 +165,71 @@ class CountersTest {
         assertThat(readings.getFirst().spanS()).isBetween(0.1, 0.3);
       }
     }
+  }
+
+  @Test
+  void aPortThatOnceCarriedTrafficIsInDoubtUntilItCountsAFrame() throws IOException {
+    for (int poll = 0; poll < 400; poll++) {
+      long still = 7_000_000_000L + 120 * (poll / 150);
+      String page = port(1, "" + 100_000_000L * poll) + port(2, "" + still);
+      List<LinkReading> readings =
+          exporter.readings(page.replace(" 4000\n", " 5e9\n"), 0.2, poll / 5.0, poll / 5.0);
+      if (poll > 80) {
+        assertThat(readings.getFirst().partial()).as("at poll %d", poll).isEqualTo(poll < 150);
+      }
+    }
+  }
+
+  /** Port 1 is down for a while, and port 2's count vanishes or sticks long before. */
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "1000"})
+  void aLostCountStaysInDoubtThroughAFlapThoughPortsHaveNoSpeeds(String lost) throws IOException {
+    for (int poll = 0; poll < 80; poll++) {
+      boolean down = poll > 25 && poll < 45;
+      List<LinkReading> readings =
+          trunk(
+              poll,
+              down ? 8000 : 12000,
+              port(1, "" + 100 * (down ? 25 : poll))
+                  + port(2, poll > 10 && poll < 70 ? lost : "" + 100 * poll)
+                  + port(3, "" + 100 * poll));
+      if (poll > 15 && (poll < 70 || poll == 79)) {
+        assertThat(readings.getFirst().partial()).as("at poll %d", poll).isEqualTo(poll < 70);
+      }
+    }
+  }
+
+  @Test
+  void portsThatAreRemovedOrRenamedAreNotMissed() throws IOException {
+    for (int poll = 0; poll < 80; poll++) {
+      String octets = "" + 100 * poll;
+      List<LinkReading> readings =
+          trunk(
+              poll,
+              poll < 15 ? 12000 : poll < 35 ? 8000 : 4000,
+              port(1, octets)
+                  + (poll < 10 ? port(2, octets) : "")
+                  + (poll < 30 ? port(3, octets) : ""));
+      if (poll > 35 || (poll > 15 && poll < 30)) {
+        assertThat(readings.getFirst().partial()).as("at poll %d", poll).isFalse();
+      }
+    }
+    for (int poll = 80; poll < 120; poll++) {
+      String octets = "" + 100 * poll;
+      String ports = port(1, octets) + port(poll < 100 ? 4 : 5, octets) + port(6, octets);
+      List<LinkReading> readings = trunk(poll, 12000, ports);
+      if (poll % 20 > 10) {
+        assertThat(readings.getFirst().partial()).as("at poll %d", poll).isFalse();
+      }
+    }
+  }
+
+  /** Polls ports that have only one speed between them. */
+  private List<LinkReading> trunk(int poll, int bitsPerS, String ports) throws IOException {
+    String page =
+        ports.replaceAll(CounterSource.SPEED + ".*\n", "")
+            + "%s{link=\"a\"} %d\n".formatted(CounterSource.SPEED, bitsPerS);
+    return exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
   }
 
   private static String port(int number, String octets) {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.planner.LinkReading;
 import waves.site.BadInput;
 
@@ -107,7 +106,6 @@ class PrometheusCountersTest {
   }
 
   @Test
-  @KnownBug(value = "long-stuck-port-passes-for-idle", failsWith = "in doubt")
   void aPortThatStuckBeforeTheSchedulerStartedIsInDoubt() throws Exception {
     String speed = NORTH_SPEED.replace(labels("north"), "%s");
     series.put("speed", speed.formatted(port(1)) + "," + speed.formatted(port(2)));
