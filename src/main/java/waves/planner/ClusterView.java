@@ -91,6 +91,11 @@ public interface ClusterView {
   /** All that agents have reported sending over a link, out of the hall being emptied. */
   double carriedBytes(String link);
 
+  /** For how much of this span the lanes on a link waited, and none was answered. */
+  default double outageS(String link, double fromS, double toS) {
+    return 0;
+  }
+
   /** The silent sources for whose last bytes much of a link's room is kept free. */
   default List<String> hostsThatClog(String link) {
     return List.of();

@@ -83,6 +83,21 @@ class RoomNightsTest {
     assertThat(new Drill(world(24, link, 10)).pass(25).evacuate().finish().moved()).isEqualTo(24);
   }
 
+  /** The surge begins at the end of one reading, and the outage takes most of the next. */
+  @ParameterizedTest
+  @CsvSource({"22, 5", "23, 7", "22, 9"})
+  void anOutageOfMostOfAReadingDoesNotHideASurge(double atS, double downS) {
+    var link =
+        new Steps<>(
+            load(8),
+            List.of(
+                new Steps.Change<>(atS, load(36)),
+                new Steps.Change<>(atS + 5, new LinkLoad(0, 0)),
+                new Steps.Change<>(atS + 5 + downS, load(36)),
+                new Steps.Change<>(atS + 60, load(8))));
+    assertThat(new Drill(world(96, link, 10)).pass(25).evacuate().finish().moved()).isEqualTo(96);
+  }
+
   @Test
   void tenantsThatRiseStepByStepWhileVmsCrossDoNotStopTheNight() {
     var link =

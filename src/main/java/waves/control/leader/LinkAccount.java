@@ -40,6 +40,7 @@ final class LinkAccount extends Gauge {
 
   final String name;
   final RoundTrip roundTrip = new RoundTrip();
+  final Outages outages = new Outages();
   Link link;
   long budgetBytesPerS;
   long heldAllowanceBytes;

@@ -207,6 +207,14 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public double outageS(String link, double fromS, double toS) {
+    return leases.crossings().stream()
+        .filter(account -> account.name.equals(link))
+        .mapToDouble(account -> account.outages.secondsBetween(fromS, toS))
+        .sum();
+  }
+
+  @Override
   public List<String> hostsThatClog(String link) {
     return leases.hostsThatClog(link);
   }

@@ -17,7 +17,7 @@ final class Receipts {
   private static final double BUSY_S = 0.1;
 
   /** A lane that has had no answer for this long is cut off, and says nothing of its hosts. */
-  private static final double CUT_OFF_S = 0.5;
+  static final double CUT_OFF_S = 0.5;
 
   private static final double AVOID_S = 1;
 
@@ -124,6 +124,7 @@ final class Receipts {
       long keep = Math.max(lane.wantedAllowanceBytes, lane.grantedAllowanceBytes);
       lane.holdAllowance(Math.min(lane.heldAllowanceBytes, Math.max(keep, use.getHeldBytes())));
     }
+    watchForOutage(lane, use, nowS);
     if (use.getCarriedBytes() > lane.carriedBytes) {
       if (lane.carriedAtS > lane.steadySinceS + SETTLING_S && isBusy(flight, lane, use)) {
         window.watch(
@@ -147,6 +148,15 @@ final class Receipts {
     if (use.getStalledS() > Timing.STALLED_S && nowS - lane.leasedSinceS > Timing.STALLED_S) {
       lane.avoidUntilS = nowS + AVOID_S;
       reroute.run();
+    }
+  }
+
+  private static void watchForOutage(LaneLease lane, LaneUse use, double nowS) {
+    double stalledS = Math.min(use.getStalledS(), nowS - lane.leasedSinceS);
+    if (stalledS > CUT_OFF_S + use.getRoundTripS()) {
+      lane.account.outages.stalled(nowS - stalledS, nowS);
+    } else if (lane.dialled && use.getCarriedBytes() > lane.carriedBytes) {
+      lane.account.outages.answered(nowS - use.getStalledS());
     }
   }
 

@@ -14,13 +14,14 @@ final class LinkRoom {
   /** Migration may always have this share of a link, to find out whether its counters count. */
   private static final double TRIAL_SHARE = 0.02;
 
-  private final OtherTraffic others = new OtherTraffic();
+  private final OtherTraffic others;
   private final @Nullable LinkState inherited;
   private Link link;
   private double share;
   private double budgetBytesPerS;
   private double capacityBytesPerS;
   private double spanS;
+  private boolean lacksAPort;
   private double grownAtS = Double.POSITIVE_INFINITY;
 
   /** When a reading last gave the link's speed, which one that lacks a port's count does too. */
@@ -30,7 +31,8 @@ final class LinkRoom {
   private double awaitedUntilS = Double.NaN;
 
   /** Until its own counters give a rate, it goes by what an earlier leader's last gave, if any. */
-  LinkRoom(Link link, @Nullable LinkState inherited) {
+  LinkRoom(Link link, @Nullable LinkState inherited, OtherTraffic others) {
+    this.others = others;
     this.link = link;
     this.inherited = inherited;
   }
@@ -52,7 +54,8 @@ final class LinkRoom {
     }
     awaitedUntilS = Double.NEGATIVE_INFINITY;
     speedAtS = nowS;
-    if (reading.partial()) {
+    lacksAPort = reading.partial();
+    if (lacksAPort) {
       others.countedInPart(reading, nowS);
       // What comes back is used only once the room is halved, since its tenants are not known.
       if (isStale(nowS) || reading.capacityBytesPerS() < capacityBytesPerS) {
@@ -146,9 +149,7 @@ final class LinkRoom {
       return "%s has %s, so it gets half its %s: check the schedulers' --counters or --prometheus"
           .formatted(
               name,
-              others.missesMigration()
-                  ? "counters that miss migration's own bytes"
-                  : "no fresh counters",
+              staleness(),
               load() != null || inherited != null ? "last known room" : "budget");
     } else if (capacityBytesPerS <= 0) {
       return name + " is down; it is used again as soon as it is up";
@@ -164,6 +165,15 @@ final class LinkRoom {
     return ("tenants, at their peaks, leave next to no room on %s: take some of their traffic off"
             + " it, or add a link")
         .formatted(name);
+  }
+
+  private String staleness() {
+    if (others.missesMigration()) {
+      return "counters that miss migration's own bytes";
+    }
+    return lacksAPort
+        ? "no fresh counters for a port, whose count is missing or stands still"
+        : "no fresh counters";
   }
 
   private boolean isAwaited(double nowS) {

@@ -2,6 +2,7 @@ package waves.planner.room;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.LinkReading;
 
@@ -40,6 +41,9 @@ final class OtherTraffic {
   /** What is reported this soon after counters stood still may have been sent before. */
   private static final double LATE_REPORT_S = 0.5;
 
+  /** A span counts as up for this share of it at least. */
+  private static final double LEAST_UP_SHARE = 0.1;
+
   /** Since when the counters have counted nothing, and what was known before. */
   private record Standstill(
       double sinceS, double capacityBytesPerS, @Nullable Load load, double peak, double reserved) {}
@@ -49,6 +53,7 @@ final class OtherTraffic {
 
   private record Count(LinkReading reading, double endS) {}
 
+  private final DoubleBinaryOperator outageS;
   private final OwnTraffic own = new OwnTraffic();
   private final Deque<Count> unreported = new ArrayDeque<>();
   private final Deque<Load> recent = new ArrayDeque<>();
@@ -65,6 +70,11 @@ final class OtherTraffic {
   private boolean wasFull;
   private @Nullable Load load;
   private double earlierBytesPerS;
+
+  /** {@code outageS} gives the seconds between two times in which the link may have been down. */
+  OtherTraffic(DoubleBinaryOperator outageS) {
+    this.outageS = outageS;
+  }
 
   /** Null until a reading has been taken. */
   @Nullable Load load() {
@@ -222,11 +232,18 @@ final class OtherTraffic {
     // A surge that began late in a long span, or an outage within it, thins that span's mean.
     boolean longSpan = latest.toS - latest.fromS > LONG_SPAN_S;
     double rise = load == null ? 0 : latest.bytesPerS - Math.min(load.bytesPerS, earlierBytesPerS);
-    double fearedBytesPerS = longSpan ? latest.bytesPerS + rise : 0;
+    double fearedBytesPerS =
+        longSpan ? Math.max(latest.bytesPerS + rise, latest.bytesPerS / upShare(latest)) : 0;
     earlierBytesPerS = load == null ? latest.bytesPerS : load.bytesPerS;
     load = latest;
     double windowS = holdS(latest.toS - latest.fromS);
     peak.add(latest.toS, latest.bytesPerS, windowS);
     reservation.add(latest.toS, Math.max(reservedBytesPerS, fearedBytesPerS), windowS);
+  }
+
+  /** The counters give a speed only at a span's ends. Migration's lanes show what lay between. */
+  private double upShare(Load span) {
+    double downS = outageS.applyAsDouble(span.fromS, span.toS);
+    return Math.max(LEAST_UP_SHARE, 1 - downS / (span.toS - span.fromS));
   }
 }

@@ -31,7 +31,7 @@ public final class Rooms {
       Map<String, LinkRoom> next = new LinkedHashMap<>();
       for (Link link : site.crossings()) {
         LinkRoom room = links.get(link.name());
-        room = room != null ? room : new LinkRoom(link, cluster.loggedState(link.name()));
+        room = room != null ? room : open(link);
         room.configure(
             link, site.limits().migrationShare(), cluster.controls().budgetBytesPerS(site, link));
         next.put(link.name(), room);
@@ -39,6 +39,11 @@ public final class Rooms {
       links = next;
     }
     return links;
+  }
+
+  private LinkRoom open(Link link) {
+    var others = new OtherTraffic((fromS, toS) -> cluster.outageS(link.name(), fromS, toS));
+    return new LinkRoom(link, cluster.loggedState(link.name()), others);
   }
 
   public void counted(LinkReading reading, double nowS) {
