@@ -5,8 +5,8 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 
 /**
- * When a link may have been down: some lane waited for its destination, and no lane was
- * answered. Dead hosts at the end of all its lanes look the same.
+ * When a link may have been down: some lane waited for its destination, and no lane was answered.
+ * Dead hosts at the end of all its lanes look the same.
  */
 final class Outages {
   /** A stalled lane is closed, and the link is tried again within this time. */

@@ -10,7 +10,9 @@ final class BusyPort {
   private double linkBitsPerS;
   private boolean still;
 
-  /** It stands still on a link that has slowed, and has no speed of its own to say if it is down. */
+  /**
+   * It stands still on a link that has slowed, and has no speed of its own to say if it is down.
+   */
   private boolean mayBeDown;
 
   /** It has stood still while another port counted, and has not counted since. */

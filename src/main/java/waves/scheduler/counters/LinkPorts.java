@@ -75,7 +75,8 @@ final class LinkPorts {
     Map<Port, Series<CounterHistory>> up =
         Maps.filterValues(named, port -> bitsPerS == 0 || !isDown(port, speeds));
     double standbyOctets = STANDBY_SHARE * bitsPerS / 8;
-    boolean someBusy = up.values().stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
+    boolean someBusy =
+        up.values().stream().anyMatch(port -> port.value().hasRisenBy(standbyOctets));
     List<LinkReading> readings = new ArrayList<>();
     int sound = 0;
     List<BusyPort> watched = new ArrayList<>();
