@@ -1,10 +1,16 @@
-# A hall fits, and the night finds no fast host for a busy group
+# A hall fitted, and the night found no fast host for a busy group
 
-**Open. Found by** `bench/planner agreement`. In seed 1555 the plan has fast hosts for all of a staged group. The night
-has one member on a port of 2.5 Gbps, and blocks the group with that reason. Seed 31 showed the opposite.
+**Found by** `bench/planner agreement`. In seed 1555 every plan had fast hosts for a staged group. The night blocked it
+for a member on a port of 2.5 Gbps. In seed 3251 a VM that shared a window was sent to that port too.
 
-**Cause.** The leader places VMs by its own samples and plans again as moves land, so its hosts differ from the plan's.
-Once the fast hosts are full, nothing moves a landed VM to make room. Which step loses the room was not traced, and no
-fix was tried.
+**Cause.** My guess was that later plans gave the room away. They did not. Before a unit that is throttled or staged
+starts, the dispatcher tries faster hosts for it, and makes room by sending any other VM anywhere: a mate, or a VM with
+a window. If the trial made the unit worse, the hosts were put back, but the trial's verdict stood.
 
-**Test.** `AgreementTest.aBusyGroupGetsTheFastHostsThatThePlanHadForIt`, expected to fail.
+**Fix.** A unit that can cross where it is keeps that verdict if the trial fails. Its trial sends no VM to a slower host
+and moves none that has a window. One that cannot cross may still move any.
+
+**Tests.** `AgreementTest.aBusyGroupGetsTheFastHostsThatThePlanHadForIt` and
+`noVmLosesTheHostThatItsWindowNeedsToOneThatCouldCrossWithoutIt`.
+
+**Cost.** In a full hall, a guest that has become busy may be throttled where it would have displaced another.

@@ -1,17 +1,21 @@
-# A group was turned back into a way that was closed
+# A reboot of its last member took a split group's way back
 
 **Found by** a model-run test of the fixes to the ledger. All of a staged group had crossed but one member, which could
 not. That member was shut down, the racks were called safe, and it was booted again in place. The group was turned back,
 no host would take its members, and status forecast an end in 25 s.
 
-**Cause.** The log had taken away the way back, since those racks might be off. `SplitWays` did not ask it.
+**Cause.** The split ended when the member was gone, and with it the reservation of the hosts that the others had left.
+`SplitWays` did not ask whether the way was open.
 
-**Fix, in part.** `SplitWays` asks. The group is not turned, and status shows the one member as blocked, with its
-reason.
+**Fix.** A split that ends only since a member is gone is suspended until its `max_split_s` is up. Those hosts stay
+reserved, and if the member runs again the split goes on, on its old clock. It ends sooner once every member runs in one
+hall. The group turns only into a way that the log has kept.
 
-**What stays open.** The group is split past its limit. Its members could become whole only by entering racks that were
-called safe, which `safe-racks` forbids without a command. `waves move --back` is that command.
+**What no fix can do.** A member that stays down past that time has failed, and the racks are then called safe. If it is
+booted in one, its mates follow it back only on `move --back`, since the racks may be losing power. Status shows it as
+blocked. Files that change the hosts end a suspension too.
 
-**Test.** `RebootedMemberTest`: one case for the fix, and one that is expected to fail.
+**Tests.** `RebootedMemberTest` and `TurningBackTest.aGroupKeepsItsWayBackThroughTheRebootOfAMember`.
 
-**Cost.** None.
+**Cost.** If such a member is deleted, its mates' racks are safe up to `max_split_s` later; `cordon` frees them at once.
+It is a rule of log format 3, with a new field in snapshots.

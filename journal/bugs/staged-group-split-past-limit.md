@@ -11,7 +11,8 @@ or a limit against it, and its first turn did not ask whether the way back was o
 - The leader refuses a `budget` or `limits` that would leave neither way in time, by the writes that it has measured.
   The log itself refuses to take the last budget away, which covers two commands that were judged side by side.
 - The log refuses files that lower the budgets, a stream's, rack's or member's host's rate, a member's limits or
-  `max_split_s`. It has no measurements, so it refuses any lowering. None of this holds once the limit has passed.
+  `max_split_s`. It has no measurements, so it refuses any lowering. Only [some](files-strand-split-group.md) of this holds
+  once the limit has passed.
 - A group that could no longer cross in time is parked before its first commit, and after 20 s is judged afresh.
 - It turns only into an open way. When too late for both, it takes the much shorter one.
 - A pause was never the cause: a split group finishes, or turns back, through one. Tests now show both.

@@ -35,6 +35,8 @@ public final class Destinations {
   /** During a trial, where each VM that it has touched was booked before. */
   private @Nullable Map<Vm, @Nullable HostCapacity> beforeTrial;
 
+  private boolean sparing;
+
   Destinations(Backlog backlog, Map<String, String> planned) {
     this.backlog = backlog;
     Site site = backlog.site();
@@ -125,10 +127,10 @@ public final class Destinations {
             .filter(capacity -> capacity.fits(mover) && usable.test(capacity.host))
             .min(
                 Comparator.comparingDouble(capacity ->
-                    slowness(capacity) + capacity.fillWith(mover) + capacity.crowding(mover)))
+                    slowness(capacity.host) + capacity.fillWith(mover) + capacity.crowding(mover)))
             .orElse(null);
     if (found == null) {
-      BiPredicate<Vm, Host> suits = (other, host) -> !other.equals(mover) || usable.test(host);
+      BiPredicate<Vm, Host> suits = (other, host) -> other.equals(mover) ? usable.test(host) : !harms(other, host);
       found = new Repacker(this, suits, MOST_TRIALS).makeRoom(mover);
     }
     HostCapacity kept = found != null ? found : old;
@@ -138,11 +140,22 @@ public final class Destinations {
     return found == null ? null : found.host;
   }
 
+  private boolean harms(Vm vm, Host host) {
+    return sparing
+        && beforeTrial != null
+        && beforeTrial.getOrDefault(vm, capacityOf.get(vm.name())) instanceof HostCapacity had
+        && (vm.rules().hasWindow() || slowness(host) > slowness(had.host));
+  }
+
   /**
    * Makes a trial that sends unpinned VMs elsewhere. Unless its result is worth that, they all get
    * back the hosts that they had, those that made way included.
+   *
+   * @param spareOthers none makes way by going to a slower host, and none that has a window at
+   *     all, since the plan has timed it on the ports of its own
    */
-  public <T> T tryOut(Supplier<T> trial, Predicate<T> worthKeeping) {
+  public <T> T tryOut(boolean spareOthers, Supplier<T> trial, Predicate<T> worthKeeping) {
+    sparing = spareOthers;
     Map<Vm, @Nullable HostCapacity> before = new LinkedHashMap<>();
     beforeTrial = before;
     T result = trial.get();
@@ -214,8 +227,8 @@ public final class Destinations {
     pinned.add(vm.name());
   }
 
-  private double slowness(HostCapacity capacity) {
+  private double slowness(Host host) {
     return Math.max(
-        1, backlog.site().limits().streamBytesPerS() / capacity.host.migrationBytesPerS());
+        1, backlog.site().limits().streamBytesPerS() / host.migrationBytesPerS());
   }
 }

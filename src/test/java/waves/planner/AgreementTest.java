@@ -2,7 +2,6 @@ package waves.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,15 +36,15 @@ class AgreementTest {
   @Test
   @KnownBug(value = "shared-window-is-missed", failsWith = "fits, but leaves")
   void everyVmOfAHallThatFitsKeepsItsWindow() {
-    assertThat(
-            LongStream.of(3251, 3264)
-                .mapToObj(Trial::of)
-                .flatMap(trial -> trial.disagreements().stream()))
-        .isEmpty();
+    assertThat(Trial.of(3264).disagreements()).isEmpty();
   }
 
   @Test
-  @KnownBug(value = "fast-hosts-go-to-others", failsWith = "fits, but leaves")
+  void noVmLosesTheHostThatItsWindowNeedsToOneThatCouldCrossWithoutIt() {
+    assertThat(Trial.of(3251).disagreements()).isEmpty();
+  }
+
+  @Test
   void aBusyGroupGetsTheFastHostsThatThePlanHadForIt() {
     assertThat(Trial.of(1555).disagreements()).isEmpty();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.SetVmLimits;
@@ -17,8 +16,8 @@ class RebootedMemberTest {
   private final Drill drill = new Drill(Drill.groupToStage());
 
   @Test
-  void itsGroupIsNotTurnedBackTowardsRacksThatMayBeOff() {
-    rebootTheLastMember();
+  void afterALongRestItsGroupIsNotTurnedBackTowardsRacksThatMayBeOff() {
+    rebootTheLastMember(700);
 
     assertThat(drill.ledger().fleet().splits())
         .map(SplitState::getRetreating)
@@ -30,22 +29,38 @@ class RebootedMemberTest {
   }
 
   @Test
-  @KnownBug(value = "retreat-into-closed-way-after-reboot", failsWith = "groups that are split")
   void itsGroupIsWholeInTime() {
-    rebootTheLastMember();
+    rebootTheLastMember(5);
 
     assertThat(drill.ledger().fleet().splits()).as("groups that are split").isEmpty();
+    assertThat(drill.judge().findings()).doesNotContainKeys("affinity", "safe-racks");
   }
 
-  private void rebootTheLastMember() {
+  @Test
+  void theRacksThatItsGroupLeftAreSafeOnceTheSplitWouldBeOver() {
+    stopTheLastMember();
+    List<String> left = drill.ledger().fleet().all().stream()
+        .filter(Tracked::present)
+        .map(vm -> drill.ledger().fleet().host(vm.cameFrom()).rack())
+        .toList();
+
+    assertThat(drill.pass(60).ledger().events().safeRacks()).doesNotContainAnyElementsOf(left);
+    assertThat(drill.pass(600).ledger().events().safeRacks()).containsAll(left);
+  }
+
+  private Tracked stopTheLastMember() {
     drill.evacuate().until(() -> behind().size() == 1);
     Tracked last = behind().getFirst();
-    SimulatedHost host = drill.simulation.halls.host(last.host().name());
-    host.shutDown(last.name());
+    drill.simulation.halls.host(last.host().name()).shutDown(last.name());
     drill.until(() -> !drill.ledger().fleet().get(last.name()).present());
+    return last;
+  }
+
+  private void rebootTheLastMember(double afterS) {
+    Tracked last = stopTheLastMember();
     var tooBrief = SetVmLimits.newBuilder().setVm(last.name()).setMaxDowntimeS(0.005);
-    drill.pass(5).ask(Command.newBuilder().setSetVmLimits(tooBrief));
-    host.hypervisor.boot(last.listed());
+    drill.pass(afterS).ask(Command.newBuilder().setSetVmLimits(tooBrief));
+    drill.simulation.halls.host(last.host().name()).hypervisor.boot(last.listed());
     drill.pass(700);
   }
 

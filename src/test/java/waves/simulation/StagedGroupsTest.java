@@ -50,6 +50,28 @@ class StagedGroupsTest {
   }
 
   @Test
+  void onOneStreamItsSmallestMemberCrossesFirstThoughItsDestinationIsReadyLast() {
+    World world =
+        Drill.hall(
+            3,
+            vm ->
+                Drill.inGroup(vm)
+                    .withMemory(vm.name().equals("vm2") ? 3L << 30 : 6L << 30)
+                    .withLimits(0.3, 0)
+                    .withGuesses(4e8, 2L << 30));
+    var drill = new Drill(world.withSite(world.site().withStaging()));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    drill.ask(
+        Command.newBuilder()
+            .setSetBudget(SetBudget.newBuilder().setLink("link").setBytesPerS(8e8)));
+    drill.evacuate();
+    drill.until(() -> !drill.ledger().attempts().ofVm("vm2").isEmpty());
+    String host = drill.ledger().attempts().ofVm("vm2").iterator().next().getDestination();
+    drill.fault(Fault.Action.PAUSE, host, 0.5).untilSeen(Event.Sending.class);
+    assertThat(drill.events(Event.Sending.class).getFirst().vm()).isEqualTo("vm2");
+  }
+
+  @Test
   void aPauseLongerThanTheSplitLimitLetsItFinish() {
     Drill drill = split();
     drill.ask(Command.newBuilder().setSetPaused(true));

@@ -66,7 +66,7 @@ final class Announcer {
     dueAtS = nowS;
   }
 
-  void tick(Dispatcher dispatcher, double nowS) {
+  void tick(Dispatcher dispatcher, long epochMs, double nowS) {
     if (submitted || nowS < dueAtS) {
       return;
     }
@@ -74,7 +74,8 @@ final class Announcer {
     findRacks(findings, nowS);
     findBlocks(findings, blocked(dispatcher, nowS), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
-    if (findings.getEventsCount() > 0) {
+    // The ledger learns the time only from an entry, and an idle cluster writes none.
+    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentSuspension(epochMs)) {
       submitted = true;
       outbox.submit(Entry.newBuilder().setFindings(findings), (_, _) -> submitted = false);
     }

@@ -489,7 +489,7 @@ public final class Leader {
     if (tick) {
       planner.tell(dispatcher -> usage.tick(dispatcher, effects.epochMs(), nowS));
       if (!gate.isDecisionAwaited(nowS)) {
-        planner.tell(dispatcher -> announcer.tick(dispatcher, nowS));
+        planner.tell(dispatcher -> announcer.tick(dispatcher, effects.epochMs(), nowS));
       }
     }
   }

@@ -61,6 +61,7 @@ public final class Fleet {
   private final Map<String, Group> groups = new HashMap<>();
   private final Set<String> spanningHalls = new HashSet<>();
   private final SortedMap<String, SplitState> splits = new TreeMap<>();
+  private final SortedMap<String, SplitState> suspended = new TreeMap<>();
   private final Set<String> missing = new TreeSet<>();
   private final Set<String> owingPrograms = new TreeSet<>();
   private final Set<String> returning = new TreeSet<>();
@@ -172,6 +173,38 @@ public final class Fleet {
 
   public Collection<SplitState> splits() {
     return Collections.unmodifiableCollection(splits.values());
+  }
+
+  /**
+   * The splits that ended only since a member is gone. It may be rebooting, so its group keeps its
+   * way back for the rest of {@code max_split_s}.
+   */
+  Collection<SplitState> suspendedSplits() {
+    return Collections.unmodifiableCollection(suspended.values());
+  }
+
+  /** When the split reaches its limit. */
+  long endsEpochMs(SplitState split) {
+    return split.getSinceEpochMs() + Math.round(1e3 * site.limits().maxSplitS());
+  }
+
+  /** Whether an entry of that time would end a suspended split. */
+  public boolean hasSpentSuspension(long epochMs) {
+    return suspended.values().stream().anyMatch(split -> endsEpochMs(split) <= epochMs);
+  }
+
+  /** Forgets the suspended splits whose time is up, or that no longer lack a member. */
+  boolean endSuspensions(long epochMs) {
+    return suspended
+        .values()
+        .removeIf(split ->
+            endsEpochMs(split) <= epochMs
+                || isSplit(split.getGroup())
+                || members(split.getGroup()).stream().map(this::get).allMatch(Tracked::present));
+  }
+
+  void suspend(SplitState split) {
+    suspended.put(split.getGroup(), split.toBuilder().clearRetreating().build());
   }
 
   public boolean isSplit(String group) {
@@ -460,11 +493,16 @@ public final class Fleet {
 
   /**
    * The same after a change that was no move. If that splits the group, its members lose their way
-   * back to the hosts that they left, which may have been called safe since.
+   * back to the hosts that they left, which may have been called safe since. A suspended split has
+   * kept those, and goes on.
    */
   void reviewFound(String group, long epochMs) {
     if (spanningHalls.contains(group) && !isSplit(group)) {
-      members(group).forEach(vm -> update(vm, VmState.Builder::clearLeftHost));
+      if (suspended.remove(group) instanceof SplitState earlier) {
+        putSplit(earlier);
+      } else {
+        members(group).forEach(vm -> update(vm, VmState.Builder::clearLeftHost));
+      }
     }
     review(group, inventory.getFromHall(), epochMs);
   }
@@ -476,6 +514,11 @@ public final class Fleet {
 
   void putSplit(SplitState split) {
     splits.put(split.getGroup(), split);
+  }
+
+  /** The group's split, if moves have made it. */
+  @Nullable SplitState crossing(String group) {
+    return isCrossing(group) ? splits.get(group) : null;
   }
 
   boolean isRetreating(String group) {

@@ -163,6 +163,10 @@ final class InventoryChange {
     if (!opensRecord()) {
       old.splits().forEach(next::putSplit);
     }
+    // A host that comes or changes its rack could be reserved after that rack was called safe.
+    if (sameHalls && next.site().hosts().equals(old.site().hosts())) {
+      old.suspendedSplits().forEach(next::suspend);
+    }
     next.reviewAll(epochMs);
     ledger.setFleet(next);
     Repairs.keepVmsOfAttempts(ledger);

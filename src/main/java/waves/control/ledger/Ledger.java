@@ -206,6 +206,9 @@ public final class Ledger {
     if (fleet != null && new Requests(this).carryOutCancels()) {
       moves.abortUnwanted("its move was cancelled");
     }
+    if (fleet != null && fleet.endSuspensions(entry.getEpochMs())) {
+      revise();
+    }
     return reply;
   }
 

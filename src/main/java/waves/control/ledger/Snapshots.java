@@ -29,7 +29,7 @@ public final class Snapshots {
             .setEvents(ledger.events().save());
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
-      out.setInventory(fleet.inventory()).addAllSplits(fleet.splits());
+      out.setInventory(fleet.inventory()).addAllSplits(fleet.splits()).addAllSuspendedSplits(fleet.suspendedSplits());
       fleet.all().forEach(tracked -> out.addVms(tracked.state()));
     }
     return out.build();
@@ -57,6 +57,7 @@ public final class Snapshots {
         fleet.add(Objects.requireNonNull(vm, state.getVm()), state);
       }
       in.getSplitsList().forEach(fleet::putSplit);
+      in.getSuspendedSplitsList().forEach(fleet::suspend);
       ledger.setFleet(fleet);
     }
     ledger.setBeforeFormat3(in.getBeforeFormat3() || !format.atLeast(Format.V3));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.AgentState;
 import waves.control.proto.SplitState;
 import waves.control.proto.VmState;
 import waves.planner.PauseBudget;
@@ -50,7 +51,7 @@ final class SplitCheck {
     Fleet fleet = ledger.fleet();
     for (SplitState split : fleet.splits()) {
       if (fleet.isCrossing(split.getGroup())
-          && epochMs < endsMs(fleet, split)
+          && epochMs < fleet.endsEpochMs(split)
           && bytesPerS == 0
           && fleet.site().crossings().stream()
               .filter(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
@@ -59,10 +60,6 @@ final class SplitCheck {
         throw refusal(split.getGroup(), "no link would have a budget left");
       }
     }
-  }
-
-  private static long endsMs(Fleet fleet, SplitState split) {
-    return split.getSinceEpochMs() + Math.round(1e3 * fleet.site().limits().maxSplitS());
   }
 
   private static boolean hasCrossed(Fleet fleet, Tracked vm) {
@@ -85,8 +82,10 @@ final class SplitCheck {
           check(split, old.get(vm));
         }
       }
-      if (epochMs < endsMs(old, split) && lowered(group) instanceof String what) {
+      if (epochMs < old.endsEpochMs(split) && lowered(group) instanceof String what) {
         throw refusal(group, "the files lower " + what + ", on which it was staged");
+      } else if (takenAway(group) instanceof String what) {
+        throw refusal(group, "the files " + what);
       }
     }
   }
@@ -111,10 +110,6 @@ final class SplitCheck {
               && !member.state().hasMaxDowntimeS())) {
         return "the limits of " + name;
       }
-      boolean compressed = old.site().mayCompress(member.listed());
-      if (compressed && !next.site().mayCompress(vm)) {
-        return "the compression allowed for " + name;
-      }
       for (String host : List.of(member.host().name(), member.state().getLeftHost())) {
         if (old.findHost(host) instanceof Host before
             && next.findHost(host) instanceof Host after
@@ -122,11 +117,40 @@ final class SplitCheck {
           return "the rate of " + host;
         }
       }
-      if (compressed && withFewerCores(member) instanceof String host) {
-        return "the migration_cores of " + host;
+    }
+    return null;
+  }
+
+  /**
+   * Says what the files take from the group without naming a lower rate. That is refused past its
+   * limit too, when an operator may choose to slow it, since it can strand the group unawares.
+   */
+  private @Nullable String takenAway(String group) {
+    for (String name : old.members(group)) {
+      Tracked member = old.get(name);
+      boolean compressed = old.site().mayCompress(member.listed());
+      if (compressed && !next.site().mayCompress(row(member))) {
+        return "end the compression allowed for " + name;
+      } else if (compressed && withFewerCores(member) instanceof String host) {
+        return "lower the migration_cores of " + host;
+      }
+    }
+    List<Link> before = old.site().crossings();
+    List<Link> after = next.site().crossings();
+    for (AgentState agent : ledger.agents()) {
+      if (old.findHost(agent.getHost()) != null
+          && !agent.getOff()
+          && addressed(agent, after) < Math.min(addressed(agent, before), after.size())) {
+        return "name a link for which the agent of %s has no address".formatted(agent.getHost());
       }
     }
     return null;
+  }
+
+  private static long addressed(AgentState agent, List<Link> links) {
+    return links.stream()
+        .filter(link -> LinkAddresses.of(agent, link.name(), links) != null)
+        .count();
   }
 
   /** A host that loses cores, and that the member is on or could cross to, either way. */
@@ -209,7 +233,7 @@ final class SplitCheck {
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());
     return window.allowsCommit(epochMs)
-        && window.allowsCommit(Math.max(epochMs, endsMs(old, split)));
+        && window.allowsCommit(Math.max(epochMs, old.endsEpochMs(split)));
   }
 
   /** Whether the host, as these files have it, holds its VMs and those that it keeps room for. */

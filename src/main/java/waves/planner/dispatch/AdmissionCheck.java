@@ -120,12 +120,19 @@ final class AdmissionCheck {
         || feasibility.throttled()
         || (feasibility.staged() && !split)) {
       boolean together = !feasibility.staged() && feasibility.obstacle() == null;
-      // A unit that stays blocked must not take the fast hosts from those that can move.
-      members =
+      // A unit that stays blocked must not take the fast hosts from those that can move, nor may
+      // one that can cross where it is.
+      boolean canCross = feasibility.obstacle() == null;
+      List<Member> faster =
           book.tryOut(
+              canCross,
               () -> DestinationPicker.faster(planned, together, book, cluster, room),
               moved -> feasibility(moved, split, room).obstacle() == null);
-      feasibility = feasibility(members, split, room);
+      Feasibility there = feasibility(faster, split, room);
+      if (there.obstacle() == null || !canCross) {
+        members = faster;
+        feasibility = there;
+      }
     }
 
     Obstacle obstacle = feasibility.obstacle();

@@ -225,8 +225,10 @@ final class Launcher {
 
     List<Member> members = new ArrayList<>(start.members());
     members.sort(Comparator.comparingLong(member -> -member.vm().memoryBytes()));
-    if (start.staged() && entry.pressed) {
-      Collections.rotate(members, 1); // Its window binds only the first commit.
+    if (start.staged()) {
+      // The smallest leads: a window binds only the first commit, and it is the quickest to take
+      // back.
+      Collections.rotate(members, 1);
     }
     for (CommitGroup group : groups.launch(entry.unit.name(), members, start.staged())) {
       for (Migration migration : group.members()) {

@@ -158,6 +158,7 @@ final class RateScheduler {
 
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
+    awaitLeads();
     boolean first = true;
     idleBytesPerS = bandwidth.linksBytesPerS();
     for (Place place : line) {
@@ -179,6 +180,22 @@ final class RateScheduler {
     // The next moves may stand ready for the ports of those that are about to end.
     ending.forEach(member -> allocator.release(member.ports(), member.bytesPerS()));
     line.forEach(place -> standBy(place.group));
+  }
+
+  /** Which member splits a staged group must not turn on whose hosts are ready an instant sooner. */
+  private void awaitLeads() {
+    Map<String, Migration> leads = new HashMap<>();
+    for (Place place : line) {
+      CommitGroup group = place.group;
+      if (group.isStaged()
+          && !group.isSplit()
+          && leads.putIfAbsent(group.unit(), group.first()) instanceof Migration lead
+          && lead.move() != null
+          && lead.stage() == Stage.PREPARING
+          && !group.isBegun()) {
+        group.first().schedule().want(0);
+      }
+    }
   }
 
   private void enter(CommitGroup group, double nowS) {

@@ -16,9 +16,14 @@ import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Join;
+import waves.control.proto.Joined;
+import waves.control.proto.Proof;
 import waves.control.proto.SetVmLimits;
 import waves.site.Host;
+import waves.site.Link;
 import waves.site.Moment;
+import waves.site.Site;
 import waves.site.VmRules;
 
 /** A split group keeps a way back, and that never leads into a rack that was called safe. */
@@ -41,8 +46,67 @@ class TurningBackTest {
 
     log.list("b1");
     log.list("b2");
+    log.pass(600_000);
+    log.apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
     log.list("b1", row("db1"));
     assertThat(log.get("db1").state().getLeftHost()).isEmpty();
+  }
+
+  @Test
+  void aGroupKeepsItsWayBackThroughTheRebootOfAMember() {
+    split();
+    log.list("a2", row("spare"));
+    assertAccepted(log.survey(with(SITE, row("lone").withLimits(0.4, 0))));
+    assertThat(Inbound.of(Snapshots.restore(Snapshots.take(log.ledger))).groupByHost())
+        .containsEntry("a1", "db");
+
+    log.list("a2", row("spare"), row("db2"));
+    assertThat(log.ledger.fleet().isCrossing("db")).isTrue();
+  }
+
+  @Test
+  void itGivesThatUpOnceTheMemberRunsBesideTheOthers() {
+    split();
+    log.list("a2", row("spare"));
+    log.list("b2", row("db2"));
+    assertThat(Inbound.of(log.ledger)).isEqualTo(Inbound.NONE);
+  }
+
+  @Test
+  void pastItsLimitFilesMaySlowItButNotEndItsCompression() {
+    log.survey(files("link", 5e9, true));
+    split();
+    log.pass(700_000);
+    assertRefused(log.survey(files("link", 5e9, false)), "db is split", "compression");
+    assertAccepted(log.survey(files("link", 4e9, true)));
+  }
+
+  @Test
+  void pastItsLimitALinkIsRenamedOnlyOnceTheAgentsKnowTheName() {
+    advertise("link");
+    split();
+    log.pass(700_000);
+    assertRefused(log.survey(files("other", 5e9, true)), "db is split", "b2 has no address");
+    advertise("other");
+    assertAccepted(log.survey(files("other", 5e9, true)));
+  }
+
+  private void advertise(String link) {
+    Join.Builder join =
+        Join.newBuilder()
+            .setFollows(log.ledger.agent("b2").getIncarnation())
+            .putAddresses(link, "192.0.2.1:7000");
+    log.apply(Entry.newBuilder().setJoined(Joined.newBuilder().setHost("b2").setJoin(join)));
+  }
+
+  private static Site files(String link, double bytesPerS, boolean compression) {
+    return new Site(
+        List.of(new Link(link, "old", "new", bytesPerS, 0)),
+        SITE.limits().withCompression(compression),
+        SITE.evacuation(),
+        SITE.hosts(),
+        SITE.vms(),
+        List.of());
   }
 
   @Test
