@@ -130,7 +130,8 @@ public final class Destinations {
                     slowness(capacity.host) + capacity.fillWith(mover) + capacity.crowding(mover)))
             .orElse(null);
     if (found == null) {
-      BiPredicate<Vm, Host> suits = (other, host) -> other.equals(mover) ? usable.test(host) : !harms(other, host);
+      BiPredicate<Vm, Host> suits =
+          (other, host) -> other.equals(mover) ? usable.test(host) : !harms(other, host);
       found = new Repacker(this, suits, MOST_TRIALS).makeRoom(mover);
     }
     HostCapacity kept = found != null ? found : old;
@@ -151,8 +152,8 @@ public final class Destinations {
    * Makes a trial that sends unpinned VMs elsewhere. Unless its result is worth that, they all get
    * back the hosts that they had, those that made way included.
    *
-   * @param spareOthers none makes way by going to a slower host, and none that has a window at
-   *     all, since the plan has timed it on the ports of its own
+   * @param spareOthers none makes way by going to a slower host, and none that has a window at all,
+   *     since the plan has timed it on the ports of its own
    */
   public <T> T tryOut(boolean spareOthers, Supplier<T> trial, Predicate<T> worthKeeping) {
     sparing = spareOthers;
@@ -228,7 +229,6 @@ public final class Destinations {
   }
 
   private double slowness(Host host) {
-    return Math.max(
-        1, backlog.site().limits().streamBytesPerS() / host.migrationBytesPerS());
+    return Math.max(1, backlog.site().limits().streamBytesPerS() / host.migrationBytesPerS());
   }
 }

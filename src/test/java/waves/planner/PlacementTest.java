@@ -154,7 +154,8 @@ class PlacementTest {
     Destinations book = plan.newDestinations();
     for (Vm vm : hall.vms) {
       Host old = book.hostOf(vm.name());
-      book.tryOut(false, () -> book.placeAgain(vm.name(), host -> !host.equals(old)) != null, _ -> false);
+      book.tryOut(
+          false, () -> book.placeAgain(vm.name(), host -> !host.equals(old)) != null, _ -> false);
     }
     plan.destinations()
         .forEach((vm, host) -> assertThat(book.hostOf(vm)).extracting(Host::name).isEqualTo(host));

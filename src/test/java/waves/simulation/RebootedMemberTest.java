@@ -39,10 +39,11 @@ class RebootedMemberTest {
   @Test
   void theRacksThatItsGroupLeftAreSafeOnceTheSplitWouldBeOver() {
     stopTheLastMember();
-    List<String> left = drill.ledger().fleet().all().stream()
-        .filter(Tracked::present)
-        .map(vm -> drill.ledger().fleet().host(vm.cameFrom()).rack())
-        .toList();
+    List<String> left =
+        drill.ledger().fleet().all().stream()
+            .filter(Tracked::present)
+            .map(vm -> drill.ledger().fleet().host(vm.cameFrom()).rack())
+            .toList();
 
     assertThat(drill.pass(60).ledger().events().safeRacks()).doesNotContainAnyElementsOf(left);
     assertThat(drill.pass(600).ledger().events().safeRacks()).containsAll(left);

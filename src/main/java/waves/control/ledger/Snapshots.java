@@ -29,7 +29,9 @@ public final class Snapshots {
             .setEvents(ledger.events().save());
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
-      out.setInventory(fleet.inventory()).addAllSplits(fleet.splits()).addAllSuspendedSplits(fleet.suspendedSplits());
+      out.setInventory(fleet.inventory())
+          .addAllSplits(fleet.splits())
+          .addAllSuspendedSplits(fleet.suspendedSplits());
       fleet.all().forEach(tracked -> out.addVms(tracked.state()));
     }
     return out.build();

@@ -182,7 +182,9 @@ final class RateScheduler {
     line.forEach(place -> standBy(place.group));
   }
 
-  /** Which member splits a staged group must not turn on whose hosts are ready an instant sooner. */
+  /**
+   * Which member splits a staged group must not turn on whose hosts are ready an instant sooner.
+   */
   private void awaitLeads() {
     Map<String, Migration> leads = new HashMap<>();
     for (Place place : line) {
