@@ -11,7 +11,10 @@ import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.libvirt.Note.Stage;
+import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.QemuCommands;
 
 /**
  * What an attempt may do to a VM here, and must undo. It goes by notes and marks alone, so a later
@@ -28,7 +31,8 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       definitions.keep(domain, earlier.get().owed());
     }
     var settings = MigrationSettings.of(libvirt.monitor(domain));
-    notes.write(new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings));
+    var disks = DiskLayout.read(libvirt.monitor(domain));
+    notes.write(new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings, disks));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
   }
@@ -61,22 +65,10 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
 
   /** Runs the attempt's own copy, if it is the attempt that keeps it stopped. */
   void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
+    mendDisks(domain, attempt);
     Note note = notes.read(vm, attempt).orElse(null);
     Stage stage = note == null ? Stage.STOPPED : note.stage();
-    if (stage == Stage.STOPPED
-        && libvirt.state(domain) == State.RUNNING
-        && Disks.anyIsDropped(libvirt.monitor(domain))) {
-      // libvirt resumes the guest of a broken copy, whatever has become of its disks.
-      notes.change(vm, attempt, running -> running.at(Stage.PAUSED));
-      libvirt.suspend(domain);
-      stage = Stage.PAUSED;
-    }
     State found = libvirt.state(domain);
-    if (stage == Stage.RUNNING
-        && found == State.PAUSED
-        && Disks.anyIsDropped(libvirt.monitor(domain))) {
-      Disks.requireUsable(libvirt.monitor(domain)); // So status warns whoever would resume it.
-    }
     if (keepsStopped(stage, found)) {
       boolean first = note != null && note.neverRan();
       // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
@@ -109,6 +101,29 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     }
   }
 
+  /**
+   * libvirt resumes the guest of a broken copy, whatever has become of its disks. Such a guest is
+   * stopped, which counts as the attempt's stop. It throws while a disk is still missing.
+   */
+  private void mendDisks(Domain domain, long attempt) throws IOException {
+    Note note = notes.read(vm, attempt).orElse(null);
+    QemuCommands qmp = libvirt.monitor(domain);
+    if (note == null || note.disks() == null || !DiskRepair.isDue(qmp, note.disks())) {
+      return;
+    }
+    requireNoJob(domain); // It ends in that resume.
+    if (libvirt.state(domain) == State.RUNNING) {
+      if (note.stage() == Stage.PAUSED) { // Somebody has been told, and has resumed it even so.
+        notes.change(vm, attempt, Note::withoutDisks);
+        return;
+      }
+      notes.change(vm, attempt, running -> running.at(Stage.PAUSED));
+      libvirt.suspend(domain);
+    }
+    DiskRepair.mend(qmp, note.disks());
+    Disks.requireUsable(qmp);
+  }
+
   private static boolean keepsStopped(Stage stage, State state) {
     return switch (stage) {
       case RUNNING -> false;
@@ -126,6 +141,10 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       boolean own = note != null && domain.isActive() && owns(domain, attempt);
       keepDefinition(domain, attempt, note, own);
       if (note != null && own) {
+        if (ending == Ending.STAYED) { // One that it never stopped may have lost a disk too.
+          requireNoJob(domain);
+          resume(domain, attempt, () -> {});
+        }
         tidy(domain, note);
       }
     }
@@ -181,11 +200,15 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     }
   }
 
+  private void requireNoJob(Domain domain) throws IOException {
+    if (libvirt.hasJob(domain)) {
+      throw new IOException("libvirt is still busy with a job on " + vm);
+    }
+  }
+
   private void tidy(Domain domain, Note note) throws IOException {
     if (note.settings() instanceof MigrationSettings settings) {
-      if (libvirt.hasJob(domain)) {
-        throw new IOException("libvirt is still busy with a job on " + vm);
-      }
+      requireNoJob(domain);
       settings.restore(libvirt.monitor(domain));
     }
     // One that somebody suspended in its copy keeps the mark, or it would pass for an earlier

@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.DiskLayout;
 
 /**
  * What a later agent must know of an attempt's copy here. Each stage is noted before it is true.
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     -1 until its QEMU has started
  * @param owed the autostart that is held back
  * @param settings a source's, from before the copy
+ * @param disks the same, for as long as they are the attempt's to mend
  */
 record Note(
     String vm,
@@ -17,7 +19,8 @@ record Note(
     Stage stage,
     @Nullable Domain domain,
     Autostart owed,
-    @Nullable MigrationSettings settings) {
+    @Nullable MigrationSettings settings,
+    @Nullable DiskLayout disks) {
   /** How far the copy has come. */
   enum Stage {
     /** The attempt has not stopped it, or has run it since. */
@@ -42,14 +45,18 @@ record Note(
   }
 
   Note at(Stage next) {
-    return new Note(vm, attempt, arriving, next, domain, owed, settings);
+    return new Note(vm, attempt, arriving, next, domain, owed, settings, disks);
   }
 
   Note of(Domain started) {
-    return new Note(vm, attempt, arriving, stage, started, owed, settings);
+    return new Note(vm, attempt, arriving, stage, started, owed, settings, disks);
+  }
+
+  Note withoutDisks() {
+    return new Note(vm, attempt, arriving, stage, domain, owed, settings, null);
   }
 
   Note owing(Autostart held) {
-    return new Note(vm, attempt, arriving, stage, domain, held, settings);
+    return new Note(vm, attempt, arriving, stage, domain, held, settings, disks);
   }
 }

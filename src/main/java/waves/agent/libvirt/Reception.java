@@ -50,7 +50,7 @@ final class Reception {
 
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
   byte[] prepare(Path socket) throws IOException {
-    notes.write(new Note(vm, attempt, true, Note.Stage.UNRUN, expected, Autostart.OFF, null));
+    notes.write(new Note(vm, attempt, true, Note.Stage.UNRUN, expected, Autostart.OFF, null, null));
     if (!found) { // One that is here is replaced only at the stop, so most aborts leave it alone.
       keep(described);
     }

@@ -34,6 +34,11 @@ final class BlockGraph {
     return children.getOrDefault(parent, Map.of()).get(role);
   }
 
+  /** The file that a node rests on, and how far above that it is. */
+  String placeOf(String node) {
+    return child(node, "file") instanceof String file ? "^" + placeOf(file) : node;
+  }
+
   /** The nodes that hold an image's tables and its data, by the option that names each. */
   Map<String, String> filesOf(String image) {
     Map<String, String> files = new HashMap<>(children.getOrDefault(image, Map.of()));

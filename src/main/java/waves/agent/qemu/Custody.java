@@ -119,13 +119,7 @@ final class Custody {
     boolean waits = runState.equals("paused") || runState.equals("postmigrate");
     switch (note.phase()) {
       case KEPT, ARRIVED, SETTLED -> {}
-      case SENDING -> {
-        // It stopped unasked, and its copy broke. Whoever resumes it needs its disks.
-        if (!RunState.isLive(runState) && Disks.anyIsDropped(qmp)) {
-          mendDisks(note);
-          Disks.requireUsable(qmp);
-        }
-      }
+      case SENDING -> mendForItsOwner(note);
       case PAUSED_BY_SOMEONE ->
           throw new ResumeRefusedException(
               "an agent of an earlier release did not note whether it paused the guest; give"
@@ -146,6 +140,16 @@ final class Custody {
         || (runState.equals("paused")
             && note().phase() == Phase.STOPPED
             && qmp.call("query-migrate").path("status").asText().equals("completed"));
+  }
+
+  /** It may have stopped unasked, and its copy have broken. Whoever resumes it needs its disks. */
+  private void mendForItsOwner(Note note) throws IOException {
+    if (note.disks() instanceof DiskLayout layout
+        && !RunState.isLive(RunState.of(qmp))
+        && DiskRepair.isDue(qmp, layout)) {
+      DiskRepair.mend(qmp, layout);
+      Disks.requireUsable(qmp);
+    }
   }
 
   private void mendDisks(Note note) throws IOException {
@@ -181,6 +185,9 @@ final class Custody {
 
   synchronized void settle() throws IOException {
     Note note = note();
+    if (note.phase() == Phase.SENDING && isOfAnAttempt()) {
+      mendForItsOwner(note);
+    }
     if (note.settings() instanceof Settings before && isOfAnAttempt() && RunState.isSettled(qmp)) {
       before.restore(qmp);
     }

@@ -3,34 +3,63 @@ package waves.agent.qemu;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import waves.site.Json;
 
 /**
- * What a {@link DiskRepair} needs, and QEMU no longer tells once it has dropped a disk.
+ * What a {@link DiskRepair} needs, and QEMU no longer tells once it has dropped a disk. Nodes are
+ * known by their {@linkplain BlockGraph#placeOf places}, which a repair does not change.
  *
- * @param devices by path, the file node of the image that each is on
- * @param images the qcow2 images that need no key, by the node of each one's file
+ * @param devices by path, the place of the node that each is on
+ * @param layers by place, the qcow2 images and the filters that can be made again
  */
-record DiskLayout(Map<String, String> devices, Map<String, Image> images) {
-  record Image(boolean readOnly, String detectZeroes) {}
+public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers) {
+  private static final Set<String> FILTERS = Set.of("throttle", "copy-on-read", "compress");
+  private static final String GROUP = "throttle-group";
+  private static final String JSON = "json:";
 
-  static DiskLayout read(QemuCommands qmp) throws IOException {
+  record Layer(String name, boolean isImage, boolean encrypted, Map<String, Object> options) {}
+
+  public static DiskLayout read(QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
-    Map<String, Image> images = new HashMap<>();
+    Map<String, Layer> layers = new HashMap<>();
+    Set<String> ambiguous = new HashSet<>();
     for (JsonNode node : Disks.nodes(qmp)) {
-      if (Disks.isAtRisk(node) && !node.path("encrypted").asBoolean()) {
-        images.put(
-            graph.child(node.path("node-name").asText(), "file"),
-            new Image(node.path("ro").asBoolean(), node.path("detect_zeroes").asText()));
+      String name = node.path("node-name").asText();
+      boolean isImage = Disks.isAtRisk(node);
+      if (isImage || FILTERS.contains(node.path("drv").asText())) {
+        var layer = new Layer(name, isImage, node.path("encrypted").asBoolean(), options(node));
+        if (layers.put(graph.placeOf(name), layer) != null) {
+          ambiguous.add(graph.placeOf(name));
+        }
       }
     }
+    layers.keySet().removeAll(ambiguous);
     Map<String, String> devices = new HashMap<>();
     for (JsonNode disk : qmp.call("query-block")) {
-      if (disk.has("qdev")
-          && graph.child(disk.at("/inserted/node-name").asText(), "file") instanceof String file) {
-        devices.put(disk.path("qdev").asText(), file);
+      if (disk.has("qdev") && disk.has("inserted")) {
+        devices.put(
+            disk.path("qdev").asText(), graph.placeOf(disk.at("/inserted/node-name").asText()));
       }
     }
-    return new DiskLayout(devices, images);
+    return new DiskLayout(devices, layers);
+  }
+
+  private static Map<String, Object> options(JsonNode node) throws IOException {
+    String driver = node.path("drv").asText();
+    String detectZeroes = node.path("detect_zeroes").asText();
+    Map<String, Object> options = new HashMap<>();
+    options.put("driver", driver);
+    options.put("read-only", node.path("ro").asBoolean());
+    options.put("detect-zeroes", detectZeroes);
+    // QEMU does not tell this one. To ignore discards costs only space.
+    options.put("discard", detectZeroes.equals("unmap") ? "unmap" : "ignore");
+    String opened = node.path("file").asText();
+    if (driver.equals("throttle") && opened.startsWith(JSON)) {
+      options.put(GROUP, Json.MAPPER.readTree(opened.substring(JSON.length())).path(GROUP).asText());
+    }
+    return options;
   }
 }

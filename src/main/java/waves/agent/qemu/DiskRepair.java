@@ -1,30 +1,36 @@
 package waves.agent.qemu;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.qemu.DiskLayout.Layer;
 
 /**
  * Gives a stopped guest back a qcow2 image that QEMU has {@linkplain Disks dropped}. The image's
  * files are still open, and were flushed when the guest stopped. So it is opened anew on them, as
- * is each image that rests on it, and the device is switched over. An agent may die at any step.
+ * is each image or filter that rests on it, and the device is switched over. That frees the old
+ * names, by which libvirt knows the nodes, and a second pass takes them again. An agent may die at
+ * any step.
  */
-final class DiskRepair {
+public final class DiskRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
   private static final String PREFIX = "waves-disk-";
 
   private final QemuCommands qmp;
   private final DiskLayout layout;
   private final BlockGraph graph;
-  private final Set<String> dropped = new HashSet<>();
+  private final Set<String> unfit = new HashSet<>();
 
   /** Several images may rest on one. */
   private final Map<String, String> reopened = new HashMap<>();
@@ -36,19 +42,35 @@ final class DiskRepair {
   }
 
   /** What it cannot mend is left for {@link Disks#requireUsable} to refuse. */
-  static void mend(QemuCommands qmp, DiskLayout layout) throws IOException {
-    if (Disks.anyIsDropped(qmp)) {
-      new DiskRepair(qmp, layout).run();
+  public static void mend(QemuCommands qmp, DiskLayout layout) throws IOException {
+    for (int pass = 0; pass < 2 && isDue(qmp, layout); pass++) {
+      new DiskRepair(qmp, layout).deleteDoubles(); // An earlier try may have left them.
+      new DiskRepair(qmp, layout).replace();
+      new DiskRepair(qmp, layout).deleteDoubles();
     }
   }
 
-  private void run() throws IOException {
+  /** Whether a disk has been dropped, or its repair is half done. */
+  public static boolean isDue(QemuCommands qmp, DiskLayout layout) throws IOException {
+    List<String> names;
+    try {
+      names = Disks.nodes(qmp).findValuesAsText("node-name");
+    } catch (QemuCommands.Refusal dropped) {
+      return true;
+    }
+    return names.stream()
+        .anyMatch(name ->
+            name.startsWith(PREFIX)
+                && layout.layers().values().stream().noneMatch(l -> l.name().equals(name)));
+  }
+
+  private void replace() throws IOException {
     for (String node : graph.nodes) {
-      if (imageOf(node) != null && Disks.isDropped(qmp, node)) {
-        dropped.add(node);
+      if (layerOf(node) instanceof Layer layer
+          && (isFree(layer.name()) || (layer.isImage() && Disks.isDropped(qmp, node)))) {
+        unfit.add(node);
       }
     }
-    deleteUnused(node -> node.startsWith(PREFIX)); // An earlier try may have left them.
     for (String device : layout.devices().keySet()) {
       String top = topOf(device);
       if (top != null && isDamaged(top)) {
@@ -56,7 +78,11 @@ final class DiskRepair {
         LOG.warn("opened a dropped disk again in {} device={} was={}", qmp, device, top);
       }
     }
-    deleteUnused(this::isDamaged);
+  }
+
+  /** A name that QEMU made up cannot be given again. */
+  private boolean isFree(String name) {
+    return !name.startsWith("#") && !graph.nodes.contains(name);
   }
 
   /** Null if the device has been unplugged, or is on another image by now. */
@@ -68,36 +94,39 @@ final class DiskRepair {
       return null;
     }
     String top = graph.nodes.contains(drive) ? drive : graph.child(drive, "root");
-    return top != null && Objects.equals(graph.child(top, "file"), layout.devices().get(device))
-        ? top
-        : null;
+    return top != null && graph.placeOf(top).equals(layout.devices().get(device)) ? top : null;
   }
 
-  private DiskLayout.@Nullable Image imageOf(String node) {
-    return layout.images().get(graph.child(node, "file"));
+  private @Nullable Layer layerOf(String node) {
+    return layout.layers().get(graph.placeOf(node));
   }
 
   private boolean isDamaged(@Nullable String node) {
     return node != null
-        && imageOf(node) != null
-        && (dropped.contains(node) || isDamaged(graph.child(node, "backing")));
+        && layerOf(node) != null
+        && (unfit.contains(node)
+            || isDamaged(graph.child(node, "backing"))
+            || isDamaged(graph.child(node, "file")));
   }
 
   private String reopen(String node) throws IOException {
     if (reopened.get(node) instanceof String done) {
       return done;
     }
-    DiskLayout.Image image = Objects.requireNonNull(imageOf(node));
-    String name = PREFIX + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    String backing = graph.child(node, "backing");
-    Map<String, @Nullable Object> options = new HashMap<>(graph.filesOf(node));
-    options.putAll(Map.of("driver", "qcow2", "node-name", name, "active", false));
-    options.putAll(Map.of("read-only", image.readOnly(), "detect-zeroes", image.detectZeroes()));
-    // QEMU does not tell this one. To ignore discards costs only space.
-    options.put("discard", image.detectZeroes().equals("unmap") ? "unmap" : "ignore");
-    options.put("backing", backing != null && isDamaged(backing) ? reopen(backing) : backing);
+    Layer layer = Objects.requireNonNull(layerOf(node));
+    String name =
+        isFree(layer.name())
+            ? layer.name()
+            : PREFIX + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    Map<String, @Nullable Object> options = new HashMap<>(layer.options());
+    options.putAll(graph.filesOf(node));
+    options.putAll(Map.of("node-name", name, "active", false));
+    for (String role : layer.isImage() ? List.of("file", "backing") : List.of("file")) {
+      String child = graph.child(node, role);
+      options.put(role, child != null && isDamaged(child) ? reopen(child) : child);
+    }
     try {
-      qmp.call("blockdev-add", options);
+      add(options, layer);
     } catch (QemuCommands.Refusal refusal) {
       throw Disks.storageIsAway(node, refusal);
     }
@@ -105,12 +134,45 @@ final class DiskRepair {
     return name;
   }
 
-  /** QEMU refuses a node that is in use, so those beneath go in a later pass. */
-  private void deleteUnused(Predicate<String> which) throws IOException {
+  /** QEMU does not tell which secret opened an image, but LUKS refuses a wrong one. */
+  private void add(Map<String, @Nullable Object> options, Layer layer) throws IOException {
+    for (String secret : layer.isImage() && layer.encrypted() ? secrets(layer) : List.<String>of()) {
+      options.put("encrypt", Map.of("format", "luks", "key-secret", secret));
+      try {
+        qmp.call("blockdev-add", options);
+        return;
+      } catch (QemuCommands.Refusal wrongKeyPerhaps) {
+        // If no secret will do, the last refusal is repeated below.
+      }
+    }
+    qmp.call("blockdev-add", options);
+  }
+
+  /** Each try takes a second or more, and libvirt names a secret after its node. */
+  private List<String> secrets(Layer layer) throws IOException {
+    List<String> secrets = new ArrayList<>();
+    for (JsonNode object : qmp.call("qom-list", Map.of("path", "/objects"))) {
+      String id = object.path("name").asText();
+      if (object.path("type").asText().startsWith("child<secret")) {
+        secrets.add(id.startsWith(layer.name()) ? 0 : secrets.size(), id);
+      }
+    }
+    return secrets;
+  }
+
+  /**
+   * Deletes the unused ones among nodes that share a place. QEMU refuses a node that is in use, so
+   * those beneath go in a later round.
+   */
+  private void deleteDoubles() throws IOException {
+    List<String> places = graph.nodes.stream().map(graph::placeOf).toList();
     for (boolean again = true; again; ) {
       again = false;
       for (String node : graph.nodes) {
-        again |= which.test(node) && Disks.delete(qmp, node);
+        again |=
+            layerOf(node) != null
+                && Collections.frequency(places, graph.placeOf(node)) > 1
+                && Disks.delete(qmp, node);
       }
     }
   }

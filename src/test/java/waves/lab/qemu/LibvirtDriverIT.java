@@ -28,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -801,20 +802,86 @@ final class LibvirtDriverIT extends HypervisorContract {
   /** libvirt resumes the guest of a broken copy by itself. */
   @Test
   @Execution(CONCURRENT)
-  void aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedAgain() throws IOException {
+  void aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedUntilItHasItBack() throws IOException {
     Path image = bootWithImage();
+    List<String> nodes = nodesOfImage();
     source.expectThrottle(WITH_IMAGE);
     ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
     source.stopAndFinish(WITH_IMAGE);
     Channels.newInputStream(out).readNBytes(4 << 20);
     QemuHazardsIT.readUntilReleased(out, image);
     QemuHazardsIT.flip(image);
+    killWatchdog();
+    assertWaitsForStorage(() -> source.resume(WITH_IMAGE, 1));
+    QemuHazardsIT.flip(image);
+    source.resume(WITH_IMAGE, 1);
+    assertRunsWithItsImage(nodes, image);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDroppedImageUnderAFilterIsGivenBack() throws IOException {
+    Path image = bootWithImage("copy_on_read='on'");
+    List<String> nodes = nodesOfImage();
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    ByteStreams.exhaust(Channels.newInputStream(out));
+    QemuHazardsIT.flip(image);
+    assertThatIOException().isThrownBy(() -> qemu(WITH_IMAGE, "cont", Map.of()));
+    assertWaitsForStorage(() -> source.resume(WITH_IMAGE, 1));
+    QemuHazardsIT.flip(image);
+    source.resume(WITH_IMAGE, 1);
+    assertRunsWithItsImage(nodes, image);
+  }
+
+  /** The agent never stopped it, so it is asked only to settle. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatStoppedByItselfDoesNotRunOnWithoutItsDisk() throws IOException {
+    Path image = bootWithImage();
+    List<String> nodes = nodesOfImage();
+    source.expectThrottle(WITH_IMAGE);
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    var _ = qemu(WITH_IMAGE, "stop", Map.of());
+    QemuHazardsIT.readUntilReleased(out, image);
+    QemuHazardsIT.flip(image);
+    killWatchdog();
+    await()
+        .atMost(LIMIT)
+        .until(() -> source.guest(WITH_IMAGE).orElseThrow().state() == Guest.State.RUNNING);
+    source.cancel(WITH_IMAGE);
+    assertWaitsForStorage(() -> source.settle(WITH_IMAGE, 1, Ending.STAYED));
+    QemuHazardsIT.flip(image);
+    source.settle(WITH_IMAGE, 1, Ending.STAYED);
+    assertRunsWithItsImage(nodes, image);
+  }
+
+  private void killWatchdog() {
     ProcessHandle.current()
         .descendants()
         .filter(child -> child.info().commandLine().orElse("").contains("socket=" + root + "/"))
         .forEach(ProcessHandle::destroyForcibly);
-    assertRefusesForItsDisk(source);
+  }
+
+  private void assertWaitsForStorage(ThrowingCallable order) throws IOException {
+    assertThatThrownBy(order)
+        .isInstanceOf(ResumeRefusedException.class)
+        .hasMessageContaining("once the storage is back");
     assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.STOPPED);
+  }
+
+  /** libvirt knows a disk's nodes by their names. */
+  private void assertRunsWithItsImage(List<String> nodes, Path image) throws IOException {
+    assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
+    assertThat(nodesOfImage()).containsExactlyInAnyOrderElementsOf(nodes);
+    String write = "qemu-io -d virtio-disk0/virtio-backend \"write -P 7 0 4k\"";
+    var _ = qemu(WITH_IMAGE, "human-monitor-command", Map.of("command-line", write));
+    var _ = qemu(WITH_IMAGE, "stop", Map.of()); // That flushes it.
+    Programs.run(List.of("qemu-io", "-rU", "-cread -P 7 0 4k", image.toString()));
+  }
+
+  private List<String> nodesOfImage() throws IOException {
+    return QemuHazardsIT.givenNames(qemu(WITH_IMAGE, "query-named-block-nodes", Map.of()));
   }
 
   @Test
@@ -850,11 +917,19 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   /** Its destination is prepared too. */
   private Path bootWithImage() throws IOException {
+    return bootWithImage("");
+  }
+
+  private Path bootWithImage(String options) throws IOException {
     Path image = root.resolve("image");
-    Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", root + "/base", "1M"));
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", image.toString()));
     String disk =
-        "<disk type='file'><driver type='qcow2'/><source file='%s'/><target dev='vda'/></disk>";
-    bootAnother(WITH_IMAGE, "</devices>", disk.formatted(image) + "</devices>");
+        """
+        <disk type='file'><driver type='qcow2' %s/><source file='%s'/>
+        <target dev='vda'/></disk>
+        """;
+    bootAnother(WITH_IMAGE, "</devices>", disk.formatted(options, image) + "</devices>");
     Handshake sender = source.handshake().orElseThrow();
     Handshake receiver = destination.handshake().orElseThrow();
     sender.accept(WITH_IMAGE, receiver.prepare(WITH_IMAGE, 1, sender.describe(WITH_IMAGE)));
@@ -896,8 +971,12 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   private JsonNode qemu(String command, Map<String, ?> arguments) throws IOException {
+    return qemu(VM, command, arguments);
+  }
+
+  private JsonNode qemu(String vm, String command, Map<String, ?> arguments) throws IOException {
     try (Libvirt libvirt = hosts.daemon(SOURCE).connect()) {
-      return libvirt.monitor(libvirt.find(VM).orElseThrow()).call(command, arguments);
+      return libvirt.monitor(libvirt.find(vm).orElseThrow()).call(command, arguments);
     }
   }
 

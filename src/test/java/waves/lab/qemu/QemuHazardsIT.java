@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -154,6 +155,10 @@ final class QemuHazardsIT extends OrdinaryQemus {
     "top, '-drive if=virtio,file=ROOT/top'",
     "disk, '-blockdev qcow2,node-name=d,file.driver=file,file.filename=ROOT/top -device"
         + " virtio-blk,drive=d'",
+    "top, '-object throttle-group,id=g -blockdev"
+        + " qcow2,node-name=d,file.driver=file,file.filename=ROOT/top -blockdev"
+        + " copy-on-read,node-name=c,file=d -blockdev throttle,node-name=t,throttle-group=g,file=c"
+        + " -device virtio-blk,drive=t'",
   })
   void aSourceThatHasDroppedAnImageGetsItBackWithItsData(String failing, String options)
       throws IOException {
@@ -163,6 +168,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     Files.writeString(root.resolve("a.late"), options.replace("ROOT", "" + root));
     boot(PC, 64 * MIB);
     useDisk("write -P 2 64k 4k");
+    List<String> before = givenNames(monitor("query-named-block-nodes", Map.of()));
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);
     assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
@@ -174,11 +180,16 @@ final class QemuHazardsIT extends OrdinaryQemus {
     source = reattach("a");
     source.resume(VM, 1);
     assertThat(runState("a")).isEqualTo("running");
+    assertThat(givenNames(monitor("query-named-block-nodes", Map.of()))).containsAll(before);
     useDisk("write -P 3 128k 4k");
     monitor("quit", Map.of());
     await().until(() -> QemuProcess.all(root + "/").isEmpty());
     run("qemu-io", "-cread -P 1 0 4k", "-cread -P 2 64k 4k", "-cread -P 3 128k 4k", root + "/top");
     run("qemu-img", "check", root + "/top");
+  }
+
+  static List<String> givenNames(JsonNode nodes) {
+    return nodes.findValuesAsText("node-name").stream().filter(n -> !n.startsWith("#")).toList();
   }
 
   /** As the guest would. */
@@ -191,17 +202,18 @@ final class QemuHazardsIT extends OrdinaryQemus {
 
   @Test
   void anEncryptedDiskIsTakenBack() throws IOException {
-    bootWithEncryptedDisk();
+    bootWithEncryptedDisk("");
     copy(64 * MIB);
     source.resume(VM, 1);
     assertRunsWithItsDisk();
   }
 
   @Test
-  @KnownBug(value = "source-loses-disk-while-storage-is-away", failsWith = "has dropped a disk")
   void anEncryptedDiskThatQemuHasDroppedIsTakenBack() throws IOException {
-    bootWithEncryptedDisk();
-    copy(64 * MIB);
+    bootWithEncryptedDisk(" -device virtio-blk-device,drive=d");
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
     await().until(() -> runState("a").equals("postmigrate"));
     flipDisk();
     assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
@@ -210,7 +222,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
-  private void bootWithEncryptedDisk() throws IOException {
+  private void bootWithEncryptedDisk(String device) throws IOException {
     Path image = root.resolve("disk");
     String key = "encrypt.format=luks,encrypt.key-secret=k,encrypt.iter-time=1";
     await()
@@ -224,7 +236,11 @@ final class QemuHazardsIT extends OrdinaryQemus {
                 "-o" + key,
                 "" + image,
                 "1M"));
-    String options = "-object secret,id=k,data=x -drive if=none,encrypt.key-secret=k,file=" + image;
+    String options =
+        "-object secret,id=a,data=y -object secret,id=k,data=x -object secret,id=z,data=y"
+            + " -drive if=none,id=d,encrypt.key-secret=k,file="
+            + image
+            + device;
     Files.writeString(root.resolve("a.late"), options);
     boot(PLAIN, 64 * MIB);
   }
