@@ -82,6 +82,13 @@ final class Guests {
         failure -> LOG.warn("cannot say what CPUs it has cause=\"{}\"", failure.toString()));
   }
 
+  void expectSending(Attempt attempt) {
+    commands.inOrder(
+        attempt.getVm(),
+        () -> hypervisor.expectSending(attempt.getVm(), attempt.getId()),
+        failure -> LOG.debug("cannot note the disks {}", Transfer.id(attempt), failure));
+  }
+
   void inspect(Attempt attempt) {
     commands.inOrder(
         attempt.getVm(),

@@ -264,6 +264,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public void assigned(Attempt attempt) {
+    guests.expectSending(attempt);
+  }
+
+  @Override
   public void startSending(Attempt attempt) {
     sending(attempt).start();
   }

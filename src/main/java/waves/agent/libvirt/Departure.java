@@ -15,6 +15,7 @@ import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.Watchdog;
 import waves.site.Json;
@@ -94,9 +95,13 @@ final class Departure implements ReadableByteChannel {
    * reboot if the job is kept from it, and meanwhile calls it running.
    */
   private void requireRunning() throws IOException {
-    if (libvirt.state(domain) == State.MIGRATING) {
-      close();
-      throw new IOException("the guest was suspended during its copy");
+    State state = libvirt.state(domain);
+    if (state == State.MIGRATING || state == State.PAUSED) {
+      close(); // QEMU may be in a final copy, and answers nothing until that is drained.
+      throw new IOException(
+          state == State.MIGRATING
+              ? "the guest was suspended during its copy"
+              : "the guest came to a stop during its copy, as on a disk error");
     }
     Optional<String> obstacle = RunState.obstacle(libvirt.monitor(domain));
     if (obstacle.isPresent()) {
@@ -125,6 +130,10 @@ final class Departure implements ReadableByteChannel {
   /** Closes it, and waits for libvirt to end the job. */
   void interrupt() throws IOException {
     close();
+    if (!stopped) {
+      // It may wait for its storage, and a call that times out would hang up and so break it.
+      Polling.await(Libvirt.PATIENCE, domain.name(), "end its copy", performed::isDone);
+    }
     synchronized (this) { // A handover that is under way ends first.
       try {
         if (libvirt.connection.isOpen()) {

@@ -31,15 +31,18 @@ final class DiskGuard {
   private static boolean mayEnd(QemuCommands qmp) throws IOException {
     return switch (RunState.of(qmp)) {
       // It may give them up at any moment.
-      case "paused", "io-error" -> RunState.isOver(qmp.call("query-migrate"));
-      case "finish-migrate" -> Disks.anyIsDropped(qmp) || storageAnswers(qmp);
+      case "io-error" -> RunState.isOver(qmp.call("query-migrate"));
+      case "paused" -> RunState.isOver(qmp.call("query-migrate")) || isHarmless(qmp);
+      case "finish-migrate" -> isHarmless(qmp);
       default -> true;
     };
   }
 
-  private static boolean storageAnswers(QemuCommands qmp) throws IOException {
+  private static boolean isHarmless(QemuCommands qmp) throws IOException {
     try {
-      Disks.requireUsable(qmp);
+      if (!Disks.anyIsDropped(qmp)) {
+        Disks.requireStorage(qmp);
+      }
       return true;
     } catch (ResumeRefusedException away) {
       return false;

@@ -29,9 +29,18 @@ public final class Disks {
               + " QEMU and boot the guest, or give `cont` yourself to run it without the disk",
           dropped);
     }
+    probeAll(qmp, nodes.valueStream().filter(node -> !isActive(node)).toList());
+  }
+
+  /** Refuses if any image could not be opened again, whether or not QEMU has given it up. */
+  static void requireStorage(QemuCommands qmp) throws IOException {
+    probeAll(qmp, nodes(qmp));
+  }
+
+  private static void probeAll(QemuCommands qmp, Iterable<JsonNode> nodes) throws IOException {
     for (JsonNode node : nodes) {
       String name = node.path("node-name").asText();
-      if (!isActive(node) && isAtRisk(node) && !name.equals(PROBE)) {
+      if (isAtRisk(node) && !name.equals(PROBE)) {
         probe(qmp, new BlockGraph(qmp).filesOf(name), node.path("file").asText());
       }
     }

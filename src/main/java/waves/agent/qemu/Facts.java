@@ -35,6 +35,7 @@ final class Facts {
     List<String> reasons = new ArrayList<>();
     qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
+    DiskUse.obstacle(qmp).ifPresent(reasons::add);
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
     }

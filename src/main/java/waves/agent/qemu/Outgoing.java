@@ -260,6 +260,9 @@ public final class Outgoing implements ReadableByteChannel {
       abandon("the guest suspended itself during its copy");
     } else if (name.equals("STOP") && !stopping) {
       abandon("the guest was stopped during its copy");
+    } else if (name.equals("JOB_STATUS_CHANGE")
+        && event.at("/data/status").asText().equals("created")) {
+      abandon("a block job was begun during its copy");
     }
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,11 @@ final class QemuGuest implements DrivenGuest {
 
   /** False once a cancel has seen QEMU idle, which spares the resume that follows from asking. */
   private volatile boolean maySend = true;
+
+  /** As they were when that attempt began. */
+  private volatile @Nullable DiskUse disks;
+
+  private volatile long disksOf;
 
   QemuGuest(String vm, QemuFolder folder, Claim claim) {
     this.vm = vm;
@@ -189,6 +195,13 @@ final class QemuGuest implements DrivenGuest {
     return PageSample.take(qmp, memory, mostBytes);
   }
 
+  void expectSending(long attempt) throws IOException {
+    if (disks == null || disksOf != attempt) {
+      disks = DiskUse.read(monitor.require());
+      disksOf = attempt;
+    }
+  }
+
   void expectThrottle() {
     pacing.expectThrottle(true);
   }
@@ -199,6 +212,8 @@ final class QemuGuest implements DrivenGuest {
     if (!RunState.isSettled(qmp)) {
       throw new IOException(vm + " is already being migrated");
     }
+    expectSending(attempt);
+    Objects.requireNonNull(disks).requireUnchanged(vm, qmp);
     disarm(qmp);
     custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
@@ -218,6 +233,7 @@ final class QemuGuest implements DrivenGuest {
   public void stopAndFinish() throws IOException {
     Outgoing copy = outgoing();
     Qmp qmp = requireRunning();
+    Objects.requireNonNull(disks).requireUnchanged(vm, qmp);
     copy.stop(() -> {
       custody(qmp).beginStop();
       qmp.call("stop");

@@ -136,6 +136,11 @@ final class QemuHost extends DrivenHost {
   }
 
   @Override
+  public void expectSending(String vm, long attempt) throws IOException {
+    of(vm).expectSending(attempt);
+  }
+
+  @Override
   public void expectThrottle(String vm) {
     of(vm).expectThrottle();
   }

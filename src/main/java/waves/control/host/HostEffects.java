@@ -147,4 +147,7 @@ public interface HostEffects {
 
   /** The answer to {@link HostAgent#ask}. It may be late, or never come. */
   default void answered(Belongs answer) {}
+
+  /** This host has just heard that it is the source of a new attempt. */
+  default void assigned(Attempt attempt) {}
 }

@@ -75,6 +75,9 @@ final class Source extends Side {
     super(attempt, adopted, effects);
     started = adopted;
     meter = new Meter(attempt.getId());
+    if (!adopted) {
+      effects.assigned(attempt);
+    }
   }
 
   boolean streaming() {

@@ -192,6 +192,53 @@ final class QemuHazardsIT extends OrdinaryQemus {
     return nodes.findValuesAsText("node-name").stream().filter(n -> !n.startsWith("#")).toList();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatGetsASnapshotInItsMoveIsNotStopped(boolean inTheCopy) throws IOException {
+    boot(withDisk(), 64 * MIB);
+    source.expectSending(VM, 1);
+    if (inTheCopy) {
+      var _ = discard(source.startSending(VM, 1));
+    }
+    monitor("blockdev-snapshot-sync", Map.of("device", "d", "snapshot-file", root + "/top"));
+    assertThatIOException()
+        .isThrownBy(inTheCopy ? () -> source.stopAndFinish(VM) : () -> source.startSending(VM, 1))
+        .withMessageContaining("were changed");
+    source.cancel(VM);
+    assertThat(runState("a")).isEqualTo("running");
+    var _ = discard(source.startSending(VM, 2));
+    source.stopAndFinish(VM);
+  }
+
+  @Test
+  void aBlockJobEndsACopyAndKeepsOffTheNext() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
+    monitor("drive-mirror", Map.of("device", "d", "target", root + "/mirror", "sync", "full"));
+    assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
+    source.cancel(VM);
+    assertThat(source.guests().getFirst().obstacle()).contains("block job d (mirror)");
+    assertThatIOException()
+        .isThrownBy(() -> source.startSending(VM, 2))
+        .withMessageContaining("block job");
+    monitor("block-job-cancel", Map.of("device", "d"));
+    await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().isEmpty());
+  }
+
+  /** QEMU refuses the owner's {@code cont} for as long as it is in a final copy. */
+  @Test
+  void aGuestThatIsPausedOnSoundStorageIsNotDrainedIntoAFinalCopy() throws IOException {
+    Files.writeString(root.resolve("a.late"), "-trace vmstate_downtime_checkpoint");
+    boot(withDisk(), 8192 * MIB);
+    try (var _ = source.startSending(VM, 1)) {
+      monitor("stop", Map.of());
+      await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("failed"));
+    }
+    assertThat(Files.readString(root.resolve("a.log"))).doesNotContain("vmstate_downtime");
+    monitor("cont", Map.of());
+    assertRunsWithItsDisk();
+  }
+
   /** As the guest would. */
   private void useDisk(String command) throws IOException {
     String device = monitor("query-block", Map.of()).path(0).path("qdev").asText();
