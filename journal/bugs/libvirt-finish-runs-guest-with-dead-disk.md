@@ -9,9 +9,9 @@ resume, as if nothing had tried them yet.
 **Fix.** They are checked before every resume. The refusal comes before any order to run, so the source takes the guest back.
 
 **The same at the source.** libvirt resumes the guest of a broken copy by itself, and did so with a dropped disk. The
-agent now suspends such a guest, and status says why. It [cannot give it the disk back](source-loses-disk-while-storage-is-away.md).
+agent now suspends such a guest, and [gives it the disk back](source-loses-disk-while-storage-is-away.md).
 
 **Test.** `LibvirtDriverIT.aDestinationThatDropsADiskInFinishNeverRunsTheGuest` and
-`aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedAgain`.
+`aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedUntilItHasItBack`.
 
 **Cost.** One more monitor command in each pause.

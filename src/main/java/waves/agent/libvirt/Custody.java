@@ -32,7 +32,8 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     }
     var settings = MigrationSettings.of(libvirt.monitor(domain));
     var disks = DiskLayout.read(libvirt.monitor(domain));
-    notes.write(new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings, disks));
+    notes.write(
+        new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings, disks));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
   }

@@ -82,7 +82,14 @@ final class Notes {
       if (words.length == 2 && words[1].equals(boot)) {
         write(
             new Note(
-                vm, Long.parseLong(words[0]), true, Note.Stage.UNRUN, null, Autostart.OFF, null, null));
+                vm,
+                Long.parseLong(words[0]),
+                true,
+                Note.Stage.UNRUN,
+                null,
+                Autostart.OFF,
+                null,
+                null));
       }
       Files.delete(earlier.file(vm, "unrun"));
     }

@@ -58,7 +58,8 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     options.put("discard", detectZeroes.equals("unmap") ? "unmap" : "ignore");
     String opened = node.path("file").asText();
     if (driver.equals("throttle") && opened.startsWith(JSON)) {
-      options.put(GROUP, Json.MAPPER.readTree(opened.substring(JSON.length())).path(GROUP).asText());
+      options.put(
+          GROUP, Json.MAPPER.readTree(opened.substring(JSON.length())).path(GROUP).asText());
     }
     return options;
   }

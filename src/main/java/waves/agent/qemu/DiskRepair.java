@@ -136,7 +136,8 @@ public final class DiskRepair {
 
   /** QEMU does not tell which secret opened an image, but LUKS refuses a wrong one. */
   private void add(Map<String, @Nullable Object> options, Layer layer) throws IOException {
-    for (String secret : layer.isImage() && layer.encrypted() ? secrets(layer) : List.<String>of()) {
+    for (String secret :
+        layer.isImage() && layer.encrypted() ? secrets(layer) : List.<String>of()) {
       options.put("encrypt", Map.of("format", "luks", "key-secret", secret));
       try {
         qmp.call("blockdev-add", options);

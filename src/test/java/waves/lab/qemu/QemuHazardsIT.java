@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.AgentJvm;
 import waves.agent.DeadAgent;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.QemuDriver;
@@ -144,6 +145,25 @@ final class QemuHazardsIT extends OrdinaryQemus {
     source.cancel(VM);
     source.resume(VM, 1);
     assertThat(runState("a")).isEqualTo("paused");
+    monitor("cont", Map.of());
+    assertRunsWithItsDisk();
+  }
+
+  /** An agent that never stopped the guest is asked for no resume. */
+  @Test
+  void aDiskThatWasDroppedUnderAGuestThatStoppedByItselfIsMendedAtTheSettling() throws IOException {
+    boot(withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
+    source.expectThrottle(VM);
+    var _ = discard(source.startSending(VM, 1));
+    flipDisk();
+    monitor("stop", Map.of());
+    await().atMost(LIMIT).until(() -> runState("a").equals("finish-migrate"));
+    watchdog().orElseThrow().destroyForcibly();
+    source.cancel(VM);
+    assertThatThrownBy(() -> source.settle(VM, 1, Ending.STAYED))
+        .hasMessageContaining("once the storage is back");
+    flipDisk();
+    source.settle(VM, 1, Ending.STAYED);
     monitor("cont", Map.of());
     assertRunsWithItsDisk();
   }
