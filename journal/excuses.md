@@ -71,7 +71,27 @@ A second reading found some of the new excuses wider than the promises.
 | the operator declares hosts off for a slow command | only after `NOT_IN_FORCE` |
 | the operator ends a source's outdated copy | only while the VM is in doubt |
 
-A group that was found split still does not count during a pause, before the start or outside its window: the manual says that it waits then.
+## Held against d6cb82d
+
+A third reading took back what was still wider than in that release.
+
+| excuse | is now |
+| --- | --- |
+| a group that was found split, in a pause, before the start or outside its window | [none](bugs/found-split-group-waits-past-limit.md) |
+| a death that the cluster need not know of | 3 s in touch with its host; it was 30 s |
+| a mate's commit that the cluster need not know of | 3 s in touch; it was 10 s |
+| emptying a host, for a guest that was booted again | in doubt only until the boot can be known, or while it is dead |
+| a pause that a fault overlaps | only if it ends within 5 s of that fault, in the outside check too |
+| a move that begins for a dead guest | only the record of one that is carried over from an earlier evacuation |
+| a blocked VM's retry at the end of a run | The run goes on under the audit until that try is 60 s old. Nothing is waited for afterwards. |
+
+Three checks were wrong, and were replaced. Seeds are of d55b6fb.
+
+| seed | the check | is now | test |
+| --- | --- | --- | --- |
+| 10508 | A dead member's window bound its group only if that member was booted again later, which nobody can know beforehand. | It binds unless the member was dead at the stop. One that dies in the switchover now counts too. | `WindowsTest.aMemberThatIsShutDownHoldsNoGroupThoughItIsBootedLater` |
+| 20148 | A second `return` was not to move VMs that a first had left behind, though the manual says that it does. | They must return. | `WayBackTest.aSecondReturnFinishesOneThatWasGivenUp` |
+| 20322 | A split was not seen before an evacuation's first `evacuate`, though `move` works then. | Only its length counts from there. | |
 
 ## Seeds that still fail
 

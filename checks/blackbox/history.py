@@ -153,7 +153,9 @@ class History:
                     & {call["body"]["term"] for call in led if call["sent"] >= fault["ended"] + RECOVERY_S})
 
     def held_up_s(self, pause):
-        """How much of the pause passed under a fault on its own nodes, or in the recovery from one or a `resolve`."""
+        """How much of the pause passed under a fault on its own nodes, or in the recovery from one or a `resolve`.
+
+        None of it counts if the pause outlasts them."""
         spans = [(fault["began"], fault["ended"])
                  for fault in self.faults_between(pause.began, pause.ended, (pause.source, pause.receiver))]
         spans += [(self.crash(pause) or pause.began, command["done"]) for command in self.resolves(pause)]
@@ -162,7 +164,7 @@ class History:
             until = min(ended + RECOVERY_S, pause.ended)
             total += max(until - max(began, reached), 0)
             reached = max(reached, until)
-        return total
+        return total if reached >= pause.ended else 0
 
     @cached_property
     def pauses(self):

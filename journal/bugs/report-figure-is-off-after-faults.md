@@ -1,17 +1,15 @@
-# A report's pause or throttle can be off after two faults
+# A report's pause or throttle was off after two faults
 
-**Partly open.** Found by `bench/faults`, which now compares every VM's figures with the hypervisors', and allows a figure
-only to be right or flagged as a bound. In 700 seeds, 4 of 7,545 pauses and 1 of 91 throttles were off.
+Found by `bench/faults`, which compares every VM's figures with the hypervisors', and allows a figure only to be right or
+flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off.
 
-**Fixed.** With the leader and both agents lost after the commit, nobody had timed the pause, and it counted as 0. It is now
-shown as not timed (`TrueReportTest.aPauseThatNoLeaderHeardOfIsNotGuessed`). That cost nothing.
+| how it showed | cause | now | test in `TrueReportTest` |
+| --- | --- | --- | --- |
+| 0 for a pause | The leader and both agents were lost after the commit. | not timed | `aPauseThatNoLeaderHeardOfIsNotGuessed` |
+| 0.63 s for 0.33 | One late message lengthens the hosts' reading, and another the leader's. Both are upper bounds. | The shorter counts only if the other, the planned final copy or the time of the commit bears it out. Otherwise the longer of the two hosts' own spans is given as a lower bound. | `twoLateMessagesDoNotLengthenAPause` |
+| 0 for 6.65 s | A source was frozen while the leader's clock leapt, and the leader was then lost. Comparing the two leaders' clocks made the freeze look like a leap. | A pause or a throttle that only such a comparison shortens is a lower bound. | `aFreezeThatIsTakenForALeapAcrossAFailoverLeavesABound` |
+| 0 for 0.16 s | A source resumed its guest while cut off, and lost power. | Declaring it off flags what it had yet to report. | `aPauseThatOnlyALostSourceKnewIsNotTimed` |
 
-**Open.**
+[A third reading](../costs.md#the-last-thirty) had been tried for the second, and failed.
 
-- One late message lengthens the hosts' reading, and another the leader's: 0.63 s for 0.33. Both are upper bounds, and
-  nothing bounds the pause from below. [A third reading](../costs.md#the-last-thirty) was tried before, and failed.
-- A frozen source lost a pause of 1.3 s across a failover, with its destination frozen too. It probably took the freeze for
-  a leap of its clock. A script of those faults did not show it.
-- Twice a throttle was lost with no flag, once at a source that later lost power. Neither was traced.
-
-**Test.** `TrueReportTest.twoLateMessagesDoNotLengthenAPause`, expected to fail.
+**Cost.** Two fields in an agent's report, and a few figures that were right are now given only as bounds.

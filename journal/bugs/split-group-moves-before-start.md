@@ -5,9 +5,9 @@ Found by a model-run test of requests and later files. `evacuate --start +8h` mo
 **Cause.** Any group in both halls counted as split, and a split group goes on through a pause or a start time.
 
 **Fix.** Only a group that moves have left split, which is called crossing, goes on. One that was found in both halls
-waits, and can be cancelled or excluded.
+waits for the start, and can be cancelled or excluded.
 
-**Test.** `HeldMovesTest.aGroupThatWasAlwaysInBothHallsWaitsLikeAnyOther`.
+**Test.** `HeldMovesTest.aGroupThatWasAlwaysInBothHallsWaitsForTheStart`.
 `StandingRequestsTest.aGroupThatWasAlwaysInBothHallsCanBeCancelledAndExcluded`.
 
-**Cost.** A group whose member is restarted in the other hall stays so during a pause.
+**Cost.** Such a group [stays split until the start](found-split-group-waits-past-limit.md).

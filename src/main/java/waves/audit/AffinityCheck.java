@@ -60,8 +60,7 @@ final class AffinityCheck {
   }
 
   private static boolean counts(Night night, List<GuestHistory> members, Split split, double atS) {
-    return !split.inherited()
-        || (WindowsCheck.isOpen(night, members, atS, atS) && isToBeJoined(night, members, atS));
+    return !split.inherited() || isToBeJoined(night, members, atS);
   }
 
   /** When a host had failed that held a copy of a member. */
@@ -78,9 +77,7 @@ final class AffinityCheck {
 
   /** A group found split is not the system's doing while it cannot move, or is not asked to. */
   private static boolean isToBeJoined(Night night, List<GuestHistory> members, double atS) {
-    return night.steering.paused().most(atS, atS) == 0
-        && night.steering.startS().most(atS, atS) <= atS
-        && members.stream()
+    return members.stream()
             .filter(member -> !member.diedBy(atS))
             .allMatch(member ->
                 night.steering.wanted(member.vm()).least(atS, atS) > 0 && !isBlocked(member, atS));

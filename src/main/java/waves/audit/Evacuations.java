@@ -58,7 +58,7 @@ final class Evacuations {
       nights.add(
           i == 0
               ? new Night(run.world, List.of(upToEnd), run, true)
-              : after(changes.get(i - 1), nights.getLast(), upToEnd, run, next != null));
+              : after(changes.get(i - 1), nights, upToEnd, run, next != null));
     }
     return nights;
   }
@@ -81,7 +81,8 @@ final class Evacuations {
   }
 
   private static Night after(
-      Request change, Night before, List<Event> upToEnd, Night run, boolean closed) {
+      Request change, List<Night> earlier, List<Event> upToEnd, Night run, boolean closed) {
+    Night before = earlier.getLast();
     double cutS = cutS(change, run);
     List<Vm> vms = new ArrayList<>();
     List<Event> events = new ArrayList<>();
@@ -106,7 +107,7 @@ final class Evacuations {
       switch (event) {
         case Request request when request.action() == Action.RETURN -> {
           if (request.sentS() >= change.sentS()) {
-            events.addAll(forThoseThatLeft(request, before));
+            events.addAll(forThoseThatLeft(request, earlier));
           }
         }
         case Request request -> {
@@ -150,10 +151,13 @@ final class Evacuations {
   }
 
   /**
-   * They include one that was moved into the hall and then out of it. The cluster may not know
+   * They include one that was moved into the hall and then out of it, or that the way back before had yet to take home. The cluster may not know
    * where a guest began that was booted during the night.
    */
-  private static List<Request> forThoseThatLeft(Request back, Night before) {
+  private static List<Request> forThoseThatLeft(Request back, List<Night> earlier) {
+    Night before = earlier.getLast();
+    List<Request> lastWayBack =
+        earlier.size() < 2 ? List.of() : earlier.get(earlier.size() - 2).requests;
     List<String> sure = new ArrayList<>();
     List<String> unsure = new ArrayList<>();
     for (GuestHistory guest : before.guests()) {
@@ -162,6 +166,10 @@ final class Evacuations {
       } else if (before.behind(guest.vm().host())
           || guest.pauses.stream().anyMatch(move -> move.moved() && before.behind(move.from()))) {
         sure.add(guest.vm().name());
+      } else if (asksFor(lastWayBack, guest, Outcome.ACKNOWLEDGED)) {
+        sure.add(guest.vm().name());
+      } else if (asksFor(lastWayBack, guest, Outcome.UNANSWERED)) {
+        unsure.add(guest.vm().name());
       }
     }
     Outcome doubtful = back.outcome() == Outcome.REFUSED ? Outcome.REFUSED : Outcome.UNANSWERED;
@@ -170,6 +178,13 @@ final class Evacuations {
             as(back, Action.EVACUATE, unsure, doubtful))
         .filter(request -> !request.names().isEmpty())
         .toList();
+  }
+
+  /** Only the evacuations that stand for a `return` name VMs. */
+  private static boolean asksFor(List<Request> requests, GuestHistory guest, Outcome outcome) {
+    return requests.stream()
+        .filter(request -> request.action() == Action.EVACUATE && request.outcome() == outcome)
+        .anyMatch(request -> request.names().contains(guest.vm().name()));
   }
 
   private static Request as(Request request, Action action, List<String> names, Outcome outcome) {

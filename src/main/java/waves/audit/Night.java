@@ -94,7 +94,7 @@ public final class Night {
     gaps = run == null ? new Gaps(records, runs, began, unwitnessed) : run.gaps;
     faults = new Faults(began, only(Event.FaultEnded.class, events), hosts.keySet());
     groups = run == null ? new Groups(site, requests, gaps) : run.groups;
-    steering = new Steering(site, guests, groups, requests, unwitnessed);
+    steering = new Steering(site, guests, groups, faults, requests, unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
     spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();
@@ -183,10 +183,13 @@ public final class Night {
     return vms.stream().map(guests::get).filter(Objects::nonNull).toList();
   }
 
-  /** For how long faults held up the switchover in which the guest stopped there and then. */
+  /**
+   * For how long faults held up the switchover in which the guest stopped there and then. It is 0
+   * if the guest was still stopped after they and their recovery were over.
+   */
   double heldUpS(GuestHistory guest, String source, double stopS, double untilS) {
-    return Faults.lengthS(
-        faults.heldUp(List.of(source, guest.destinationAt(stopS)), stopS, untilS));
+    var held = faults.heldUp(List.of(source, guest.destinationAt(stopS)), stopS, untilS);
+    return held.contains(untilS) ? Faults.lengthS(held) : 0;
   }
 
   private void file(Event event) {

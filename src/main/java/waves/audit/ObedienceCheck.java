@@ -10,7 +10,8 @@ import waves.site.Vm;
 /**
  * Holds the acknowledged commands against what then moved, in either direction. A commit falls
  * within its pause, and has no grace. A split group with a member that has crossed may go on, or
- * turn back. Any other split group may go either way, but only while it is asked to move.
+ * turn back. Any other split group may go either way, even in a pause, but only while it is asked
+ * to move and after the start.
  */
 final class ObedienceCheck {
   private ObedienceCheck() {}
@@ -19,7 +20,8 @@ final class ObedienceCheck {
     Vm vm = guest.vm();
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
-      if (!guest.wasDead(start.atS(), start.atS())
+      boolean carriedOver = start.atS() < night.startS && guest.wasDead(start.atS(), start.atS());
+      if (!carriedOver
           && against(night, guest, start.host(), sinceS, start.atS(), start.atS())
               instanceof String command) {
         findings.lack(
@@ -65,7 +67,7 @@ final class ObedienceCheck {
       return null;
     } else if (!asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
-    } else if (steering.paused().least(fromS, toS) > 0) {
+    } else if (splits.isEmpty() && steering.paused().least(fromS, toS) > 0) {
       return "the evacuation was paused";
     } else if (isBeforeStart(night, fromS, toS)) {
       return "the start time had not come";
@@ -95,7 +97,7 @@ final class ObedienceCheck {
   private static boolean isUnheard(Night night, String destination, double stopS, double atS) {
     double struckByS = Math.min(atS, stopS + Night.REACTION_S);
     return !night.faults.heldUp(List.of(destination), stopS, struckByS).isEmpty()
-        && atS <= night.faults.heardByS(destination, stopS, Night.FAILOVER_S);
+        && atS <= night.faults.heardByS(destination, stopS, Night.REACTION_S);
   }
 
   /** By the leader's wall clock, unless that has lately been wrong. */

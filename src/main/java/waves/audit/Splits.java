@@ -27,6 +27,10 @@ final class Splits {
     double lengthS() {
       return toS - fromS;
     }
+
+    private Split notBefore(double atS) {
+      return new Split(Math.max(fromS, atS), toS, inherited, crossingFromS, open);
+    }
   }
 
   /** What a member's part in a split rests on. */
@@ -47,8 +51,16 @@ final class Splits {
 
   private Splits() {}
 
+  /** One that the night found counts from its start. */
   static List<Split> of(Night night, String group) {
-    return of(night, group, run -> requireNonNull(run.end).atS(), true);
+    return of(night, group, Splits::endS, true).stream()
+        .map(split -> split.inherited ? split.notBefore(night.startS) : split)
+        .filter(split -> split.lengthS() >= 0)
+        .toList();
+  }
+
+  private static double endS(Run run) {
+    return requireNonNull(run.end).atS();
   }
 
   /** With {@code bootsWait}, a member's boot counts only once its earlier life has ended. */
@@ -79,15 +91,14 @@ final class Splits {
           crossingFromS = Math.min(crossingFromS, change.atS);
         }
       } else if (began != null) {
-        splits.add(split(night, began, crossingFromS, change.atS, false));
+        splits.add(split(began, crossingFromS, change.atS, false));
         began = null;
         crossingFromS = Double.POSITIVE_INFINITY;
       }
     }
     if (began != null) {
-      splits.add(split(night, began, crossingFromS, night.endS, true));
+      splits.add(split(began, crossingFromS, night.endS, true));
     }
-    splits.removeIf(split -> split.lengthS() < 0);
     return splits;
   }
 
@@ -103,7 +114,7 @@ final class Splits {
         toS,
         group ->
             Stream.concat(
-                of(night, group).stream(),
+                of(night, group, Splits::endS, true).stream(),
                 of(night, group, run -> noticedS(night, run), true).stream()));
   }
 
@@ -131,14 +142,12 @@ final class Splits {
   }
 
   private static double noticedS(Night night, Run run) {
-    double endS = requireNonNull(run.end).atS();
-    return night.faults.heardByS(run.start.host(), endS, GuestHistory.FOUND_WITHIN_S);
+    return night.faults.heardByS(run.start.host(), endS(run), Night.REACTION_S);
   }
 
   private static Split split(
-      Night night, Change began, double crossingFromS, double toS, boolean open) {
-    double fromS = began.byTheSystem ? began.atS : Math.max(began.atS, night.startS);
-    return new Split(fromS, toS, !began.byTheSystem, crossingFromS, open);
+      Change began, double crossingFromS, double toS, boolean open) {
+    return new Split(began.atS, toS, !began.byTheSystem, crossingFromS, open);
   }
 
   private static boolean isSplit(Night night, List<Member> members) {

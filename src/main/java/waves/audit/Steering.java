@@ -36,6 +36,7 @@ final class Steering {
   private final Site site;
   private final Map<String, GuestHistory> guests;
   private final Groups groups;
+  private final Faults faults;
   private final Set<String> behind;
   private final List<Request> toAll = new ArrayList<>();
   private final List<Request> ofHosts = new ArrayList<>();
@@ -48,11 +49,13 @@ final class Steering {
       Site site,
       Map<String, GuestHistory> guests,
       Groups groups,
+      Faults faults,
       List<Request> requests,
       List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
     this.guests = guests;
     this.groups = groups;
+    this.faults = faults;
     behind =
         site.hosts().stream()
             .filter(host -> host.hall().equals(site.evacuation().from()))
@@ -186,9 +189,22 @@ final class Steering {
    */
   private boolean mayBindAnyway(Request request, Set<String> hosts, GuestHistory guest) {
     return guest.wasOn(hosts, request.atS())
-        && (guest.boots.stream().anyMatch(boot -> boot.atS() <= request.atS())
+        && (mayKnowOnlyAnEarlierLife(guest, request)
             || (request.action() == Action.EVACUATE_HOSTS
                 && guest.firstOnS(behind, request.sentS()) > request.sentS()));
+  }
+
+  /** Until each host that it has been on can have told of a boot, or if it has died since. */
+  private boolean mayKnowOnlyAnEarlierLife(GuestHistory guest, Request request) {
+    return guest.boots.stream()
+        .filter(boot -> boot.atS() <= request.atS())
+        .anyMatch(boot ->
+            guest.wasDead(request.sentS(), request.atS())
+                || guest.stays.stream()
+                    .filter(stay -> stay.fromS <= boot.atS())
+                    .anyMatch(stay ->
+                        request.sentS()
+                            <= faults.heardByS(stay.host, boot.atS(), Night.REACTION_S)));
   }
 
   /**

@@ -8,7 +8,7 @@ import waves.audit.evidence.Event.Request;
 import waves.site.Moment;
 
 /**
- * Every switchover, from the stop to the resume, lies within the window of each VM of its group. A
+ * Every switchover, from the stop to the resume, lies within the window of each VM of its group that was alive at the stop. A
  * guest that was stopped in time may resume late only if a fault held it for longer than a
  * failover.
  */
@@ -22,7 +22,7 @@ final class WindowsCheck {
         List<GuestHistory> alive =
             night.unitOf(guest, move.stopS(), move.resumeS()).stream()
                 .filter(mate -> mate.vm().rules().hasWindow())
-                .filter(mate -> mate.equals(guest) || !mate.diedBy(move.resumeS()))
+                .filter(mate -> mate.equals(guest) || !mate.wasDead(move.stopS(), move.stopS()))
                 .toList();
         boolean held =
             move.lengthS() > Night.FAILOVER_S

@@ -136,6 +136,11 @@ public final class Simulation {
 
   /** Runs until nothing more can come of the night, and reads the status of every VM. */
   List<Event> finish(Watcher watcher) {
+    runOut(watcher);
+    return close();
+  }
+
+  void runOut(Watcher watcher) {
     switchedAtS = scene.nowS();
     busyAtS = scene.nowS();
     do {
@@ -145,6 +150,10 @@ public final class Simulation {
         watcher.passed(scene.nightS(), ledger.fleet().vmsLeft());
       }
     } while (!over());
+  }
+
+  /** Reads the status of every VM, and ends the record. */
+  List<Event> close() {
     List<List<Event.StatusRead>> answers = new ArrayList<>();
     operator.read(scene.world.site().vms().stream().map(Vm::name).toList(), answers::add);
     double giveUpS = scene.nowS() + Operator.PATIENCE_S;

@@ -56,6 +56,18 @@ class AuditTest {
   @Nested
   class ByHand {
     @Test
+    void aMembersDeathExcusesAForbiddenMoveOnlyUntilItCanBeKnown() {
+      History night =
+          new History()
+              .move("solo", "a1", "b1", 10, 0.05)
+              .move("web", "a1", "b1", 20, 0.05)
+              .add(new Event.Deleted(21, "web", "b1"))
+              .ask(22, Action.PAUSE, 0)
+              .move("db", "a2", "b2", 40, 0.05);
+      breaks("durable", night);
+    }
+
+    @Test
     void aGuestThatItsTenantDeletesIsNoBreachAndIsNotLeftBehind() {
       History night =
           History.withGroupMoved()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -12,25 +13,51 @@ import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.world.World;
 
-/** What holds a move back holds it whatever its group looks like, and whatever later files omit. */
+/** What holds a move back holds it whatever later files omit. */
 class HeldMovesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aGroupThatWasAlwaysInBothHallsWaitsLikeAnyOther(boolean paused) {
-    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
-    var drill = new Drill(world);
-    drill.survey(world.site());
-    drill.ask(Command.newBuilder().setSetPaused(paused));
-    long startMs = Scene.EPOCH_MS + (paused ? 0 : 600_000);
-    drill.simulation.begin(
-        Command.newBuilder().setEvacuate(Evacuate.newBuilder().setStartEpochMs(startMs)));
+  void aGroupThatWasAlwaysInBothHallsWaitsForTheStart(boolean paused) {
+    Drill drill = evacuatingASplitGroup(paused, 400);
 
     assertThat(drill.pass(300).ledger().attempts().lastId()).isZero();
     assertThat(drill.look(StatusReader::snapshot).vms().getFirst().reason())
         .contains(paused ? "paused" : "start time");
+    assertThat(drill.finish().moved()).isOne();
+  }
 
-    drill.ask(Command.newBuilder().setSetPaused(false));
-    assertThat(drill.pass(600).ledger().fleet().vmsLeft()).isZero();
+  @Test
+  void aGroupThatWasAlwaysInBothHallsIsJoinedInAPause() {
+    assertThat(evacuatingASplitGroup(true, 0).finish().moved()).isOne();
+  }
+
+  @Test
+  void aPauseHoldsAGroupThatOnlyTheFilesSplit() {
+    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
+    var drill = new Drill(world);
+    drill.simulation.injector.cutPower("b1");
+    drill.pass(10).survey(world.site());
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+
+    assertThat(drill.pass(60).ledger().attempts().lastId()).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "found-split-group-waits-past-limit", failsWith = "was split for")
+  void aLateStartKeepsNoGroupSplitPastItsLimit() {
+    evacuatingASplitGroup(false, 700).pass(700).finish();
+  }
+
+  private static Drill evacuatingASplitGroup(boolean paused, int startS) {
+    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.ask(Command.newBuilder().setSetPaused(paused));
+    long startMs = Scene.EPOCH_MS + 1000L * startS;
+    drill.simulation.begin(
+        Command.newBuilder().setEvacuate(Evacuate.newBuilder().setStartEpochMs(startMs)));
+    return drill;
   }
 
   @Test

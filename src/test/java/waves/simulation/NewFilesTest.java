@@ -8,7 +8,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -24,6 +23,7 @@ import waves.scheduler.view.StatusSnapshot;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -116,13 +116,15 @@ class NewFilesTest {
   }
 
   @Test
-  @KnownBug(value = "unseen-vm-loses-its-rules", failsWith = "its limit")
   void aVmThatNoHypervisorListedKeepsItsRowWhenFilesDropIt() {
     Site site = withVm0(vm -> vm.withLimits(0.1, 0));
     Hypervisor a0 = drill.simulation.halls.host("a0").hypervisor;
     a0.delete("vm0");
     drill.pass(1).survey(site);
     drill.survey(site.withVms(site.vms().subList(1, 2)));
+    assertThat(drill.ledger().fleet().find("vm0")).isNull();
+    drill.simulation.log.replicas.forEach(Replica::takeSnapshot);
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).pass(5);
     a0.boot(site.vms().getFirst());
 
     assertThat(drill.pass(5).ledger().fleet().get("vm0").vm().maxDowntimeS())

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import com.google.common.collect.Sets;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -122,12 +121,14 @@ final class Ordeal {
       simulation.pass(1);
     }
     meddler.relent();
-    List<Event> evidence = meddler.hearsay.sift(simulation.finish(meddler::keepWatch));
+    simulation.runOut(meddler::keepWatch);
+    seeRetriesOut();
+    List<Event> evidence = meddler.hearsay.sift(simulation.close());
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
     List<LoggedCosts.Figure> costs =
         ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation());
-    List<String> leftovers = leftoversAfterRetries(evidence);
+    List<String> leftovers = leftovers(simulation);
     return new Result(
         Audit.judge(night),
         leftovers.isEmpty() ? follower.errors() : leftovers,
@@ -137,35 +138,24 @@ final class Ordeal {
   }
 
   /**
-   * A blocked VM is tried again every few minutes, and the run may have ended in such a try. Only
-   * one that has just begun is waited for.
+   * A blocked VM is tried again every few minutes, and the night may be given up just as such a try
+   * has begun. The run then goes on, under the audit, until that try is a minute old.
    */
-  private List<String> leftoversAfterRetries(List<Event> evidence) {
+  private void seeRetriesOut() {
     Set<String> blocked = new HashSet<>();
-    Set<String> justBegun = new HashSet<>();
-    for (Event event : evidence) {
-      if (event instanceof Event.StatusRead read) {
-        if (read.standing() == Event.Standing.BLOCKED) {
-          blocked.add(read.vm());
-        } else {
-          blocked.remove(read.vm());
-        }
-      } else if (event instanceof Event.Receiving start
-          && start.atS() > simulation.scene.nowS() - RETRY_S) {
-        justBegun.add(start.vm());
+    double untilS = 0;
+    for (Event event : simulation.evidence()) {
+      if (event instanceof Event.StatusRead read && read.standing() == Event.Standing.BLOCKED) {
+        blocked.add(read.vm());
+      } else if (event instanceof Event.Running running) {
+        blocked.remove(running.vm());
+      } else if (event instanceof Event.Receiving start && blocked.contains(start.vm())) {
+        untilS = start.atS() + RETRY_S;
       }
     }
-    Set<String> retried = Sets.intersection(blocked, justBegun);
-    List<String> found = leftovers(simulation);
-    for (int waitedS = 0;
-        waitedS < RETRY_S
-            && !found.isEmpty()
-            && found.stream().allMatch(line -> retried.stream().anyMatch(line::contains));
-        waitedS++) {
+    while (simulation.scene.nowS() < untilS && !leftovers(simulation).isEmpty()) {
       simulation.pass(1);
-      found = leftovers(simulation);
     }
-    return found;
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */

@@ -11,8 +11,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
-import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
 import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
 import waves.site.Evacuation;
@@ -22,8 +20,7 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /**
- * The operator's files, which may be stale or wrong. They drop and restore any VM that an agent has
- * listed, with its group and limits. They never hide a host that holds guests.
+ * The operator's files, which may be stale or wrong. They drop and restore any VM, with its group and limits. They never hide a host that holds guests.
  */
 final class SiteFiles {
   /** Files may list them, and they do not exist. */
@@ -140,13 +137,6 @@ final class SiteFiles {
         && vm.maxThrottle() == site.limits().maxThrottle();
   }
 
-  /** Whether an agent has listed it, so that the cluster has to remember its row. */
-  private boolean wasListed(Vm vm) {
-    return simulation.ledger() instanceof Ledger ledger
-        && ledger.fleet().find(vm.name()) instanceof Tracked known
-        && known.state().getSeen();
-  }
-
   /** The cluster may have been told, or left to believe, something false of the VM. */
   void noteMisreported(String vm) {
     misreported.add(vm);
@@ -213,7 +203,7 @@ final class SiteFiles {
       Vm listed = fresh || !names.contains(stale(vm).host()) ? vm.on(lastHost(vm)) : stale(vm);
       boolean runs = anyCopyOf(vm);
       if (!names.contains(listed.host())
-          || (runs ? (isPlain(vm) || wasListed(vm)) && oneIn(10) : oneIn(2))) {
+          || oneIn(runs ? 10 : 2)) {
         misreported.add(vm.name());
       } else if (runs && isPlain(vm) && oneIn(20)) {
         misreported.add(vm.name());

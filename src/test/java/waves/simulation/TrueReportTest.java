@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -77,13 +76,43 @@ class TrueReportTest {
   }
 
   @Test
-  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
   void twoLateMessagesDoNotLengthenAPause() {
     Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)));
     drill.at(
         Fault.Step.RECEIVED, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.3));
     drill.at(
         Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.5));
+    assertTrueOrUnknown(drill.evacuate().pass(60));
+  }
+
+  @Test
+  void aPauseThatOnlyALostSourceKnewIsNotTimed() {
+    Drill drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.STOPPED,
+        move -> {
+          drill.fault(Fault.Action.CUT, move.getDestination(), 5);
+          drill.simulation.scene.agenda.after(0.01, () -> drill.fault(Fault.Action.CUT, "a0", 60));
+        });
+    drill.evacuate().until(() -> drill.runs("vm0").size() == 2).pass(1);
+    drill.simulation.injector.cutPower("a0");
+    drill.pass(15).ask(Command.newBuilder().setResolveHostOff("a0"));
+
+    assertThat(row(drill).unmeasured()).contains("not timed", "lower bounds");
+  }
+
+  @Test
+  void aFreezeThatIsTakenForALeapAcrossAFailoverLeavesABound() {
+    Drill drill = new Drill(Drill.hall(1));
+    Agenda agenda = drill.simulation.scene.agenda;
+    var leap = new Fault(0, Fault.Action.CLOCK_JUMP, Fault.Target.of(Fault.Kind.LEADER), 1, null, 30.0);
+    drill.at(
+        Fault.Step.STOPPED,
+        _ -> {
+          drill.fault(Fault.Action.PAUSE, "a0", 6.6);
+          agenda.after(2.6, () -> drill.simulation.injector.inject(leap));
+          agenda.after(6.4, () -> drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1.3));
+        });
     assertTrueOrUnknown(drill.evacuate().pass(60));
   }
 

@@ -270,6 +270,20 @@ class WayBackTest {
   }
 
   @Test
+  void aSecondReturnFinishesOneThatWasGivenUp() {
+    Drill drill = emptied(Drill.hall(2));
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    askBack(drill);
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    drill.pass(1).ask(drill.simulation.evacuation());
+    drill.pass(1).ask(Command.newBuilder().setSetPaused(false));
+    askBack(drill.pass(1));
+
+    drill.finish();
+    assertThat(hosts(drill)).containsExactly("a0", "a1");
+  }
+
+  @Test
   void aWindowThatWasGivenForTheWayBackIsKept() {
     Drill drill = emptied(Drill.hall(1));
     Site site = drill.simulation.scene.world.site();

@@ -52,6 +52,23 @@ class WindowsTest {
   }
 
   @Test
+  void aMemberThatIsShutDownHoldsNoGroupThoughItIsBootedLater() {
+    World world =
+        Drill.hall(
+            2, vm -> vm.name().equals("vm1") ? timed(Drill.inGroup(vm), 200.0, 2000) : Drill.inGroup(vm));
+    Vm vm1 = world.site().vms().getLast();
+    Drill drill = new Drill(world).evacuate().pass(5);
+    drill.simulation.halls.host("a1").shutDown("vm1");
+    drill.until(() -> drill.runs("vm0").size() == 2).pass(10);
+    Scene scene = drill.simulation.scene;
+    assertThat(scene.nightS()).isLessThan(200);
+    scene.record(new Event.Created(scene.nowS(), "vm1", "a1", vm1.memoryBytes(), vm1.vcpus(), 0));
+    drill.simulation.halls.host("a1").hypervisor.boot(vm1);
+
+    assertThat(drill.pass(5).finish().moved()).isEqualTo(2);
+  }
+
+  @Test
   void aWindowFarBrieferThanItsGroupsCopyIsMet() {
     World world = Drill.hall(30, vm -> timed(Drill.inGroup(vm), 300.0, 312.0));
     assertThat(plan(world).fits()).isTrue();

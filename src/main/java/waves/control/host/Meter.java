@@ -53,6 +53,8 @@ final class Meter {
   private boolean stopped;
   private double throttleS;
   private double stoppedS;
+  private boolean pauseMayBeShort;
+  private boolean throttleMayBeShort;
 
   Meter(long attempt) {
     this.attempt = attempt;
@@ -118,7 +120,7 @@ final class Meter {
     double spanS = ownS - mark.ownS();
     double mostS = Math.max(0, clocks.getReportArrivedAtS() - markS);
     if (spanS > (1 + DRIFT) * mostS) {
-      takeOut(spanS - mostS, ownS, sameLeader ? 0 : GAP_S);
+      takeOut(spanS - mostS, ownS, sameLeader);
     }
     int before = unsure.size();
     while (!unsure.isEmpty() && unsure.getFirst().untilS() <= ownS) {
@@ -132,8 +134,12 @@ final class Meter {
     return unsure.size() < before;
   }
 
-  /** A leap lengthens the stretch that it falls in, so it is looked for in the longest. */
-  private void takeOut(double leapS, double untilS, double shortestS) {
+  /**
+   * A leap lengthens the stretch that it falls in, so it is looked for in the longest. Across a
+   * change of leader, it may as well be of a clock that bridged the two.
+   */
+  private void takeOut(double leapS, double untilS, boolean sameLeader) {
+    double shortestS = sameLeader ? 0 : GAP_S;
     List<Stretch> suspects =
         unsure.stream()
             .filter(stretch -> stretch.untilS() <= untilS && stretch.lengthS() > shortestS)
@@ -144,6 +150,10 @@ final class Meter {
       double cutS = Math.min(leftS, stretch.lengthS());
       count(stretch, -cutS);
       leftS -= cutS;
+      if (!sameLeader && cutS > 0) {
+        pauseMayBeShort |= stretch.stopped();
+        throttleMayBeShort |= stretch.throttle() > 0;
+      }
     }
   }
 
@@ -164,6 +174,8 @@ final class Meter {
         .setThrottle(throttle)
         .setThrottleS(throttleS)
         .setStoppedForS(stoppedS)
+        .setPauseMayBeShort(pauseMayBeShort)
+        .setThrottleMayBeShort(throttleMayBeShort)
         .setUnsureThrottleS(unsureThrottleS)
         .setUnsure(unsureThrottleS > 0 || (unsurePause && pauseCounts));
   }

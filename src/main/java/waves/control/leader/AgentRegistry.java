@@ -38,6 +38,7 @@ final class AgentRegistry {
   private static final int MOST_CHECKS_A_TICK = 200;
 
   final ImpedimentTracker impediments;
+  final Sightings sightings;
   final FlowSummaries flows = new FlowSummaries();
   private final Ledger ledger;
   private final Outbox outbox;
@@ -72,6 +73,7 @@ final class AgentRegistry {
     this.outbox = outbox;
     this.effects = effects;
     this.toGrant = toGrant;
+    sightings = new Sightings(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
   }
 
@@ -321,6 +323,7 @@ final class AgentRegistry {
       return;
     }
     impediments.listed(session.host, listing);
+    sightings.listed(session.host, listing);
     if (session.isThroughWith(session.relist)) {
       session.relist = 0;
     }

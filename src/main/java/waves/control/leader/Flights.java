@@ -13,6 +13,7 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Tracked;
 import waves.control.proto.Abort;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -253,11 +254,12 @@ final class Flights {
                   resumed
                       && (adopted && !part.hasAdoptedPauseS()
                           ? !flight.pause.neverBegan(flight)
-                          : died && pauseS > 0))
+                          : (died && pauseS > 0) || part.getPauseMayBeShort()))
               .setCopyUndercounted(
-                  adopted
-                      && part.getOutcome() == Outcome.ABORTED
-                      && !flight.pause.heardFirstAgent()));
+                  part.getThrottleMayBeShort()
+                      || (adopted
+                          && part.getOutcome() == Outcome.ABORTED
+                          && !flight.pause.heardFirstAgent())));
     }
     if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
@@ -354,13 +356,16 @@ final class Flights {
       return; // A commit would hold up the other members' resumes. Its host will report again.
     }
     flight.destinationSettling = true;
-    double pauseS =
-        resumed && !part.getFoundRunning() ? flight.pause.lengthS(flight, part, nowS) : 0;
-    settle.addAttempts(
-        Cost.newBuilder()
-            .setAttempt(flight.attempt())
-            .setPauseS(pauseS)
-            .setPauseUnknown(resumed && pauseS == 0));
+    Cost.Builder cost = Cost.newBuilder().setAttempt(flight.attempt());
+    if (resumed && part.getFoundRunning()) {
+      cost.setPauseUnknown(true);
+    } else if (resumed) {
+      Tracked moved = ledger.fleet().find(flight.vm.name());
+      double plannedCopyS = moved == null ? 0 : moved.state().getFinalCopyS();
+      Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, nowS);
+      cost.setPauseS(pause.seconds()).setPauseUnknown(!pause.timed());
+    }
+    settle.addAttempts(cost);
   }
 
   /** What an earlier incarnation said, and had under way, no longer counts. */

@@ -470,14 +470,14 @@ public final class Leader {
     if (!ledger.hasInventory()) {
       return;
     }
-    boolean holding = ledger.controls().holds(effects.epochMs());
+    long epochMs = effects.epochMs();
     for (Flight flight : flights.undecided()) {
       flight.checkHosts(nowS);
-      flight.held = holding && !ledger.fleet().isCrossing(flight.vm.affinityGroup());
+      flight.held = ledger.holds(flight.vm.affinityGroup(), epochMs);
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {
-      steering.follow(directives, holding);
+      steering.follow(directives);
     } else {
       // Nobody knows the links' room now, so only final copies go on.
       flights.undecided().stream()

@@ -130,10 +130,8 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public Collection<Split> splits() {
-    // A group that was found in both halls waits like any other.
-    boolean holding = controls().holds(epochMs());
     return ledger.fleet().splits().stream()
-        .filter(split -> !holding || ledger.fleet().isCrossing(split.getGroup()))
+        .filter(split -> !ledger.holds(split.getGroup(), epochMs()))
         .map(split -> new Split(split.getGroup(), split.getSinceEpochMs(), split.getRetreating()))
         .toList();
   }
@@ -170,7 +168,8 @@ final class LiveClusterView implements ClusterView {
         && destination != null
         && reachable(host)
         && registry.impediments.mayGoTo(vm, host)
-        && Admissions.fits(ledger, tracked, destination);
+        && Admissions.fits(ledger, tracked, destination)
+        && !registry.sightings.bars(vm, host);
   }
 
   @Override

@@ -5,9 +5,18 @@ import waves.control.proto.Report;
 
 /**
  * Times a pause that ends at the destination in two ways: by the hosts' clocks alone, and by the
- * leader's. A leap of a clock or a late message can only lengthen either, so the shorter is taken.
+ * leader's. A leap of a clock or a late message can only lengthen either, so the shorter is taken
+ * if anything bears it out.
  */
 final class Pause {
+  /** Readings agree if they differ by this much and a share of the pause, or less. */
+  private static final double SLACK_S = 0.05;
+
+  private static final double SLACK_SHARE = 0.05;
+
+  /** One that was not timed is a lower bound. */
+  record Length(double seconds, boolean timed) {}
+
   /** On this leader's clock, the source gave its command to stop no sooner than this. */
   private double orderedAtS = Session.LONG_AGO;
 
@@ -54,8 +63,12 @@ final class Pause {
     return readyAfterS;
   }
 
-  /** Takes the report of the destination that has resumed the flight's guest. */
-  double lengthS(Flight flight, AttemptReport part, double nowS) {
+  /**
+   * Takes the report of the destination that has resumed the flight's guest.
+   *
+   * @param plannedCopyS how long its final copy was to take
+   */
+  Length length(Flight flight, AttemptReport part, double plannedCopyS, double nowS) {
     double copyS = readyAfterS > 0 ? readyAfterS : flight.attempt.getReadyAfterS();
     double byHostsS = part.hasHeldForS() && copyS > 0 ? copyS + part.getHeldForS() : Flight.NEVER;
 
@@ -66,9 +79,21 @@ final class Pause {
             ? flight.switchover.committingSinceS()
             : stoppedAtS + copyS;
     // Any sooner, and the destination's clock has leapt since.
-    if (byHostsS < Flight.NEVER && (!dated() || resumedAtS < soonestS)) {
-      return byHostsS;
+    boolean leaderCanTell = byHostsS == Flight.NEVER || (dated() && resumedAtS >= soonestS);
+    double byLeaderS = leaderCanTell ? Math.max(0, resumedAtS - stoppedAtS) : Flight.NEVER;
+    double mostS = Math.min(byHostsS, byLeaderS);
+    if (byHostsS == Flight.NEVER) {
+      return new Length(mostS, mostS > 0);
     }
-    return Math.clamp(resumedAtS - stoppedAtS, 0, byHostsS);
+
+    // Both hosts count the time for which the confirmation was on its way.
+    double leastS = Math.max(copyS, part.getHeldForS());
+    double likelyS = Math.max(leastS, Math.min(copyS, plannedCopyS) + part.getHeldForS());
+    double untilCommitS = dated() ? soonestS - stoppedAtS : 0;
+    double slackS = SLACK_S + SLACK_SHARE * mostS;
+    boolean timed =
+        Math.abs(byHostsS - byLeaderS) <= slackS
+            || mostS - Math.max(likelyS, untilCommitS) <= slackS;
+    return new Length(timed ? mostS : leastS, timed);
   }
 }

@@ -48,12 +48,8 @@ final class Steering {
     return !admitting;
   }
 
-  /**
-   * Carries out the directives.
-   *
-   * @param holding only groups that are crossing may move
-   */
-  void follow(Directives directives, boolean holding) {
+  /** Carries out the directives. */
+  void follow(Directives directives) {
     directives.paces.forEach(this::pace);
     directives.aborts.forEach((attempt, reason) -> {
       Flight flight = flights.find(attempt);
@@ -62,7 +58,8 @@ final class Steering {
       }
     });
     abortHeldBack();
-    admit(directives.admissions, holding);
+    abortTooNear();
+    admit(directives.admissions);
     directives.samples.forEach(this::sample);
     directives.compressionSamples.forEach(this::sampleCompression);
     directives.retreats.forEach(group -> turn(group, Entry.newBuilder().setRetreat(group)));
@@ -88,6 +85,17 @@ final class Steering {
     }
   }
 
+  private void abortTooNear() {
+    if (registry.sightings.isEmpty()) {
+      return;
+    }
+    for (Flight flight : flights.undecided()) {
+      if (flight.undecided() && registry.sightings.bars(flight.vm.name(), flight.receiver.host)) {
+        switchovers.abort(List.of(flight), "a VM of its spread group runs too near " + flight.receiver.host);
+      }
+    }
+  }
+
   private void pace(long attempt, Pace pace) {
     Flight flight = flights.find(attempt);
     if (flight == null || !flight.undecided()) {
@@ -103,14 +111,14 @@ final class Steering {
     }
   }
 
-  private void admit(List<Directives.Admission> admissions, boolean holding) {
+  private void admit(List<Directives.Admission> admissions) {
     if (admissions.isEmpty() || admitting) {
       return;
     }
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
       Tracked tracked = ledger.fleet().find(admission.vm());
-      if (tracked != null && (!holding || ledger.fleet().isCrossing(tracked.group()))) {
+      if (tracked != null && !ledger.holds(tracked.group(), effects.epochMs())) {
         long bootBytes = registry.session(tracked.host().name()).bootBytes(tracked.name());
         admit.addMoves(
             Admitted.newBuilder()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
@@ -77,6 +78,12 @@ public final class Admissions {
    * group from the host that it has just left.
    */
   static @Nullable Constraint broken(Ledger ledger, Tracked tracked, Host host) {
+    return broken(ledger, tracked, host, mate -> places(ledger, mate));
+  }
+
+  /** The same, with the VMs of its spread group on the given hosts. */
+  public static @Nullable Constraint broken(
+      Ledger ledger, Tracked tracked, Host host, Function<Tracked, List<String>> places) {
     Fleet fleet = ledger.fleet();
     if (fleet.isAway(tracked) && tracked.state().getLeftHost().equals(host.name())) {
       return null;
@@ -84,7 +91,7 @@ public final class Admissions {
     List<Placed> mates = new ArrayList<>();
     for (String name : fleet.spreadMembers(tracked.vm().spreadGroup())) {
       Tracked mate = fleet.get(name);
-      for (String place : places(ledger, mate)) {
+      for (String place : places.apply(mate)) {
         if (fleet.findHost(place) instanceof Host known) {
           // Earlier formats went by the arriving VM's spread_by alone.
           mates.add(

@@ -212,12 +212,23 @@ public final class Fleet {
   }
 
   /**
-   * Whether moves have left the group split, so that it goes on whatever holds the others. One that
-   * was found in both halls is no worse off for waiting.
+   * Whether moves have left the group split, so that it goes on whatever holds the others.
    */
   public boolean isCrossing(String group) {
     return isSplit(group)
         && members(group).stream().map(this::get).anyMatch(vm -> inPlay(vm) && vm.hasLeftAHost());
+  }
+
+  /** Whether hypervisors have listed members in both halls, and not only the files. */
+  boolean isSeenSplit(String group) {
+    return isSplit(group)
+        && members(group).stream()
+                .map(this::get)
+                .filter(vm -> inPlay(vm) && vm.seen())
+                .map(vm -> vm.host().hall())
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** The VMs with a move ahead that a cancel has named. */

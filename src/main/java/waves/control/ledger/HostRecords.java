@@ -64,6 +64,9 @@ final class HostRecords {
     succeed(host, AgentState.newBuilder().setOff(true), reason);
     Set<String> inDoubt = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host)) {
+      if (attempt.getSource().equals(host)) {
+        moves.noteSourceLost(attempt);
+      }
       if (attempt.getOutcome() == Outcome.COMMITTED && attempt.getDestination().equals(host)) {
         if (ledger.format().atLeast(Format.V3)) {
           inDoubt.add(attempt.getVm());
@@ -203,14 +206,19 @@ final class HostRecords {
 
   private void discover(Guest guest, Host host) {
     Limits limits = ledger.fleet().site().limits();
+    VmSpec row = ledger.withdrawn().take(guest.getVm());
+    VmSpec.Builder rules =
+        row != null
+            ? row.toBuilder()
+            : VmSpec.newBuilder()
+                .setMaxDowntimeS(limits.maxDowntimeS())
+                .setMaxThrottle(limits.maxThrottle());
     VmSpec spec =
-        VmSpec.newBuilder()
+        rules
             .setName(guest.getVm())
             .setHost(host.name())
             .setMemoryBytes(guest.getMemoryBytes())
             .setVcpus(guest.getVcpus())
-            .setMaxDowntimeS(limits.maxDowntimeS())
-            .setMaxThrottle(limits.maxThrottle())
             .build();
     VmState.Builder state =
         VmState.newBuilder().setVm(guest.getVm()).setHost(host.name()).setHome(host.name());
@@ -218,7 +226,7 @@ final class HostRecords {
         .fleet()
         .add(
             Inventories.decode(spec),
-            state.setFound(spec).setNeverListed(ledger.format().atLeast(Format.V3)).build());
+            state.setFound(spec).setNeverListed(row == null && ledger.format().atLeast(Format.V3)).build());
   }
 
   private void setPresence(String vm, String host, boolean present) {

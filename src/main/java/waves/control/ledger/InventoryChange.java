@@ -224,6 +224,8 @@ final class InventoryChange {
       // To leave a VM out of the files is the operator's word that it is not there.
       VmState.Builder state = carry(kept, kept.listed()).clearMissing();
       next.add(kept.listed(), state.setFound(Inventories.encode(kept.listed())).build());
+    } else if (leftOut.withdraws(known)) {
+      ledger.withdrawn().add(Inventories.encode(leftOut.asKept(known).listed()));
     }
   }
 

@@ -42,6 +42,7 @@ public final class Ledger {
   private EventHistory events = new EventHistory();
   private Map<String, AgentState> agents = new LinkedHashMap<>();
   private Map<String, Long> excessBytes = new TreeMap<>();
+  private WithdrawnRows withdrawn = new WithdrawnRows();
   private @Nullable Fleet fleet;
   private @Nullable Checkpoint checkpoint;
   private boolean beforeFormat3;
@@ -143,6 +144,7 @@ public final class Ledger {
     events = other.events;
     agents = other.agents;
     excessBytes = other.excessBytes;
+    withdrawn = other.withdrawn;
     fleet = other.fleet;
     settings = other.settings;
     controls = other.controls;
@@ -334,6 +336,20 @@ public final class Ledger {
     return beforeFormat3;
   }
 
+  WithdrawnRows withdrawn() {
+    return withdrawn;
+  }
+
+  /**
+   * Whether a pause or the start time keeps this group, or a lone VM, from moving. No pause holds a
+   * group that is seen to be split, and nothing holds one that is crossing.
+   */
+  public boolean holds(String group, long epochMs) {
+    return controls.holds(epochMs)
+        && !fleet().isCrossing(group)
+        && (epochMs < controls.startEpochMs() || !fleet().isSeenSplit(group));
+  }
+
   void setBeforeFormat3(boolean before) {
     beforeFormat3 = before && hasInventory();
   }
@@ -341,6 +357,7 @@ public final class Ledger {
   void setFleet(Fleet next) {
     fleet = next;
     excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
+    withdrawn.forgetThoseOf(next);
     revise();
   }
 

@@ -65,9 +65,20 @@ final class LeftOut {
     return (matters(known) || runsUnderRules(known)) && (hasHost || outlastsItsHost(known));
   }
 
+  /** Whether a VM that is not kept leaves a row that would matter if it ran after all. */
+  boolean withdraws(Tracked known) {
+    return ledger.format().atLeast(Format.V3)
+        && next.find(known.name()) == null
+        && needsItsRow(known);
+  }
+
   private boolean isMoreThanAHypervisorTells(Tracked known) {
+    return needsItsRow(known) || (sameHalls && known.pending());
+  }
+
+  private boolean needsItsRow(Tracked known) {
     Vm vm = asKept(known).listed();
-    return hasOwnRules(vm) || vm.coldMoveReason() != null || (sameHalls && known.pending());
+    return hasOwnRules(vm) || vm.coldMoveReason() != null;
   }
 
   /** It is gone if its host is, and follows the site's limits as far as it had none of its own. */

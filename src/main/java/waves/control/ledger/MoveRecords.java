@@ -172,9 +172,8 @@ final class MoveRecords {
       return "its switchover would have fallen outside its window";
     }
     return ledger.format().atLeast(Format.V3)
-            && ledger.controls().holds(epochMs)
-            && !named.stream()
-                .allMatch(attempt -> fleet.isCrossing(fleet.get(attempt.getVm()).group()))
+            && named.stream()
+                .anyMatch(attempt -> ledger.holds(fleet.get(attempt.getVm()).group(), epochMs))
         ? "the evacuation was held back during its switchover"
         : null;
   }
@@ -405,6 +404,19 @@ final class MoveRecords {
 
   private static Cost unchargedPart(Attempt attempt, String host, Cost cost) {
     return attempt.getSource().equals(host) ? withSoFar(attempt, cost) : cost;
+  }
+
+  /** What the source of a failed move had yet to report is lost with it. */
+  void noteSourceLost(Attempt attempt) {
+    boolean aborted = attempt.getOutcome() == Outcome.ABORTED;
+    noteGaps(
+        attempt,
+        Cost.newBuilder()
+            .setPauseUnknown(
+                attempt.getOutcome() == Outcome.REVERTED
+                    || (aborted && attempt.getStoppedEpochMs() != 0))
+            .setCopyUndercounted(aborted)
+            .build());
   }
 
   private void noteGaps(Attempt attempt, Cost cost) {

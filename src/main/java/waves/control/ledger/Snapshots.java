@@ -26,6 +26,7 @@ public final class Snapshots {
             .addAllPast(ledger.archive().records())
             .setBeforeFormat3(ledger.isBeforeFormat3())
             .putAllExcessBytes(ledger.excessBytes())
+            .addAllWithdrawn(ledger.withdrawn().all())
             .setEvents(ledger.events().save());
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
@@ -50,6 +51,7 @@ public final class Snapshots {
     ledger.events().restore(in.getEvents());
     in.getPastList().forEach(ledger.archive()::add);
     in.getExcessBytesMap().forEach(ledger::setExcessBytes);
+    in.getWithdrawnList().forEach(ledger.withdrawn()::add);
     if (in.hasInventory()) {
       Fleet fleet = new Fleet(in.getInventory());
       Map<String, Vm> listed = new HashMap<>();

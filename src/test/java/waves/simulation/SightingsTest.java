@@ -1,0 +1,42 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.evidence.Event;
+import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
+import waves.site.Vm;
+import waves.world.World;
+
+/** A guest that was booted elsewhere, while the log still has it on a silent host. */
+class SightingsTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMateOfItsSpreadGroupJoinsIt(boolean inMidCopy) {
+    World hall = Drill.hall(2, SightingsTest::spread);
+    World world = hall.withSite(hall.site().withHosts(hall.site().hosts().subList(0, 4)));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.pass(5).simulation.injector.cutPower("a1");
+    Runnable boot = () -> drill.simulation.halls.host("b0").hypervisor.boot(world.site().vms().getLast());
+    if (!inMidCopy) {
+      boot.run();
+    }
+    drill.pass(10).simulation.begin(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0")));
+    if (inMidCopy) {
+      drill.untilSeen(Event.Sending.class);
+      boot.run();
+    }
+
+    assertThat(drill.pass(60).runs("vm0")).containsExactly("a0");
+    drill.simulation.halls.host("b0").hypervisor.delete("vm1");
+    assertThat(drill.pass(60).runs("vm0")).containsExactly("a0", "b0");
+  }
+
+  private static Vm spread(Vm vm) {
+    return new Vm(vm.name(), vm.host(), 16L << 30, 2, "", "", "apart", 0.3, 0.99, 0.0, null, List.of());
+  }
+}
