@@ -1,6 +1,6 @@
 # A report's pause or throttle was off after two faults
 
-Found by `bench/faults`, which compares every VM's figures with the hypervisors', and allows a figure only to be right or
+**Open in part.** Found by `bench/faults`, which compares every VM's figures with the hypervisors', and allows a figure only to be right or
 flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off.
 
 | how it showed | cause | now | test in `TrueReportTest` |
@@ -11,5 +11,12 @@ flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off
 | 0 for 0.16 s | A source resumed its guest while cut off, and lost power. | Declaring it off flags what it had yet to report. | `aPauseThatOnlyALostSourceKnewIsNotTimed` |
 
 [A third reading](../costs.md#the-last-thirty) had been tried for the second, and failed.
+
+**Open.** In the same 2,000 seeds, three pauses are still off, where four were.
+
+- In two, the source's clock leapt in the pause while no leader heard it: 0.34 s for 0.21. A leap that is shorter than the silence around it
+  fits every other clock. Only QEMU's own times could show it, and flagging every pause in a failover would blank the figures that matter most.
+  `aLeapThatNoLeaderSawDoesNotLengthenAPause` is expected to fail.
+- In one (21717), a source resumed its guest while cut off and later lost power, and the row says 0. It was not traced further.
 
 **Cost.** Two fields in an agent's report, and a few figures that were right are now given only as bounds.

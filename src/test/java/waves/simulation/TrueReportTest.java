@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -112,6 +113,20 @@ class TrueReportTest {
           drill.fault(Fault.Action.PAUSE, "a0", 6.6);
           agenda.after(2.6, () -> drill.simulation.injector.inject(leap));
           agenda.after(6.4, () -> drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1.3));
+        });
+    assertTrueOrUnknown(drill.evacuate().pass(60));
+  }
+
+  @Test
+  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
+  void aLeapThatNoLeaderSawDoesNotLengthenAPause() {
+    Drill drill = new Drill(Drill.hall(1));
+    var leap = new Fault(0, Fault.Action.CLOCK_JUMP, new Fault.Target(Fault.Kind.AGENT, "a0"), 1, null, 0.5);
+    drill.at(
+        Fault.Step.STOPPED,
+        _ -> {
+          drill.fault(Fault.Action.PAUSE, Fault.Kind.ALL_SCHEDULERS, 6);
+          drill.simulation.scene.agenda.after(0.01, () -> drill.simulation.injector.inject(leap));
         });
     assertTrueOrUnknown(drill.evacuate().pass(60));
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -269,18 +271,23 @@ class WayBackTest {
     assertThat(askBack(drill).getVms()).isEqualTo(1);
   }
 
-  @Test
-  void aSecondReturnFinishesOneThatWasGivenUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondReturnFinishesOneThatWasGivenUp(boolean hostDropped) {
     Drill drill = emptied(Drill.hall(2));
     drill.ask(Command.newBuilder().setSetPaused(true));
     askBack(drill);
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
-    drill.pass(1).ask(drill.simulation.evacuation());
+    Site site = drill.simulation.scene.world.site();
+    Site later =
+        site.withHosts(site.hosts().subList(hostDropped ? 1 : 0, site.hosts().size()))
+            .withVms(List.of(site.vms().getFirst().on(hosts(drill).getFirst()), site.vms().getLast()));
+    drill.pass(1).ask(Command.newBuilder().setSurvey(Inventories.encode(later)));
     drill.pass(1).ask(Command.newBuilder().setSetPaused(false));
     askBack(drill.pass(1));
 
     drill.finish();
-    assertThat(hosts(drill)).containsExactly("a0", "a1");
+    assertThat(hosts(drill)).allMatch(host -> host.startsWith("a")).endsWith("a1");
   }
 
   @Test

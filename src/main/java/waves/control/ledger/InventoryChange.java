@@ -324,20 +324,28 @@ final class InventoryChange {
           .clearFinalCopyS()
           .clearLastFailure();
     }
-    return sameHalls
-        ? state
-        : state.clearGoalHall().clearCancelled().setHome(homeInOtherHalls(known, state.getHost()));
+    if (sameHalls) {
+      return state;
+    }
+    boolean owedHome = isOwedItsHome(known, state.getHost());
+    return state
+        .clearGoalHall()
+        .clearCancelled()
+        .setOwedHome(owedHome)
+        .setHome(owedHome ? known.state().getOriginalHost() : state.getHost());
   }
 
   /**
    * A VM that a way back has not yet taken home still belongs there, if the halls are turned again.
    */
-  private String homeInOtherHalls(Tracked known, String host) {
+  private boolean isOwedItsHome(Tracked known, String host) {
     String original = known.state().getOriginalHost();
+    boolean dropped =
+        !original.isEmpty()
+            && next.findHost(original) == null
+            && next.inventory().getFromHall().equals(ledger.fleet().inventory().getToHall());
     return ledger.format().atLeast(Format.V3)
-            && next.isBeingEmptied(original)
-            && !next.isBeingEmptied(host)
-        ? original
-        : host;
+        && (dropped || next.isBeingEmptied(original))
+        && !next.isBeingEmptied(host);
   }
 }
