@@ -78,9 +78,9 @@ final class AffinityCheck {
   /** A group found split is not the system's doing while it cannot move, or is not asked to. */
   private static boolean isToBeJoined(Night night, List<GuestHistory> members, double atS) {
     return members.stream()
-            .filter(member -> !member.diedBy(atS))
-            .allMatch(member ->
-                night.steering.wanted(member.vm()).least(atS, atS) > 0 && !isBlocked(member, atS));
+        .filter(member -> !member.diedBy(atS))
+        .allMatch(member ->
+            night.steering.wanted(member.vm()).least(atS, atS) > 0 && !isBlocked(member, atS));
   }
 
   /** By the first read from then on, or else by the last. */

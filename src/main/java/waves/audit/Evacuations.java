@@ -151,8 +151,9 @@ final class Evacuations {
   }
 
   /**
-   * They include one that was moved into the hall and then out of it, or that the way back before had yet to take home. The cluster may not know
-   * where a guest began that was booted during the night.
+   * They include one that was moved into the hall and then out of it, or that the way back before
+   * had yet to take home. The cluster may not know where a guest began that was booted during the
+   * night.
    */
   private static List<Request> forThoseThatLeft(Request back, List<Night> earlier) {
     Night before = earlier.getLast();

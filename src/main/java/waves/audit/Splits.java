@@ -145,8 +145,7 @@ final class Splits {
     return night.faults.heardByS(run.start.host(), endS(run), Night.REACTION_S);
   }
 
-  private static Split split(
-      Change began, double crossingFromS, double toS, boolean open) {
+  private static Split split(Change began, double crossingFromS, double toS, boolean open) {
     return new Split(began.atS, toS, !began.byTheSystem, crossingFromS, open);
   }
 

@@ -8,9 +8,9 @@ import waves.audit.evidence.Event.Request;
 import waves.site.Moment;
 
 /**
- * Every switchover, from the stop to the resume, lies within the window of each VM of its group that was alive at the stop. A
- * guest that was stopped in time may resume late only if a fault held it for longer than a
- * failover.
+ * Every switchover, from the stop to the resume, lies within the window of each VM of its group
+ * that was alive at the stop. A guest that was stopped in time may resume late only if a fault held
+ * it for longer than a failover.
  */
 final class WindowsCheck {
   private WindowsCheck() {}

@@ -24,7 +24,6 @@ import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
-import waves.world.Fault;
 import waves.world.World;
 
 /** A plan from new files goes by what the log will make of them. */

@@ -21,11 +21,15 @@ class SightingsTest {
     var drill = new Drill(world);
     drill.survey(world.site());
     drill.pass(5).simulation.injector.cutPower("a1");
-    Runnable boot = () -> drill.simulation.halls.host("b0").hypervisor.boot(world.site().vms().getLast());
+    Runnable boot =
+        () -> drill.simulation.halls.host("b0").hypervisor.boot(world.site().vms().getLast());
     if (!inMidCopy) {
       boot.run();
     }
-    drill.pass(10).simulation.begin(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0")));
+    drill
+        .pass(10)
+        .simulation
+        .begin(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0")));
     if (inMidCopy) {
       drill.untilSeen(Event.Sending.class);
       boot.run();
@@ -37,6 +41,7 @@ class SightingsTest {
   }
 
   private static Vm spread(Vm vm) {
-    return new Vm(vm.name(), vm.host(), 16L << 30, 2, "", "", "apart", 0.3, 0.99, 0.0, null, List.of());
+    return new Vm(
+        vm.name(), vm.host(), 16L << 30, 2, "", "", "apart", 0.3, 0.99, 0.0, null, List.of());
   }
 }

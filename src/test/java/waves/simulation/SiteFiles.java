@@ -20,7 +20,8 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /**
- * The operator's files, which may be stale or wrong. They drop and restore any VM, with its group and limits. They never hide a host that holds guests.
+ * The operator's files, which may be stale or wrong. They drop and restore any VM, with its group
+ * and limits. They never hide a host that holds guests.
  */
 final class SiteFiles {
   /** Files may list them, and they do not exist. */
@@ -202,8 +203,7 @@ final class SiteFiles {
     for (Vm vm : site.vms()) {
       Vm listed = fresh || !names.contains(stale(vm).host()) ? vm.on(lastHost(vm)) : stale(vm);
       boolean runs = anyCopyOf(vm);
-      if (!names.contains(listed.host())
-          || oneIn(runs ? 10 : 2)) {
+      if (!names.contains(listed.host()) || oneIn(runs ? 10 : 2)) {
         misreported.add(vm.name());
       } else if (runs && isPlain(vm) && oneIn(20)) {
         misreported.add(vm.name());

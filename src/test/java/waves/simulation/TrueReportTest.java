@@ -106,7 +106,8 @@ class TrueReportTest {
   void aFreezeThatIsTakenForALeapAcrossAFailoverLeavesABound() {
     Drill drill = new Drill(Drill.hall(1));
     Agenda agenda = drill.simulation.scene.agenda;
-    var leap = new Fault(0, Fault.Action.CLOCK_JUMP, Fault.Target.of(Fault.Kind.LEADER), 1, null, 30.0);
+    var leap =
+        new Fault(0, Fault.Action.CLOCK_JUMP, Fault.Target.of(Fault.Kind.LEADER), 1, null, 30.0);
     drill.at(
         Fault.Step.STOPPED,
         _ -> {
@@ -121,7 +122,9 @@ class TrueReportTest {
   @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
   void aLeapThatNoLeaderSawDoesNotLengthenAPause() {
     Drill drill = new Drill(Drill.hall(1));
-    var leap = new Fault(0, Fault.Action.CLOCK_JUMP, new Fault.Target(Fault.Kind.AGENT, "a0"), 1, null, 0.5);
+    var leap =
+        new Fault(
+            0, Fault.Action.CLOCK_JUMP, new Fault.Target(Fault.Kind.AGENT, "a0"), 1, null, 0.5);
     drill.at(
         Fault.Step.STOPPED,
         _ -> {

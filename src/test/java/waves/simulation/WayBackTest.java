@@ -281,7 +281,8 @@ class WayBackTest {
     Site site = drill.simulation.scene.world.site();
     Site later =
         site.withHosts(site.hosts().subList(hostDropped ? 1 : 0, site.hosts().size()))
-            .withVms(List.of(site.vms().getFirst().on(hosts(drill).getFirst()), site.vms().getLast()));
+            .withVms(
+                List.of(site.vms().getFirst().on(hosts(drill).getFirst()), site.vms().getLast()));
     drill.pass(1).ask(Command.newBuilder().setSurvey(Inventories.encode(later)));
     drill.pass(1).ask(Command.newBuilder().setSetPaused(false));
     askBack(drill.pass(1));

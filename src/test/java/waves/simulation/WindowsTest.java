@@ -55,7 +55,11 @@ class WindowsTest {
   void aMemberThatIsShutDownHoldsNoGroupThoughItIsBootedLater() {
     World world =
         Drill.hall(
-            2, vm -> vm.name().equals("vm1") ? timed(Drill.inGroup(vm), 200.0, 2000) : Drill.inGroup(vm));
+            2,
+            vm ->
+                vm.name().equals("vm1")
+                    ? timed(Drill.inGroup(vm), 200.0, 2000)
+                    : Drill.inGroup(vm));
     Vm vm1 = world.site().vms().getLast();
     Drill drill = new Drill(world).evacuate().pass(5);
     drill.simulation.halls.host("a1").shutDown("vm1");

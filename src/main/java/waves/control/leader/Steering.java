@@ -91,7 +91,8 @@ final class Steering {
     }
     for (Flight flight : flights.undecided()) {
       if (flight.undecided() && registry.sightings.bars(flight.vm.name(), flight.receiver.host)) {
-        switchovers.abort(List.of(flight), "a VM of its spread group runs too near " + flight.receiver.host);
+        switchovers.abort(
+            List.of(flight), "a VM of its spread group runs too near " + flight.receiver.host);
       }
     }
   }

@@ -211,9 +211,7 @@ public final class Fleet {
     return splits.containsKey(group);
   }
 
-  /**
-   * Whether moves have left the group split, so that it goes on whatever holds the others.
-   */
+  /** Whether moves have left the group split, so that it goes on whatever holds the others. */
   public boolean isCrossing(String group) {
     return isSplit(group)
         && members(group).stream().map(this::get).anyMatch(vm -> inPlay(vm) && vm.hasLeftAHost());

@@ -226,7 +226,10 @@ final class HostRecords {
         .fleet()
         .add(
             Inventories.decode(spec),
-            state.setFound(spec).setNeverListed(row == null && ledger.format().atLeast(Format.V3)).build());
+            state
+                .setFound(spec)
+                .setNeverListed(row == null && ledger.format().atLeast(Format.V3))
+                .build());
   }
 
   private void setPresence(String vm, String host, boolean present) {

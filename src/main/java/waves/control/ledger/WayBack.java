@@ -42,7 +42,9 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
       // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
           began == null
-              ? state.getGoalHall().equals(out.getToHall()) || state.getSwitchedEpochMs() > 0 || state.getOwedHome()
+              ? state.getGoalHall().equals(out.getToHall())
+                  || state.getSwitchedEpochMs() > 0
+                  || state.getOwedHome()
               : began.equals(out.getFromHall());
       // They may also have put such a host in another hall.
       boolean movedOut =

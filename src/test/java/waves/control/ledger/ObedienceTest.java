@@ -68,7 +68,10 @@ class ObedienceTest {
       List<Tracked> crossing =
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =
-          before.stream().filter(vm -> ledger.fleet().isSeenSplit(vm.group())).map(Tracked::name).toList();
+          before.stream()
+              .filter(vm -> ledger.fleet().isSeenSplit(vm.group()))
+              .map(Tracked::name)
+              .toList();
       List<String> halls = halls();
       boolean fresh = ledger.history().action(entry.getCommand().getId()) == null;
       Ledger.Applied applied = ledger.apply(entry);
@@ -92,7 +95,11 @@ class ObedienceTest {
               attempt.getVm(),
               "moved while cancelled",
               entry);
-          check(goesOn || split.contains(attempt.getVm()) || !paused, attempt.getVm(), "moved during a pause", entry);
+          check(
+              goesOn || split.contains(attempt.getVm()) || !paused,
+              attempt.getVm(),
+              "moved during a pause",
+              entry);
         }
       }
       for (String vm : excluded) {
