@@ -9,4 +9,5 @@ resume, and a live agent gives none to a guest that it never stopped.
 
 **Test.** `QemuHazardsIT.aDiskThatWasDroppedUnderAGuestThatStoppedByItselfIsMendedAtTheSettling`.
 
-**Cost.** Such a disk is still dropped first, and so pays [the repair's cost](source-loses-disk-while-storage-is-away.md).
+**Cost.** By a reading of QEMU, a probe that the page cache answers misleads in the same way; that was not tried. Such a disk
+is still dropped first, and so pays [the repair's cost](source-loses-disk-while-storage-is-away.md).

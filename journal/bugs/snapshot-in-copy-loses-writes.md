@@ -8,7 +8,7 @@ ran on the backing file. Its writes since the snapshot were gone.
 **Fix.** The source notes each disk's chain of images as soon as it hears of the attempt (`DiskUse`). It compares them before
 the copy and before the stop, and fails the attempt on any change.
 
-**Test.** `QemuHazardsIT.aGuestThatGetsASnapshotInItsMoveIsNotStopped`.
+**Test.** `QemuHazardsIT.aGuestThatGetsASnapshotInItsMoveIsNotStopped`, and its neighbours for a mirror's pivot and a change of medium.
 
 **Cost.** That attempt, and two monitor commands before each stop. QEMU has no lock or event for such a change, so one that is
 made in the pause itself is not seen. Nor is a start program that is out of date.

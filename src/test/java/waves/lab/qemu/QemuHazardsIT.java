@@ -231,6 +231,33 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
+  void aGuestWhoseMirrorHasPivotedSinceItsMoveBeganIsNotSent() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    source.expectSending(VM, 1);
+    monitor("drive-mirror", Map.of("device", "d", "target", root + "/mirror", "sync", "full"));
+    await()
+        .atMost(LIMIT)
+        .until(() -> monitor("query-block-jobs", Map.of()).at("/0/ready").asBoolean());
+    monitor("block-job-complete", Map.of("device", "d"));
+    await().atMost(LIMIT).until(() -> monitor("query-block-jobs", Map.of()).isEmpty());
+    assertThatIOException()
+        .isThrownBy(() -> source.startSending(VM, 1))
+        .withMessageContaining("were changed");
+  }
+
+  @Test
+  void aGuestWhoseMediumIsChangedInItsCopyIsNotStopped() throws IOException {
+    run("qemu-img", "create", "-fraw", root + "/iso", "1M");
+    Files.writeString(root.resolve("a.late"), "-drive if=ide,media=cdrom,id=cd");
+    boot(PC, 64 * MIB);
+    var _ = discard(source.startSending(VM, 1));
+    monitor("blockdev-change-medium", Map.of("device", "cd", "filename", root + "/iso"));
+    assertThatIOException()
+        .isThrownBy(() -> source.stopAndFinish(VM))
+        .withMessageContaining("were changed");
+  }
+
+  @Test
   void aBlockJobEndsACopyAndKeepsOffTheNext() throws IOException {
     boot(withDisk(), 64 * MIB);
     CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
