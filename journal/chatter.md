@@ -68,4 +68,5 @@ On 24 chatty halls of 150 VMs with several links, misleading labels, no traffic 
 stops after the same 39 VMs, at 1,081 s instead of 1,280.
 
 Flow samples are not used as a bound. They are means over half an hour, the estimate does not say whether every host gave some, and
-the meter is the guard for what they miss. So a rise on all links, or on the only one, can still be taken for chatter.
+the meter is the guard for what they miss. So a rise on all links, or on the only one, can still be taken for chatter, until
+[lone commits belie it](bugs/tenants-load-is-taken-for-chatter.md).

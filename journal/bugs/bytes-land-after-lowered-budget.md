@@ -23,6 +23,8 @@ of any leader, since allowances are logged.
 - Refusing the budget would leave every other source on the higher one.
 - `TCP_USER_TIMEOUT` would have a frozen source's kernel drop its queue, and the leader could then count on time. That
   fails where a proxy or a WAN optimiser acknowledges bytes and holds them, as the lab's relay does.
+- Acknowledging once the attempt is aborted, or once the destination has reset, needs no word from a frozen source. But a
+  reset is not acknowledged, and a cut can outlast any wait, so neither shows that its queue is gone.
 - A 202 would pass for success with `curl -f`. The API already says to repeat after a 503.
 
 **Tests.** `LinkLimitsTest.aBudgetIsNotAcknowledgedWhileASilentSourceMayLandMore` and

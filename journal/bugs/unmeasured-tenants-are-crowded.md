@@ -1,10 +1,11 @@
 # Tenants that nothing measures can be crowded (open)
 
-**Found by** a model-run review of the manual's limits. There are three forms:
+**Found by** a model-run review of the manual's limits. There are four forms:
 
 - With no counters, migration takes half the budget, whatever tenants use.
 - A leader whose counters are missing or stale takes half the last room, though tenants may have risen since.
 - Counters cover one direction. Moves back keep to the room of the way out.
+- A trunk's port has had no count since the scheduler started, and only the whole link has a speed.
 
 **Why it is not fixed.** Tenants at 0% and at 100% look the same to a leader with no counters, so the only room that is
 always safe is none. The options:
@@ -13,9 +14,26 @@ always safe is none. The options:
   staged groups split. The budget is the operator's word on what migration may use.
 - Refusing `evacuate` without counters unless forced moves the same guess to an option. It does nothing for counters
   that fail later.
-- Making way when lanes see delay or loss protects tenants only after they have queued, and cannot tell them from a slow
-  host. Lower-effort marking does that better, in the switch, and every migration packet has it.
-- The way back needs a second set of counters, and a room for each direction in the planner. That was not built.
+- Making way when lanes see delay or loss was measured, and fails; see below.
+- Half the budget on the way back was in the product, and was [undone](return-runs-at-half-rate.md): 24 GiB took 58 s
+  against 34 s, and tenants that use over 65% of that direction are still crowded.
+- The way back could be measured by a second set of counters, with a room for each direction. That is a new input, which
+  helps no site until it is set up. It was not built.
+
+**Can migration feel the tenants?** A link of 20 Mbit/s was shaped by Linux in a network namespace. Paced UDP stood for
+migration, at half of a 70% budget, and for tenants. Each figure is one run of 3 s: the share delivered, and the median delay.
+
+| queue | tenants offer | migration | tenants |
+| --- | ---: | --- | --- |
+| one for all (`tbf`) | 10% | 100%, 0.1 ms | 100%, 0.1 ms |
+| | 80% | 88%, 26 ms | 88%, 26 ms |
+| a class each, of equal weight (`htb`) | 10% | 100%, 0.1 ms | 100%, 0.2 ms |
+| | 80% | 100%, 0.1 ms | 82%, 30 ms |
+| | 95% | 100%, 0.1 ms | 69%, 30 ms |
+
+With one queue, migration feels tenants only once it is hurting them. With a class each it sees the same at 10% as at 95%,
+while they lose a third of their packets. No rule on what lanes see can therefore keep the promise. The switch can, by the
+lower-effort mark that every migration packet has.
 
 **Tests**, expected to fail: `RoomsTest.tenantsThatNoCountersShowKeepTheirShare` and
 `LinkLimitsTest.aMoveBackTakesNoMoreThanOnAnyLinkThatNothingMeasures`.

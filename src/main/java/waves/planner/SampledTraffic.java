@@ -15,4 +15,9 @@ public interface SampledTraffic {
 
   /** The chatter that a VM may add by flows which the samples have yet to catch. */
   double unseenBytesPerSAVm();
+
+  /** Whether every host that has a VM left to move gives samples. */
+  default boolean coversTheHall() {
+    return false;
+  }
 }

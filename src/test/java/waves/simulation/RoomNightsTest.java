@@ -110,6 +110,33 @@ class RoomNightsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, false", "3, true"})
+  void tenantsThatAreTakenForChatterDoNotStopANightThatIsSampled(
+      double refreshS, boolean failover) {
+    var link =
+        new Steps<>(
+            load(8),
+            IntStream.rangeClosed(1, 30)
+                .mapToObj(step -> new Steps.Change<>(10 + 4.0 * step, load(8 + step)))
+                .toList());
+    List<Flow> light =
+        meshes(1).stream().map(flow -> new Flow(flow.from(), flow.to(), 6 * MBPS)).toList();
+    Site site = Drill.hall(APPS * APP_VMS).site();
+    var drill =
+        new Drill(
+            new World(site, Map.of(), Map.of("link", link), light, List.of(), cache(refreshS)));
+    drill.pass(25).evacuate().pass(150);
+    if (failover) {
+      drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(10);
+    }
+    for (int look = 0; look < 50 && drill.ledger().fleet().vmsLeft() > 0; look++) {
+      drill.pass(50);
+    }
+    assertThat(drill.ledger().fleet().vmsLeft()).isZero();
+    assertThat(status(drill).links().getFirst().chatterBytesPerS()).isLessThan(GBPS);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 40", "1, 30", "0.8, 36", "2, 36", "2.7, 40"})
   void migrationKeepsUnderPeaksThatComeBackQuickly(double everyS, double peakGbps) {
     Summary night = new Drill(world(12, peaks(everyS, peakGbps), 0)).evacuate().finish();

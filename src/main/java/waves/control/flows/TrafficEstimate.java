@@ -1,15 +1,19 @@
 package waves.control.flows;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Suppliers;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Listing;
 import waves.planner.SampledTraffic;
 import waves.site.Flow;
 import waves.site.Site;
+import waves.site.Vm;
 
 /** What the hosts' summaries of one moment add up to. It is worked out when it is first asked. */
 public final class TrafficEstimate implements SampledTraffic {
@@ -22,12 +26,21 @@ public final class TrafficEstimate implements SampledTraffic {
 
   private final Map<String, FlowSummary> summaries;
   private final Supplier<Result> result;
+  private final Supplier<Boolean> coversTheHall;
 
   TrafficEstimate(Site site, List<Listing> listings, Map<String, FlowSummary> summaries) {
     this.summaries = Collections.unmodifiableMap(summaries);
     result =
         Suppliers.memoize(
             () -> result(site, new Measurement(site.vms(), listings, summaries.values())));
+    coversTheHall = Suppliers.memoize(() -> covers(site, summaries.keySet()));
+  }
+
+  private static boolean covers(Site site, Set<String> sampledHosts) {
+    Set<String> used = site.vms().stream().map(Vm::host).collect(toSet());
+    return site.hosts().stream()
+        .filter(host -> host.hall().equals(site.evacuation().from()) && used.contains(host.name()))
+        .allMatch(host -> sampledHosts.contains(host.name()));
   }
 
   private static Result result(Site site, Measurement measurement) {
@@ -54,6 +67,11 @@ public final class TrafficEstimate implements SampledTraffic {
   @Override
   public double unseenBytesPerSAVm() {
     return result.get().unseenBytesPerSAVm;
+  }
+
+  @Override
+  public boolean coversTheHall() {
+    return coversTheHall.get();
   }
 
   public Samples samples() {

@@ -1,5 +1,8 @@
 package waves.planner.room;
 
+import static java.util.stream.Collectors.toCollection;
+
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +67,7 @@ public final class ChatterGuard {
   private @Nullable Set<String> begunApps;
   private double freeBytesPerS;
   private double unseenBytesPerSAVm;
+  private boolean allSampled;
 
   // For the units under way. Their chatter is NaN until it is needed.
   private int commits;
@@ -111,6 +115,7 @@ public final class ChatterGuard {
    */
   public void follow(@Nullable SampledTraffic sampled) {
     unseenBytesPerSAVm = sampled == null ? 0 : sampled.unseenBytesPerSAVm();
+    allSampled = sampled != null && sampled.coversTheHall();
   }
 
   /** The VM has changed halls, and the plan's cut has followed it. */
@@ -130,6 +135,10 @@ public final class ChatterGuard {
    */
   public boolean review(int commits, double nowS) {
     meter.sample(rooms.loads(), nowS);
+    if (allSampled) {
+      // Neither is proof alone: samples can miss traffic, and commits are quiet at chatter's peak.
+      meter.forgetIfBelied();
+    }
     freeBytesPerS = rooms.freeBytesPerS(bytesPerS());
     mostSpare.add(nowS, freeBytesPerS + bytesPerS(), SURGE_S);
     this.commits = commits;
@@ -179,11 +188,18 @@ public final class ChatterGuard {
     if (!fits(unit, rise, mostSpare.value() - bytesPerS())) {
       held(nowS);
       return nowS > heldSinceS + RETRY_S
-          && change + meter.doubtBytesPerS(1) < freeBytesPerS
           && meter.unlistedBytesPerS() > meter.predictedBytesPerS()
-          && meter.retry();
+          && retry(change);
     }
     return false;
+  }
+
+  /** Whether a move that is predicted to add so much goes ahead, to test the unlisted chatter. */
+  private boolean retry(double changeBytesPerS) {
+    return (changeBytesPerS + meter.doubtBytesPerS(1) < freeBytesPerS && meter.retry())
+        || (allSampled
+            && changeBytesPerS < freeBytesPerS
+            && meter.retryAgainstSamples(() -> crossed().size()));
   }
 
   private void held(double nowS) {
@@ -222,20 +238,25 @@ public final class ChatterGuard {
 
   private boolean isOfBegunApp(Unit unit) {
     if (begunApps == null) {
-      Set<String> apps = new HashSet<>();
-      String from = cluster.inventory().evacuation().from();
-      cluster
-          .names()
-          .forEachRemaining(name -> {
-            Vm vm = cluster.vm(name);
-            if (vm != null && !cluster.host(vm.host()).hall().equals(from)) {
-              apps.add(vm.app());
-            }
-          });
-      begunApps = apps;
+      begunApps = crossed().stream().map(Vm::app).collect(toCollection(HashSet::new));
     }
     Set<String> apps = begunApps;
     return unit.vms().stream().anyMatch(vm -> !vm.app().isEmpty() && apps.contains(vm.app()));
+  }
+
+  /** The VMs that are outside the hall. */
+  private List<Vm> crossed() {
+    List<Vm> vms = new ArrayList<>();
+    String from = cluster.inventory().evacuation().from();
+    cluster
+        .names()
+        .forEachRemaining(name -> {
+          Vm vm = cluster.vm(name);
+          if (vm != null && !cluster.host(vm.host()).hall().equals(from)) {
+            vms.add(vm);
+          }
+        });
+    return vms;
   }
 
   /** The chatter on the links now, listed or not. */

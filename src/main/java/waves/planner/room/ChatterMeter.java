@@ -4,6 +4,7 @@ import com.google.common.math.PairedStatsAccumulator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,9 +67,10 @@ final class ChatterMeter {
   private OpenStep open = new OpenStep();
   private PairedStatsAccumulator predictedAndSeen = new PairedStatsAccumulator();
   private @Nullable Sample last;
-  private final boolean inherited;
+  private boolean inherited;
   private double sampledAtS = Double.NEGATIVE_INFINITY;
   private boolean retried;
+  private boolean retriedAgainstSamples;
   private boolean slow;
   private boolean begun;
   private double predictedBytesPerS;
@@ -268,6 +270,39 @@ final class ChatterMeter {
     steps.forgetLoneCommits();
     retried = true;
     return true;
+  }
+
+  /**
+   * As {@link #retry}, once more and whatever the counters, for chatter that every host's samples
+   * lack.
+   *
+   * @param crossedVms how many commits an earlier leader's chatter can have come from
+   */
+  boolean retryAgainstSamples(IntSupplier crossedVms) {
+    if (retriedAgainstSamples) {
+      return false;
+    } else if (inherited) {
+      inherited = false;
+      commits = Math.max(1, crossedVms.getAsInt());
+      highestBytesPerS = unlistedBytesPerS;
+      risePerCommitBytesPerS = highestBytesPerS / commits;
+    }
+    steps.forgetLoneCommits();
+    retried = true;
+    retriedAgainstSamples = true;
+    return true;
+  }
+
+  /** Gives the unlisted chatter back to the tenants, if no lone commit has lately borne it out. */
+  void forgetIfBelied() {
+    if (steps.areLoneCommitsUnder(QUIET_SHARE * risePerCommitBytesPerS)) {
+      steps = new LoadSteps();
+      unlistedBytesPerS = 0;
+      highestBytesPerS = 0;
+      risePerCommitBytesPerS = 0;
+      commits = 0;
+      retriedAgainstSamples = false;
+    }
   }
 
   /** By how much the data predicts more chatter than all the load on the links. */

@@ -67,6 +67,11 @@ final class LoadSteps {
     loneSizes.clear();
   }
 
+  /** Whether there have been several lone commits, and each moved the load by less than this. */
+  boolean areLoneCommitsUnder(double bytesPerS) {
+    return loneSizes.size() == LONE_KEPT && loneCommitsOver(bytesPerS) == 0;
+  }
+
   /** How many of the latest lone commits moved the load by this much or more. */
   long loneCommitsOver(double bytesPerS) {
     return loneSizes.stream().filter(size -> size >= bytesPerS).count();
