@@ -15,6 +15,7 @@ final class LinkRoom {
   private static final double TRIAL_SHARE = 0.02;
 
   private final OtherTraffic others;
+  private final KnownShares shares = new KnownShares();
   private final @Nullable LinkState inherited;
   private Link link;
   private double share;
@@ -35,6 +36,9 @@ final class LinkRoom {
     this.others = others;
     this.link = link;
     this.inherited = inherited;
+    if (inherited != null) {
+      shares.counted(inherited.capacityBytesPerS(), inherited.tenantBytesPerS());
+    }
   }
 
   /** Takes the inventory's and the operator's settings. */
@@ -81,6 +85,18 @@ final class LinkRoom {
       awaitedUntilS = nowS + AWAITED_S;
     }
     others.follow(carriedBytes, load() == null ? 0 : roomBytesPerS(nowS), nowS);
+    if (load() != null && !isUncounted() && !others.standsStill()) {
+      shares.counted(capacityBytesPerS, others.reservedBytesPerS());
+    }
+  }
+
+  /** Whether the counters answer, and miss some of what the link carries. */
+  private boolean isUncounted() {
+    return lacksAPort || others.missesMigration();
+  }
+
+  private double orAsBefore(double othersBytesPerS) {
+    return Math.max(othersBytesPerS, shares.othersBytesPerS(capacityBytesPerS));
   }
 
   double roomBytesPerS(double nowS) {
@@ -94,7 +110,7 @@ final class LinkRoom {
   double trialBytesPerS() {
     return others.reservedBeforeStandstill() instanceof Double reserved
         ? Math.max(
-            TRIAL_SHARE * capacityBytesPerS, room(new LinkState(capacityBytesPerS, reserved, true)))
+            TRIAL_SHARE * capacityBytesPerS, room(new LinkState(capacityBytesPerS, orAsBefore(reserved), true)))
         : Double.POSITIVE_INFINITY;
   }
 
@@ -114,8 +130,9 @@ final class LinkRoom {
 
   /** What is left to tenants and chatter. */
   double otherBytesPerS() {
+    double counted = othersLoad(others.reservedBytesPerS());
     return Math.clamp(
-        others.leastBytesPerS(), othersLoad(others.reservedBytesPerS()), capacityBytesPerS);
+        others.leastBytesPerS(), isUncounted() ? orAsBefore(counted) : counted, capacityBytesPerS);
   }
 
   /** What they were seen to take at their recent peak, without any margin. */

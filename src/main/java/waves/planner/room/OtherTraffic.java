@@ -94,6 +94,10 @@ final class OtherTraffic {
     return standstill == null || stuck || !shared ? null : standstill.reserved;
   }
 
+  boolean standsStill() {
+    return standstill != null;
+  }
+
   double peakBytesPerS() {
     return peak.value();
   }

@@ -130,6 +130,33 @@ class RoomsTest {
     assertThat(rooms.warnings(0, 7)).singleElement().asString().contains("is down");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0.5, 2000"})
+  void whatComesBackUncountedFromAnOutageIsTheTenantsAsBefore(double upShare, double othersMb) {
+    count(4400, 0, 0);
+    room(0);
+    for (int atS = 1; atS <= 6; atS++) {
+      rooms.counted(new LinkReading(LINK, upShare * CAPACITY, othersMb * MB, 0.0, 0.2, 0), atS);
+    }
+    countInPart(CAPACITY, 2000, 10);
+    assertThat(room(10)).isCloseTo(300, within(0.01));
+    count(1000, 0, 11);
+    assertThat(room(11)).isCloseTo(3500, within(0.01));
+  }
+
+  @Test
+  void aLinkThatComesBackWithItsOnlyCountStuckGetsHalfTheRoomOfBeforeItsOutage() {
+    count(4400, 0, 0);
+    for (int atS = 1; atS <= 15; atS++) {
+      cluster.carriedBytes += atS > 10 ? 100 * MB : 0;
+      rooms.counted(new LinkReading(LINK, atS <= 6 ? 0 : CAPACITY, 0, 0.0, 0.2, 0), atS);
+      if (atS == 10) {
+        assertThat(rooms.trialBytesPerS(LINK) / MB).isCloseTo(300, within(0.01));
+      }
+    }
+    assertThat(room(15)).isCloseTo(300, within(0.01));
+  }
+
   private void countInPart(double capacity, double others, double atS) {
     rooms.counted(new LinkReading(LINK, capacity, others * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), atS);
   }
