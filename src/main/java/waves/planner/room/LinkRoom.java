@@ -110,7 +110,8 @@ final class LinkRoom {
   double trialBytesPerS() {
     return others.reservedBeforeStandstill() instanceof Double reserved
         ? Math.max(
-            TRIAL_SHARE * capacityBytesPerS, room(new LinkState(capacityBytesPerS, orAsBefore(reserved), true)))
+            TRIAL_SHARE * capacityBytesPerS,
+            room(new LinkState(capacityBytesPerS, orAsBefore(reserved), true)))
         : Double.POSITIVE_INFINITY;
   }
 
