@@ -9,12 +9,12 @@ stays split for as long as a pause, the start time or its window holds it.
 said it would not. The audit had been taught to excuse all three waits.
 
 **Fix.** The audit counts them again. A pause does not hold a group that hypervisors have listed in both halls. A first try took the
-files' word for that, and seed 20555 moved a VM in a pause for a mate that was dead.
+files' word for that, and seed 20555 moved a VM in a pause for a mate that was dead. Seed 23209 did the same, with files that listed the mate on a host that was off.
 
 **What cannot be fixed.** Nothing may move before the start, or switch over outside its window. If either is further off than
 `max_split_s`, one promise must give. The group was split before anything was asked, and a move at the wrong hour would be a new harm.
 
-**Tests.** `HeldMovesTest.aGroupThatWasAlwaysInBothHallsIsJoinedInAPause`, `aPauseHoldsAGroupThatOnlyTheFilesSplit`, and
+**Tests.** `HeldMovesTest.aGroupThatWasAlwaysInBothHallsIsJoinedInAPause`, the two `aPauseHolds…`, and
 `aLateStartKeepsNoGroupSplitPastItsLimit`, which is expected to fail.
 
 **Cost.** As at d6cb82d, `pause` does not stop such a group's copies. `cancel` does.

@@ -44,6 +44,21 @@ class HeldMovesTest {
   }
 
   @Test
+  void aPauseHoldsAGroupWhoseDeadMemberTheFilesListOnAHostThatIsOff() {
+    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.pass(5).simulation.injector.cutPower("b1");
+    drill.pass(15).ask(Command.newBuilder().setResolveHostOff("b1"));
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.survey(world.site().withVms(world.site().vms().reversed()));
+    drill.evacuate();
+
+    assertThat(drill.ledger().fleet().isSplit("group")).isTrue();
+    assertThat(drill.pass(60).ledger().attempts().lastId()).isZero();
+  }
+
+  @Test
   @KnownBug(value = "found-split-group-waits-past-limit", failsWith = "was split for")
   void aLateStartKeepsNoGroupSplitPastItsLimit() {
     evacuatingASplitGroup(false, 700).pass(700).finish();

@@ -84,6 +84,13 @@ final class Session {
     metered.clear();
   }
 
+  /** Whether its hypervisor's latest listing is without this guest. */
+  boolean lacks(String vm) {
+    return listing != null
+        && listing.getAnswered()
+        && listing.getGuestsList().stream().noneMatch(guest -> guest.getVm().equals(vm));
+  }
+
   /** The memory that its hypervisor starts a guest with, or 0 if it has not listed that guest. */
   long bootBytes(String vm) {
     List<Guest> guests = listing == null ? List.of() : listing.getGuestsList();

@@ -119,8 +119,13 @@ final class Steering {
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
       Tracked tracked = ledger.fleet().find(admission.vm());
-      if (tracked != null && !ledger.holds(tracked.group(), effects.epochMs())) {
-        long bootBytes = registry.session(tracked.host().name()).bootBytes(tracked.name());
+      if (tracked == null || ledger.holds(tracked.group(), effects.epochMs())) {
+        continue;
+      }
+      Session source = registry.session(tracked.host().name());
+      // The log cannot take a listing in until that host's earlier moves are settled.
+      if (!source.lacks(tracked.name())) {
+        long bootBytes = source.bootBytes(tracked.name());
         admit.addMoves(
             Admitted.newBuilder()
                 .setAttempt(ledger.attempts().lastId() + 1 + admit.getMovesCount())

@@ -217,18 +217,6 @@ public final class Fleet {
         && members(group).stream().map(this::get).anyMatch(vm -> inPlay(vm) && vm.hasLeftAHost());
   }
 
-  /** Whether hypervisors have listed members in both halls, and not only the files. */
-  boolean isSeenSplit(String group) {
-    return isSplit(group)
-        && members(group).stream()
-                .map(this::get)
-                .filter(vm -> inPlay(vm) && vm.seen())
-                .map(vm -> vm.host().hall())
-                .distinct()
-                .count()
-            > 1;
-  }
-
   /** The VMs with a move ahead that a cancel has named. */
   List<Tracked> calledOff() {
     return calledOff.isEmpty() ? List.of() : calledOff.stream().map(this::get).toList();

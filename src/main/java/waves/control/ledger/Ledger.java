@@ -347,7 +347,22 @@ public final class Ledger {
   public boolean holds(String group, long epochMs) {
     return controls.holds(epochMs)
         && !fleet().isCrossing(group)
-        && (epochMs < controls.startEpochMs() || !fleet().isSeenSplit(group));
+        && (epochMs < controls.startEpochMs() || !isSeenSplit(group));
+  }
+
+  /**
+   * Whether hypervisors have listed members in both halls. Only files put one on a host that was
+   * declared off and has had no agent since.
+   */
+  boolean isSeenSplit(String group) {
+    return fleet().isSplit(group)
+        && fleet().members(group).stream()
+                .map(fleet()::get)
+                .filter(vm -> fleet().inPlay(vm) && vm.seen() && agent(vm.host().name()).getNonce() != 0)
+                .map(vm -> vm.host().hall())
+                .distinct()
+                .count()
+            > 1;
   }
 
   void setBeforeFormat3(boolean before) {

@@ -69,7 +69,7 @@ class ObedienceTest {
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =
           before.stream()
-              .filter(vm -> ledger.fleet().isSeenSplit(vm.group()))
+              .filter(vm -> ledger.isSeenSplit(vm.group()))
               .map(Tracked::name)
               .toList();
       List<String> halls = halls();
