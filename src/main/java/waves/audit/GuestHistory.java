@@ -192,6 +192,11 @@ public final class GuestHistory {
     return stays.stream().anyMatch(stay -> stay.fromS <= byS && hosts.contains(stay.host));
   }
 
+  /** What an earlier evacuation left of a dead guest's last move is dated at its death. */
+  boolean diedAt(double atS) {
+    return runs.stream().anyMatch(run -> run.crashed && run.end != null && run.end.atS() == atS);
+  }
+
   boolean diedBy(double atS) {
     Event end = died() ? runs.getLast().end : null;
     return end != null && end.atS() <= atS;

@@ -20,8 +20,7 @@ final class ObedienceCheck {
     Vm vm = guest.vm();
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
-      boolean carriedOver = start.atS() < night.startS && guest.wasDead(start.atS(), start.atS());
-      if (!carriedOver
+      if (!guest.diedAt(start.atS())
           && against(night, guest, start.host(), sinceS, start.atS(), start.atS())
               instanceof String command) {
         findings.lack(

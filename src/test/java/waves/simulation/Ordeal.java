@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -35,6 +37,7 @@ import waves.world.generate.Trait;
  */
 final class Ordeal {
   private static final double TROUBLE_S = 60;
+  private static final double ENDLESS_S = 20_000;
   private static final int RETRY_S = 60;
   private static final double MOST_ROUND_TRIP_S = 0.05;
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
@@ -121,7 +124,10 @@ final class Ordeal {
       simulation.pass(1);
     }
     meddler.relent();
-    simulation.runOut(meddler::keepWatch);
+    simulation.runOut((nightS, vmsLeft) -> {
+      checkState(nightS < ENDLESS_S, "the night never ends");
+      meddler.keepWatch(nightS, vmsLeft);
+    });
     seeRetriesOut();
     List<Event> evidence = meddler.hearsay.sift(simulation.close());
     var night = new Night(world, List.of(evidence));

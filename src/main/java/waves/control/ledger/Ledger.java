@@ -358,7 +358,8 @@ public final class Ledger {
     return fleet().isSplit(group)
         && fleet().members(group).stream()
                 .map(fleet()::get)
-                .filter(vm -> fleet().inPlay(vm) && vm.seen() && agent(vm.host().name()).getNonce() != 0)
+                .filter(vm ->
+                    fleet().inPlay(vm) && vm.seen() && agent(vm.host().name()).getNonce() != 0)
                 .map(vm -> vm.host().hall())
                 .distinct()
                 .count()

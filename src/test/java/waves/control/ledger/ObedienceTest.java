@@ -68,10 +68,7 @@ class ObedienceTest {
       List<Tracked> crossing =
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =
-          before.stream()
-              .filter(vm -> ledger.isSeenSplit(vm.group()))
-              .map(Tracked::name)
-              .toList();
+          before.stream().filter(vm -> ledger.isSeenSplit(vm.group())).map(Tracked::name).toList();
       List<String> halls = halls();
       boolean fresh = ledger.history().action(entry.getCommand().getId()) == null;
       Ledger.Applied applied = ledger.apply(entry);
