@@ -31,6 +31,7 @@ final class Departure implements ReadableByteChannel {
 
   private final Libvirt libvirt;
   private final Notes notes;
+  private final StalledReboot reboot;
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
@@ -51,6 +52,7 @@ final class Departure implements ReadableByteChannel {
     this.domain = domain;
     this.attempt = attempt;
     notes = attachment.notes;
+    reboot = new StalledReboot(libvirt, domain);
     Path socket = attachment.streamSocket();
     Watchdog watchdog = attachment.watchdog(domain.name());
     var launch =
@@ -143,6 +145,7 @@ final class Departure implements ReadableByteChannel {
         LOG.debug("the copy of {} has failed", domain.name(), failed);
       }
     }
+    reboot.awaitRestart();
   }
 
   @Override
@@ -222,7 +225,10 @@ final class Departure implements ReadableByteChannel {
   @Override
   public void close() {
     if (open.getAndSet(false)) {
-      Thread.startVirtualThread(this::end);
+      Thread.startVirtualThread(() -> {
+        end();
+        reboot.watch(performed);
+      });
     }
   }
 

@@ -208,6 +208,12 @@ public final class Libvirt implements Closeable {
     call(Procedure.CREATE, on(domain).integer(CREATE_PAUSED));
   }
 
+  /** Leaves its stored definition, if it has one, as it is. */
+  Domain createPaused(String xml) throws IOException {
+    return call(Procedure.CREATE_FROM_XML, new XdrWriter().string(xml).integer(CREATE_PAUSED))
+        .domain();
+  }
+
   public void suspend(Domain domain) throws IOException {
     call(Procedure.SUSPEND, on(domain));
   }

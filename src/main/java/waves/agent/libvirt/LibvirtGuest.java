@@ -402,10 +402,11 @@ final class LibvirtGuest implements DrivenGuest {
 
   private void endDeparture() throws IOException {
     Departure under = departure;
-    departure = null;
     if (under != null) {
       ended = under;
+      // Until it has ended QEMU may answer nothing, and a call that times out breaks the drain.
       under.interrupt();
+      departure = null;
     }
   }
 

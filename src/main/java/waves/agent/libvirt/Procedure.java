@@ -4,6 +4,7 @@ package waves.agent.libvirt;
 public enum Procedure {
   OPEN(1),
   QEMU_VERSION(4),
+  CREATE_FROM_XML(10),
   DEFINE(11),
   DESTROY(12),
   XML(14),

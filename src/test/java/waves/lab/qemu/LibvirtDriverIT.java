@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -58,6 +60,9 @@ final class LibvirtDriverIT extends HypervisorContract {
   private static final String WITH_IMAGE = "db";
 
   @TempDir static Path probes;
+  private static final String SLEEP = "0x2400";
+  private static final String POWER_OFF = "0x2000";
+
   @TempDir Path root;
   private final List<Event> events = new CopyOnWriteArrayList<>();
   private final BlockingQueue<List<String>> trapped = new LinkedBlockingQueue<>();
@@ -684,12 +689,59 @@ final class LibvirtDriverIT extends HypervisorContract {
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       await().atMost(LIMIT).until(() -> source.progress(VM).remainingBytes() < MEMORY_BYTES);
-      putToSleep();
+      enterPowerState(SLEEP);
       await().atMost(LIMIT).until(() -> !runState().equals("running"));
       assertThatIOException().isThrownBy(() -> source.progress(VM));
       turnBack();
     }
     assertThat(runState()).isEqualTo("suspended");
+  }
+
+  /** libvirt then waits for ever to hear that the guest has stopped, and keeps the job. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
+  void aGuestThatRebootsNearTheEndOfItsCopyRunsAgain(boolean stored) throws IOException {
+    restartWith("<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
+    if (stored) {
+      edit(SOURCE, "</name>", "</name><title>for its next start</title>");
+    } else {
+      administer(SOURCE, Libvirt::undefine);
+    }
+    shakeHands(source, destination);
+    try (ReadableByteChannel out = source.startSending(VM, 1)) {
+      var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+      enterPowerState(POWER_OFF);
+      await().atMost(LIMIT).until(() -> migrationStatus().equals("pre-switchover"));
+      assertThatIOException().isThrownBy(() -> source.progress(VM));
+      source.cancel(VM);
+      assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+      source.settle(VM, 1, Ending.STAYED);
+    }
+    assertThat(runState()).isEqualTo("running");
+    assertThat(definition(SOURCE)).isEqualTo(stored ? "autostart" : "manual");
+    administer(SOURCE, (libvirt, domain) -> assertThat(libvirt.isStored(domain)).isEqualTo(stored));
+    assertThat(xml(SOURCE, 0)).doesNotContain("urn:waves", "for its next start");
+    assertThat(xml(SOURCE, Libvirt.XML_INACTIVE).contains("for its next start")).isEqualTo(stored);
+  }
+
+  /** libvirt waits only 30 s for the job, and a large guest's drain takes longer. */
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "long-drain-outlasts-crash-action", failsWith = "the copy of a panicked guest")
+  void aGuestThatPanicsInItsCopyIsRestartedWithoutADrain() throws IOException {
+    restartWith(
+        "<on_reboot>destroy", "<on_reboot>restart", "<on_crash>destroy", "<on_crash>restart",
+        "</devices>", "<panic model='isa'/></devices>");
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      await().atMost(LIMIT).until(() -> source.progress(VM).remainingBytes() < MEMORY_BYTES);
+      writePort("b 0x505 1");
+      await().atMost(LIMIT).until(() -> runState().equals("guest-panicked"));
+      source.cancel(VM);
+    }
+    await().atMost(LIMIT).until(() -> states(source).equals(List.of(Guest.State.RUNNING)));
+    assertThat(migrationStatus()).as("the copy of a panicked guest").isNotEqualTo("completed");
   }
 
   /** libvirt's clean-up after a copy leaves a sleeping guest so. */
@@ -699,7 +751,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     shakeHands(source, destination);
     try (ReadableByteChannel out = source.startSending(VM, 1)) {
       var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
-      putToSleep();
+      enterPowerState(SLEEP);
       await().atMost(LIMIT).until(() -> runState().equals("finish-migrate"));
       turnBack();
     }
@@ -962,12 +1014,29 @@ final class LibvirtDriverIT extends HypervisorContract {
     await().atMost(LIMIT).until(() -> !states(source).contains(Guest.State.UNDRIVEN));
   }
 
-  private void putToSleep() throws IOException {
-    // Turns on the chipset's sleep register, and writes to it.
-    String writes = "w 0xcf8 0x80000b40,w 0xcfc 0x601,w 0xcf8 0x80000b80,b 0xcfc 1,h 0x604 0x2400";
-    for (String write : Splitter.on(',').split(writes)) {
-      var _ = qemu("human-monitor-command", Map.of("command-line", "o /" + write));
+  /** Turns on the chipset's sleep register, and writes to it. */
+  private void enterPowerState(String value) throws IOException {
+    String writes = "w 0xcf8 0x80000b40,w 0xcfc 0x601,w 0xcf8 0x80000b80,b 0xcfc 1,h 0x604 ";
+    for (String write : Splitter.on(',').split(writes + value)) {
+      writePort(write);
     }
+  }
+
+  private void writePort(String write) throws IOException {
+    var _ = qemu("human-monitor-command", Map.of("command-line", "o /" + write));
+  }
+
+  private String migrationStatus() throws IOException {
+    return qemu("query-migrate", Map.of()).path("status").asText();
+  }
+
+  /** Boots the guest again, with each part of its definition replaced by the string after it. */
+  private void restartWith(String... edits) throws IOException {
+    for (int i = 0; i < edits.length; i += 2) {
+      edit(SOURCE, edits[i], edits[i + 1]);
+    }
+    administer(SOURCE, Libvirt::destroy);
+    administer(SOURCE, Libvirt::start);
   }
 
   private JsonNode qemu(String command, Map<String, ?> arguments) throws IOException {
