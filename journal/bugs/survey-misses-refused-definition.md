@@ -1,11 +1,15 @@
-# `survey` does not foresee a definition that a destination will refuse
+# `survey` did not foresee a definition that a destination would refuse
 
-**Open.** Found by a reading of the libvirt driver.
+**Found by** a reading of the libvirt driver. A guest whose definition reaches into its host passed `survey`, and its first attempt
+then failed before any copy.
 
-**How it shows.** A guest whose definition reaches into its host passes `survey`. Its first attempt then fails before any copy,
-and `why` gives the line that would allow it.
+**Cause.** The verdict rests on each destination's mounts and its own list of what is allowed, and a survey asked only about CPUs.
 
-**Why it stays.** The verdict rests on each destination's mounts and its own list of what is allowed. A survey would have to
-send every definition to the destinations, as it does each kind of CPU. That was not built.
+**Fix.** The source walks the live and the stored definition with the destination's own check, and collects each path or part that
+does not pass on every host. Those go to every destination with the guest's CPU. A file in a shared folder stands for that folder, so
+guests of one kind still make one question. Sending whole definitions would have cost one for each guest and destination.
 
-**Test.** `LibvirtDriverIT.aSurveyForeseesADefinitionThatIsRefused`, expected to fail.
+**Test.** `LibvirtDriverIT.aSurveyForeseesADefinitionThatIsRefused`.
+
+**Cost.** The question's text has changed, so a survey has no word from a host of another release. A guest with a block device of its own is a question of its own.
+A storage pool is taken to be of the same kind at both ends. A namesake or a saved image at the destination still shows only at the attempt.

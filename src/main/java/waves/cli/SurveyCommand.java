@@ -290,13 +290,13 @@ final class SurveyCommand extends SteeringCommand {
   }
 
   private static String words(Cpus.Misfit misfit) {
-    return "%s cannot give %s their processor, as %s. %s"
+    return "%s cannot take %s, as %s. %s"
         .formatted(
             StatusText.names(misfit.hosts()),
             StatusText.names(misfit.vms()),
             misfit.reason(),
             misfit.otherHosts() == 0
-                ? "No destination can, so move them cold."
+                ? "No destination can: mend that, or move them cold."
                 : "Keep them to the other destinations with labels and needs.");
   }
 
@@ -342,7 +342,7 @@ final class SurveyCommand extends SteeringCommand {
         paths.tried() - paths.failures().size(), paths.tried());
     if (survey.cpus().checked() > 0) {
       out.printf(
-          "The destinations were asked about the processors of %,d guests.%n",
+          "The destinations were asked about the processors and definitions of %,d guests.%n",
           survey.cpus().checked());
     }
     if (survey.problems().isEmpty()) {

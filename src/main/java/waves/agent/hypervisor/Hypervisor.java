@@ -70,12 +70,14 @@ public interface Hypervisor extends Closeable {
     return ZstdCodec::new;
   }
 
-  /** The running guests, by what each needs of a destination's processor, in the driver's terms. */
+  /**
+   * The running guests, by what each needs of a destination, such as a CPU, in the driver's terms.
+   */
   default Map<String, List<String>> guestsByCpu() throws IOException {
     return Map.of();
   }
 
-  /** Why this host cannot give a guest that processor, if it cannot. */
+  /** Why this host cannot give a guest what it needs so, if it cannot. */
   default Optional<String> cpuObjection(String cpu) throws IOException {
     return Optional.empty();
   }

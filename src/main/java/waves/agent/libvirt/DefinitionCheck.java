@@ -1,8 +1,11 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.w3c.dom.Element;
@@ -15,8 +18,29 @@ import waves.agent.hypervisor.GuestRefusedException;
  *
  * <p>Sections, devices and their kinds pass only if they are listed here. Within those, every path
  * must be one of the {@link Places}, or a file that libvirt or the system provides for guests.
+ *
+ * @param allowed the parts that are not looked into
  */
-record DefinitionCheck(String vm, Places places, Pools pools) {
+record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge judge) {
+  /** Is given all that does not pass on every host. */
+  interface Judge {
+    void judge(Reach reach) throws IOException;
+  }
+
+  /** A check for a guest that arrives here. */
+  DefinitionCheck(String vm, Places places, Pools pools) {
+    this(
+        vm,
+        pools,
+        places::allowsPart,
+        reach -> {
+          Optional<String> objection = reach.objection(places, "the definition of " + vm);
+          if (objection.isPresent()) {
+            throw new GuestRefusedException(objection.get());
+          }
+        });
+  }
+
   /** This host's storage pools. */
   interface Pools {
     Element describe(String pool) throws IOException;
@@ -97,16 +121,16 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
   /** Its place is the names from below the root down to it, as in {@code devices/disk/source}. */
   private void check(Element element, String place) throws IOException {
     String type = element.getAttribute("type");
-    String part = type.isEmpty() ? place : place + "[" + type + "]";
-    if (place.matches(PROSE) || places.allowsPart(part)) {
+    String part = part(element, place);
+    if (place.matches(PROSE) || allowed.test(part)) {
       return;
     } else if (place.equals("commandline")) {
       checkArguments(element);
       return;
     } else if (!isKnown(element, place) || isUnconfined(element, place)) {
-      throw refusal(
-          "<%s%s>".formatted(element.getTagName(), type.isEmpty() ? "" : " type='" + type + "'"),
-          part);
+      String kind = type.isEmpty() ? "" : " type='" + type + "'";
+      judgePart("<%s%s>".formatted(element.getTagName(), kind), part, element, place);
+      return;
     }
     checkPaths(element, place);
     for (Element child : Xml.children(element, ANY)) {
@@ -169,12 +193,12 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
       if (key.matches(PATH_ATTRIBUTES)
           || (key.equals("dev") && place.matches("(devices/disk|os/nvram).*/source"))
           || (value.startsWith("/") && !key.matches(NO_PATH_ATTRIBUTES))) {
-        checkPath(value, place, key.equals("template") || isOnlyRead(element, place));
+        checkPath(value, element, place, key.equals("template") || isOnlyRead(element, place));
       }
     }
     String text = element.getTextContent();
     if ((name.matches(PATH_ELEMENTS) || place.equals("devices/rng/backend")) && !text.isBlank()) {
-      checkPath(text, place, isOnlyRead(element, place));
+      checkPath(text, element, place, isOnlyRead(element, place));
     }
   }
 
@@ -187,7 +211,7 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
     boolean made =
         target != null && path.matches(MADE_CHANNEL + Pattern.quote(target.getAttribute("name")));
     if (type.equals("unix") && !path.isEmpty() && !made) {
-      throw refusal("the socket " + path, place);
+      judgePart("the socket " + path, place, source, place);
     }
     source.removeAttribute("path");
   }
@@ -196,7 +220,8 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
     Element pool = pools.describe(source.getAttribute("pool"));
     if (!pool.getAttribute("type").matches(NETWORK_POOLS)) {
       String folder = Xml.text(Xml.child(pool, "target"), "path");
-      checkPath(folder + "/" + source.getAttribute("volume"), place, isOnlyRead(source, place));
+      checkPath(
+          folder + "/" + source.getAttribute("volume"), source, place, isOnlyRead(source, place));
     }
   }
 
@@ -209,9 +234,10 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
         || !all.stream().allMatch(word -> word.getLocalName().equals("arg"))
         || !monitor.matches()
         || monitor.group(2).matches(OWN_SOCKETS)) {
-      throw refusal("arguments of its own for QEMU", "commandline");
+      judgePart("arguments of its own for QEMU", "commandline", section, "commandline");
+      return;
     }
-    checkPath(monitor.group(2), "commandline", false);
+    checkPath(monitor.group(2), section, "commandline", false);
   }
 
   private static boolean isOnlyRead(Element element, String place) {
@@ -226,18 +252,19 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
     return place.matches("os/(kernel|initrd|shim|dtb|acpi/table)|devices/\\w+/rom");
   }
 
-  private void checkPath(String text, String place, boolean onlyRead) throws IOException {
-    boolean passes;
-    if (!text.startsWith("/") || (text + "/").contains("/../")) {
-      passes = false; // It is relative, or goes up.
-    } else if (place.equals("devices/emulator")) {
-      passes = text.matches(EMULATORS) || places.allowsPart(text); // libvirt runs it.
-    } else {
-      passes = isProvided(text, place, onlyRead) || places.admits(text);
+  private void checkPath(String text, Element element, String place, boolean onlyRead)
+      throws IOException {
+    List<String> within = parts(element, place);
+    boolean shareable = false;
+    if (text.startsWith("/") && !(text + "/").contains("/../")) {
+      shareable = !place.equals("devices/emulator"); // libvirt runs that.
+      if (shareable ? isProvided(text, place, onlyRead) : text.matches(EMULATORS)) {
+        return;
+      } else if (!shareable) {
+        within.add(text);
+      }
     }
-    if (!passes) {
-      throw refusal(text + ", which is not on shared storage", text);
-    }
+    judge.judge(Reach.path(text, shareable, within));
   }
 
   private boolean isProvided(String path, String place, boolean onlyRead) {
@@ -250,10 +277,23 @@ record DefinitionCheck(String vm, Places places, Pools pools) {
             && path.matches("/var/log/libvirt/qemu/" + own + "[-._](serial|console)\\d*\\.log"));
   }
 
-  private IOException refusal(String what, String line) {
-    return new GuestRefusedException(
-        "the definition of %s would reach into this host with %s. If that is meant, add \"%s\" to %s"
-            .formatted(vm, what, line, places.list));
+  private void judgePart(String what, String line, Element element, String place)
+      throws IOException {
+    judge.judge(new Reach(what, line, false, parts(element, place)));
+  }
+
+  /** The element's own, and those of all that hold it. */
+  private static List<String> parts(Element element, String place) {
+    int last = place.lastIndexOf('/');
+    List<String> parts =
+        last < 0 ? new ArrayList<>() : parts(parent(element), place.substring(0, last));
+    parts.add(part(element, place));
+    return parts;
+  }
+
+  private static String part(Element element, String place) {
+    String type = element.getAttribute("type");
+    return type.isEmpty() ? place : place + "[" + type + "]";
   }
 
   private static Element parent(Element element) {

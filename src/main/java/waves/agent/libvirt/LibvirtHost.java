@@ -110,13 +110,14 @@ final class LibvirtHost extends DrivenHost implements Handshake {
   @Override
   public Map<String, List<String>> guestsByCpu() throws IOException {
     Map<String, List<String>> byCpu = new TreeMap<>();
+    Places places = attachment.places();
     for (Domain domain : attachment.daemon.active()) {
       try {
-        String cpu = Json.MAPPER.writeValueAsString(Cpu.of(attachment.daemon, domain));
+        String cpu = Json.MAPPER.writeValueAsString(Needs.of(attachment.daemon, domain, places));
         byCpu.computeIfAbsent(cpu, _ -> new ArrayList<>()).add(domain.name());
       } catch (Refused e) {
         // Its destination still asks, before it starts a copy.
-        LOG.warn("cannot tell the CPU of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+        LOG.warn("cannot tell the needs of vm={} cause=\"{}\"", domain.name(), e.getMessage());
       }
     }
     return byCpu;
@@ -124,7 +125,9 @@ final class LibvirtHost extends DrivenHost implements Handshake {
 
   @Override
   public Optional<String> cpuObjection(String cpu) throws IOException {
-    return Json.MAPPER.readValue(cpu, Cpu.class).objection(attachment.daemon);
+    return Json.MAPPER
+        .readValue(cpu, Needs.class)
+        .objection(attachment.daemon, attachment.places());
   }
 
   @Override

@@ -3,15 +3,15 @@ package waves.scheduler.api;
 import java.util.List;
 
 /**
- * What the connected destinations say of the processors that the guests need. Only libvirt can
- * tell.
+ * What the connected destinations say of the processors, paths and devices that the guests need.
+ * Only libvirt can tell.
  *
  * @param checked how many guests' processors were put to them
  * @param unanswered the hosts, of either hall, that did not say in time
  */
 public record Cpus(int checked, List<Misfit> misfits, List<String> unanswered) {
   /**
-   * Guests that need the same processor, and the destinations that cannot give it.
+   * Guests that need the same, and the destinations that cannot give it.
    *
    * @param reason the first of those hosts' own
    * @param otherHosts how many destinations can

@@ -20,6 +20,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -702,7 +703,8 @@ final class LibvirtDriverIT extends HypervisorContract {
   @ValueSource(booleans = {true, false})
   @Execution(CONCURRENT)
   void aGuestThatRebootsNearTheEndOfItsCopyRunsAgain(boolean stored) throws IOException {
-    restartWith("<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
+    restartWith(
+        "<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
     if (stored) {
       edit(SOURCE, "</name>", "</name><title>for its next start</title>");
     } else {
@@ -731,8 +733,12 @@ final class LibvirtDriverIT extends HypervisorContract {
   @KnownBug(value = "long-drain-outlasts-crash-action", failsWith = "the copy of a panicked guest")
   void aGuestThatPanicsInItsCopyIsRestartedWithoutADrain() throws IOException {
     restartWith(
-        "<on_reboot>destroy", "<on_reboot>restart", "<on_crash>destroy", "<on_crash>restart",
-        "</devices>", "<panic model='isa'/></devices>");
+        "<on_reboot>destroy",
+        "<on_reboot>restart",
+        "<on_crash>destroy",
+        "<on_crash>restart",
+        "</devices>",
+        "<panic model='isa'/></devices>");
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       await().atMost(LIMIT).until(() -> source.progress(VM).remainingBytes() < MEMORY_BYTES);
@@ -950,7 +956,6 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(value = "survey-misses-refused-definition", failsWith = "what a survey hears")
   void aSurveyForeseesADefinitionThatIsRefused(@TempDir Path local) throws IOException {
     String disk =
         "<disk type='file'><source file='%s'/><target dev='vda'/><readonly/></disk></devices>";
@@ -964,7 +969,13 @@ final class LibvirtDriverIT extends HypervisorContract {
     for (String cpu : source.guestsByCpu().keySet()) {
       destination.cpuObjection(cpu).ifPresent(heard::append);
     }
-    assertThat(heard).as("what a survey hears").isNotEmpty();
+    assertThat(heard).contains("add \"%s\" to".formatted(local.resolve("d")));
+    Path list = hosts.daemon(DESTINATION).home.resolve("etc/waves/libvirt-allowed");
+    MoreFiles.createParentDirectories(list);
+    Files.writeString(list, "\n" + local, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    for (String needs : source.guestsByCpu().keySet()) {
+      assertThat(destination.cpuObjection(needs)).isEmpty();
+    }
   }
 
   /** Its destination is prepared too. */
