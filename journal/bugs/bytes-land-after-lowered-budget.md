@@ -31,6 +31,11 @@ of any leader, since allowances are logged.
 `aBudgetOfNothingIsNotAcknowledgedWhileASilentDestinationMayHoldAReply`; `RepliesTest` holds a reply behind a cut. The
 simulator used to drop a dead agent's bytes 2.9 s after each new budget, to keep `budget` true. It no longer does.
 
+A few bytes were once reported after an acknowledged budget of 0, with no record kept. That did not repeat. Five labs set a
+link's budget to 0 for 4 to 6 s, 117 times in all. Four of them cut the halls apart at random, and three also froze agents and
+schedulers. No byte arrived, either way, later than 20 ms after an acknowledgement. A sixth found
+[a budget that was never acknowledged](unheard-allowance-holds-up-a-budget.md).
+
 **Cost.** A budget that is smaller than what is on its way is answered after a report or two, and while such a host is
 silent, not until it is back or declared off. A small budget also resets handshakes on other links, which are dialled
 again after 0.2 s. Grants have a new field, which older agents ignore: their replies are not dropped.
