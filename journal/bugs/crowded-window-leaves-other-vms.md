@@ -9,4 +9,9 @@ up are still tried.
 **Tried.** Those now go last, which removed some of the cases. Never trying them would make the two agree more often, by
 leaving VMs that could move.
 
+Later plans now keep earlier hosts that serve better, and count a split's time in hand. That cured the halls that fit.
+Of 194 fresh halls that did not, 13 still disagree, all but one over a window. In six the night leaves VMs that the plan did
+not name; in the others it only moves some that the plan gave up. To agree always, the night would have to follow the
+rehearsal to the second, which measured rates never do.
+
 **Test.** `AgreementTest.whereAWindowHasTooManyVmsBothLeaveTheSameOnes`, expected to fail.

@@ -7,8 +7,8 @@ first got the rate. That was so in d6cb82d too. But there, when the larger won a
 crossed all the same. Since [a group that could not finish is not split](staged-group-split-past-limit.md), it rightly
 does not, so the race decided whether the group was split at all.
 
-**Fix.** The smallest member leads, as it already did under a window, and the others wait while its hosts prepare. Where
-several streams run at once the smallest commits first anyway.
+**Fix.** On such a link the smallest member leads, as it already did under a window. The others wait while the leader's
+hosts prepare. To have it lead on every link lengthened the splits of 300 generated halls by 18%, so that was undone.
 
 **The other order.** With the largest first, its copy is over before the split begins: 7 s of split in place of 13 for
 members of 6 and 3 GiB. But a turn then has the largest to take back, and a window's first commit comes later. A group is

@@ -7,10 +7,10 @@ of a slow host's port, and a longer move took that.
 
 **Fix.** It also keeps its rate if it writes 30% of what its own path carries. The night takes 231 s, from 263.
 
-**Left.** This covers lone moves. In seed 81025 of `bench/planner exact` two groups take turns on a slow host, as the
-one that would end the night later goes first. That night now sends a tenth more than planned, and its time is [allowed
-for](hall-fits-and-ends-late.md). Under QEMU a copy still starts over for a throttle that was not foreseen.
+So does a group while such a member catches up. Seed 81025 of `bench/planner exact`, where two groups took turns on a slow
+host, takes 815 s from 863. Over 600 halls of `agreement` that changes time and bytes by under 0.1%; single nights range
+from 9% shorter to 6% longer. Under QEMU a copy still starts over for a throttle that was not foreseen.
 
-**Test.** `AgreementTest.aBusyMoveKeepsItsSlowPortWhileItCatchesUp`.
+**Tests.** `AgreementTest.aBusyMoveKeepsItsSlowPortWhileItCatchesUp` and `soDoesABusyMemberOfAGroup`.
 
 **Cost.** The longer move waits for it.

@@ -102,6 +102,10 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
     double windowS = terms.windowS();
     double bytesPerS = encoding.memory(rate).bytesPerS();
     double least = PreCopy.leastThrottle(own, bytesPerS, windowS);
+    if (least > copy.vm().maxThrottle()
+        && PreCopy.scrapesThrough(copy.vm(), own, bytesPerS, windowS)) {
+      least = copy.vm().maxThrottle();
+    }
     double throttle = Math.max(terms.throttle(), throttleFor(least, copy.vm()));
     Writes slowed = own.throttled(Math.max(throttle, least));
     var finalCopy =

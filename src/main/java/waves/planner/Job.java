@@ -100,6 +100,9 @@ final class Job {
 
   double maxSplitS;
 
+  /** If it is split, what that limit leaves it. A plan that does not know counts on nothing. */
+  private double splitLeftS;
+
   /** Its {@link #obstacle} is its window. */
   boolean late;
 
@@ -188,9 +191,10 @@ final class Job {
   }
 
   /** Takes off what a job with a window has sent, or others that share it would seem late. */
-  void resume(Map<String, Double> leftShares) {
+  void resume(Progress progress) {
+    splitLeftS = progress.splitsLeftS().getOrDefault(name, 0.0);
     if (!window.equals(SwitchWindow.ALWAYS)) {
-      moves.forEach(move -> move.leftShare = leftShares.getOrDefault(move.vm.name(), 1.0));
+      moves.forEach(move -> move.leftShare = progress.leftShares().getOrDefault(move.vm.name(), 1.0));
     }
   }
 
@@ -226,6 +230,7 @@ final class Job {
     copy.slowedS = slowedS;
     copy.leads = leads;
     copy.maxSplitS = maxSplitS;
+    copy.splitLeftS = splitLeftS;
     for (PlannedMove move : moves) {
       var same = new PlannedMove(move.vm, move.from, move.goal, move.node);
       same.to = move.to;
@@ -263,10 +268,8 @@ final class Job {
   /** Whether, in a rehearsal, its split leaves no time to make way for others until then. */
   boolean isHurried(double untilS) {
     double restS = timeS * unsentBytes / bytes;
-    return split
-        || (staged
-            && CrossingTime.hasNoTime(
-                restS, maxSplitS - (untilS - Math.min(startS, untilS)), maxSplitS));
+    double leftS = split ? Math.min(splitLeftS, closesS) - untilS : maxSplitS - (untilS - Math.min(startS, untilS));
+    return (split || staged) && CrossingTime.hasNoTime(restS, leftS, maxSplitS);
   }
 
   /** What its {@link #obstacle} is, if it has one. */

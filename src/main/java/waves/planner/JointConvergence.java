@@ -208,13 +208,20 @@ public final class JointConvergence {
           high = middle;
         }
       }
-    } else if (shortfall == null) {
+    } else if (shortfall == null && !scrapesThrough(perS / users.getFirst().cost)) {
       double wire = needed(Lists.transform(users, user -> new User(user.member, 1)), low);
       shortfall = new Shortfall(what, wire, perS * (wire / least));
     }
     for (User user : users) {
       throttles[user.member] = throttleTo(user.member, low);
     }
+  }
+
+  private boolean scrapesThrough(double wireBytesPerS) {
+    Member lone = members.getFirst();
+    MemoryRate rate = costs.on(ports.getFirst()).encoding().memory(new WireRate(wireBytesPerS));
+    return members.size() == 1
+        && PreCopy.scrapesThrough(lone.vm(), lone.writes(), rate.bytesPerS(), windowS);
   }
 
   private double needed(List<User> users, double capBytesPerS) {

@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
 import waves.site.Host;
 import waves.site.Site;
@@ -27,6 +29,9 @@ public final class Planner {
   private static final int MOST_WAVES = 30;
   private static final int MOST_PLACEMENTS = 3;
   private static final int LATE_ROUNDS = 6;
+
+  /** Earlier hosts are kept if the night then takes less than this share of its time. */
+  private static final double KEPT_TIME_SHARE = 0.95;
 
   /** Copies that share a window are taken to need this many times their time, the least first. */
   private static final double[] STRETCHES = {1.25, 1.6, 2.5};
@@ -64,8 +69,8 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<String, LinkState> links,
       PastMoves pastMoves,
-      Map<String, String> earlier,
-      Map<String, Double> leftShares) {
+      Progress progress,
+      boolean keepHosts) {
     this.backlog = backlog;
     this.pastMoves = pastMoves;
     this.measured = measured;
@@ -77,18 +82,18 @@ public final class Planner {
       immovable.addAll(members);
       if (members.isEmpty()) {
         jobs.add(job);
-        job.resume(leftShares);
+        job.resume(progress);
       }
     }
     route(jobs);
     Stranding.find(jobs, traffic, trunk, predictor(1, backlog.site()));
     List<Job> byEnd = Ordering.byEnd(jobs, traffic, trunk.workingBytesPerS());
-    Destinations hosts = place(byEnd, earlier);
+    Destinations hosts = place(byEnd, progress.hosts(), keepHosts);
     List<Job> order = start(byEnd);
     if (homeless.keySet().stream().anyMatch(job -> job.obstacle == null)
         && order.stream().anyMatch(job -> job.late)) {
       // Those that miss their windows give up their room.
-      hosts = place(byEnd, earlier);
+      hosts = place(byEnd, progress.hosts(), keepHosts);
       order = start(byEnd);
     }
     book = hosts;
@@ -178,22 +183,36 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<String, LinkState> links,
       PastMoves pastMoves) {
-    return new Planner(backlog, measured, links, pastMoves, Map.of(), Map.of()).toPlan();
+    return new Planner(backlog, measured, links, pastMoves, Progress.NONE, false).toPlan();
   }
 
   /**
-   * As {@link #plan}, for the same work as an earlier plan. Where not every VM finds room, the VMs
-   * keep the hosts that it gave them, so the night leaves out the ones that it named.
-   *
-   * @param leftShares by VM, how much of a move under way is left; windows are judged by that
+   * As {@link #plan}, during the night. The VMs keep their earlier hosts where not every VM finds
+   * room, so the night leaves out the ones that were named, and where new hosts would block more
+   * or take longer.
    */
   public static Plan replan(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<String, LinkState> links,
-      Map<String, String> earlier,
-      Map<String, Double> leftShares) {
-    return new Planner(backlog, measured, links, PastMoves.NONE, earlier, leftShares).toPlan();
+      Progress progress) {
+    var planner = new Planner(backlog, measured, links, PastMoves.NONE, progress, false);
+    Plan fresh = planner.toPlan();
+    if (progress.hosts().isEmpty() || !planner.mayHaveWorseHosts(fresh)) {
+      return fresh;
+    }
+    Plan kept = new Planner(backlog, measured, links, PastMoves.NONE, progress, true).toPlan();
+    int fewer = fresh.blocked().size() - kept.blocked().size();
+    boolean quicker = kept.forecast().timeS() < KEPT_TIME_SHARE * fresh.forecast().timeS();
+    return fewer > 0 || (fewer == 0 && quicker) ? kept : fresh;
+  }
+
+  /** Whether it misses a window, or a host takes longer than the links do. */
+  private boolean mayHaveWorseHosts(Plan plan) {
+    Map<Kind, Double> boundsS = new EnumMap<>(Kind.class);
+    plan.forecast().bounds().forEach(bound -> boundsS.put(bound.kind(), bound.timeS()));
+    return jobs.stream().anyMatch(job -> job.late)
+        || boundsS.getOrDefault(Kind.HOST, 0.0) > boundsS.getOrDefault(Kind.LINKS, 0.0);
   }
 
   /** As {@link #plan}, and rehearses the same plan for both ends of the range. */
@@ -203,7 +222,7 @@ public final class Planner {
       Map<String, LinkState> links,
       PastMoves pastMoves,
       SideWork side) {
-    Planner planner = new Planner(backlog, measured, links, pastMoves, Map.of(), Map.of());
+    Planner planner = new Planner(backlog, measured, links, pastMoves, Progress.NONE, false);
     Site site = backlog.site();
     boolean sure = measured.keySet().containsAll(backlog.goals().keySet());
     var withHeaders =
@@ -234,7 +253,10 @@ public final class Planner {
     return pausesS;
   }
 
-  private Destinations place(List<Job> byEnd, Map<String, String> earlier) {
+  private Destinations place(List<Job> byEnd, Map<String, String> earlier, boolean keepHosts) {
+    if (keepHosts) {
+      return keep(byEnd, earlier);
+    }
     Destinations fresh = placeAfresh(byEnd);
     return homeless.isEmpty() || earlier.isEmpty() ? fresh : keep(byEnd, earlier);
   }

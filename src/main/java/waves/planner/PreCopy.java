@@ -1,5 +1,7 @@
 package waves.planner;
 
+import waves.site.Vm;
+
 /**
  * The pre-copy model, all in bytes of memory. Each round sends what was dirtied during the round
  * before it, and the last is sent with the guest stopped.
@@ -8,8 +10,13 @@ package waves.planner;
  * that size can be sent within the <em>window</em>, {@link PauseBudget#copyS}.
  */
 public final class PreCopy {
-  /** A move that needs more of its rate than this just to keep up takes too many rounds to try. */
+  /** A move that needs more of its rate than this just to keep up is throttled, if it may be. */
   public static final double MOST_LOAD = 0.95;
+
+  /** If it may not, a lone VM is tried up to this share, and this many times its memory. */
+  private static final double LAST_LOAD = 0.99;
+
+  private static final double LAST_COPIES = 8;
 
   private static final int MOST_ROUNDS = 400;
   private static final int BISECTIONS = 20;
@@ -93,6 +100,20 @@ public final class PreCopy {
   /** The least rate at which a move converges. */
   public static double leastRate(Writes writes, double windowS) {
     return holdRate(writes, windowS) / MOST_LOAD;
+  }
+
+  /**
+   * Whether a VM that is over {@link #MOST_LOAD} under its deepest throttle crosses all the same. A
+   * member of a group is not tried so, since its mates would wait for it, or be split from it.
+   */
+  static boolean scrapesThrough(Vm vm, Writes writes, double bytesPerS, double windowS) {
+    Writes slowest = writes.throttled(vm.maxThrottle());
+    if (!vm.affinityGroup().isEmpty() || holdRate(slowest, windowS) > LAST_LOAD * bytesPerS) {
+      return false;
+    }
+    double memoryBytes = (double) vm.memoryBytes();
+    Prediction move = predict(memoryBytes, slowest, bytesPerS, windowS * bytesPerS);
+    return move.converges() && move.bytes() <= LAST_COPIES * memoryBytes;
   }
 
   /** The least throttle, from 0 to 1, under which a move converges at that rate. */

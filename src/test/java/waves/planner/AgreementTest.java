@@ -27,6 +27,11 @@ class AgreementTest {
   }
 
   @Test
+  void soDoesABusyMemberOfAGroup() {
+    assertThat(Trial.of(5075).night().bytesRatio()).isLessThan(1.19);
+  }
+
+  @Test
   void aHallWhoseWindowHasTooLittleInHandDoesNotFit() {
     Trial trial = Trial.of(1223);
     assertThat(trial.plan().blocked()).isEmpty();
@@ -34,9 +39,14 @@ class AgreementTest {
   }
 
   @Test
-  @KnownBug(value = "shared-window-is-missed", failsWith = "fits, but leaves")
-  void everyVmOfAHallThatFitsKeepsItsWindow() {
-    assertThat(Trial.of(3264).disagreements()).isEmpty();
+  void aLaterPlanKeepsHostsThatServeBetterThanItsOwn() {
+    assertThat(Trial.of(5298).disagreements()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3264, 5277})
+  void aLaterPlanGivesUpNoWindowForASplitThatHasTimeInHand(long seed) {
+    assertThat(Trial.of(seed).disagreements()).isEmpty();
   }
 
   @Test
@@ -47,6 +57,12 @@ class AgreementTest {
   @Test
   void aBusyGroupGetsTheFastHostsThatThePlanHadForIt() {
     assertThat(Trial.of(1555).disagreements()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "slow-host-ends-the-night-late", failsWith = "is late")
+  void aHallWithLateWindowsAndASlowHostEndsInTime() {
+    assertThat(Trial.of(6590).disagreements()).isEmpty();
   }
 
   @Test

@@ -14,8 +14,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
+import waves.site.Site;
 import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.LinkLoad;
@@ -175,6 +177,29 @@ class ParkingTest {
       assertThat(drill.pass(30).status())
           .allMatch(read -> read.standing() == Event.Standing.BLOCKED);
     }
+  }
+
+  @Test
+  void soIsOneWhoseDipsEndInBusySpells() {
+    var spells = recurring(load(323, 13.3), 7.57, load(1276, 13.3), 29.38);
+    var dips = recurring(CALM, 9.87, new LinkLoad(0, 0), 103.31);
+    var drill = new Drill(with(group(8, 16, 0), spells, dips)).evacuate().pass(600);
+    for (int look = 0; look < 20; look++) {
+      assertThat(drill.pass(30).status())
+          .allMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    }
+  }
+
+  @Test
+  void everyVmOfACopyThatIsGivenUpIsQueuedAgainThoughFilesHaveRegroupedThem() {
+    var spell = new Steps<>(load(20, 4), List.of(new Change<>(3, load(1000, 4))));
+    World hall = group(5, 16, 0);
+    Site site = hall.site().withStaging();
+    var drill = new Drill(with(hall.withSite(site), spell, Steps.constant(CALM))).evacuate();
+    List<Vm> vms = new ArrayList<>(site.vms());
+    vms.set(0, Drill.hall(1, vm -> vm.withMemory(16L << 30)).site().vms().getFirst());
+    drill.pass(2).ask(Command.newBuilder().setSurvey(Inventories.encode(site.withVms(vms))));
+    assertThat(drill.pass(600).ledger().fleet().vmsLeft()).isZero();
   }
 
   @Test

@@ -252,9 +252,12 @@ class PlanAndNightTest {
   }
 
   @Test
-  @KnownBug(value = "guest-near-its-rate-is-blocked", failsWith = "writes too fast")
   void aGuestThatWritesNearlyAllOfItsRateIsNotBlocked() {
-    assertThat(plan(Drill.hall(1, vm -> busy(vm, 1230, 0))).blocked()).isEmpty();
+    World world = Drill.hall(1, vm -> busy(vm, 1230, 0));
+    assertThat(plan(world).blocked()).isEmpty();
+    Summary night = new Drill(world).evacuate().finish();
+    assertThat(night.moved()).isEqualTo(1);
+    assertThat(night.aborts()).isZero();
   }
 
   @Test

@@ -206,6 +206,23 @@ class WindowsTest {
     assertThat(drill.runs("vm1")).hasSize(3).endsWith("a1");
   }
 
+  @Test
+  void aLostMemberGoesBeforeWindowsThatCloseLaterThanItsOwn() {
+    Drill drill =
+        new Drill(
+            Drill.hall(
+                5,
+                vm ->
+                    List.of("vm0", "vm1").contains(vm.name())
+                        ? timed(Drill.inGroup(vm).withMemory(16L << 30), null, 55)
+                        : timed(vm.withMemory(48L << 30), null, 110)));
+    drill.at(
+        Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
+    Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(200).judge();
+    assertThat(summary.longestSplitS()).isPositive();
+    assertThat(drill.ledger().fleet().vmsLeft()).isZero();
+  }
+
   private static World staged(double closesS) {
     World world = Drill.groupToStage();
     Site site = world.site();

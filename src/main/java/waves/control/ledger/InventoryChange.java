@@ -40,7 +40,7 @@ final class InventoryChange {
         Conflicts.ofBudgets(ledger, next);
       }
       if (ledger.format().atLeast(Format.V3) && sameHalls) {
-        new SplitCheck(ledger, next, epochMs).ofFiles();
+        new SplitCheck(ledger, next, leftOut, epochMs).ofFiles();
         Conflicts.ofGroups(ledger, next);
       }
     }

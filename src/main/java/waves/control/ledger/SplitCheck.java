@@ -26,9 +26,11 @@ final class SplitCheck {
   private final Ledger ledger;
   private final Fleet old;
   private final Fleet next;
+  private final LeftOut leftOut;
   private final long epochMs;
 
-  SplitCheck(Ledger ledger, Fleet next, long epochMs) {
+  SplitCheck(Ledger ledger, Fleet next, LeftOut leftOut, long epochMs) {
+    this.leftOut = leftOut;
     this.ledger = ledger;
     this.next = next;
     this.epochMs = epochMs;
@@ -128,8 +130,10 @@ final class SplitCheck {
   private @Nullable String takenAway(String group) {
     for (String name : old.members(group)) {
       Tracked member = old.get(name);
-      boolean compressed = old.site().mayCompress(member.listed());
-      if (compressed && !next.site().mayCompress(row(member))) {
+      boolean compressed = old.site().mayCompress(member.vm());
+      if (compressed && next.find(name) == null && old.inPlay(member)) {
+        return "leave out %s, which would then not be compressed".formatted(name);
+      } else if (compressed && !next.site().mayCompress(row(member))) {
         return "end the compression allowed for " + name;
       } else if (compressed && withFewerCores(member) instanceof String host) {
         return "lower the migration_cores of " + host;
@@ -177,7 +181,9 @@ final class SplitCheck {
 
   /** The VM as the files would have it. */
   private Vm row(Tracked known) {
-    return next.find(known.name()) instanceof Tracked listed ? listed.listed() : known.listed();
+    return next.find(known.name()) instanceof Tracked listed
+        ? listed.listed()
+        : leftOut.asKept(known).listed();
   }
 
   private void check(SplitState split, Tracked member) throws Refusal {

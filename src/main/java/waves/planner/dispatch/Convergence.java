@@ -363,7 +363,8 @@ final class Convergence {
 
   private void hinder(Hindrance now, double nowS) {
     if (now != hindrance) {
-      breaks += hindrance == Hindrance.NONE && group.isBegun() ? 1 : 0;
+      // A dip that ends in a busy spell has cost it a chance too.
+      breaks += now != Hindrance.NONE && group.isBegun() ? 1 : 0;
       firstBreakS = breaks == 0 ? nowS : Math.min(firstBreakS, nowS);
       hindrance = now;
       hinderedSinceS = nowS;

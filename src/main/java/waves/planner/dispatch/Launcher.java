@@ -225,9 +225,9 @@ final class Launcher {
 
     List<Member> members = new ArrayList<>(start.members());
     members.sort(Comparator.comparingLong(member -> -member.vm().memoryBytes()));
-    if (start.staged()) {
-      // The smallest leads: a window binds only the first commit, and it is the quickest to take
-      // back.
+    boolean oneAtATime = bandwidth.usableBytesPerS() <= entry.ports.getFirst().topPerS();
+    if (start.staged() && (entry.pressed || oneAtATime)) {
+      // A window binds only the first commit, and the smallest is the quickest to take back.
       Collections.rotate(members, 1);
     }
     for (CommitGroup group : groups.launch(entry.unit.name(), members, start.staged())) {

@@ -265,9 +265,14 @@ final class RateScheduler {
 
   /** A second's break costs such a move many seconds, as it gains only slowly on its writes. */
   private boolean isDearToPark(CommitGroup group) {
+    if (!group.isLone()) {
+      return group.members().stream()
+          .anyMatch(each ->
+              each.schedule().step() == Step.CATCHING_UP
+                  && each.writesBytesPerS() > DEAR_LOAD * each.topBytesPerS());
+    }
     Migration member = group.first();
-    return group.isLone()
-        && member.isPastRoundOne()
+    return member.isPastRoundOne()
         && member.writesBytesPerS()
             > Math.min(
                 DEAR_SHARE * bandwidth.usual().bytesPerS(), DEAR_LOAD * member.topBytesPerS());

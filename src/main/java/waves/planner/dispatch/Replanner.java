@@ -1,6 +1,7 @@
 package waves.planner.dispatch;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import waves.planner.Destinations;
 import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
+import waves.planner.Progress;
 import waves.planner.SampledTraffic;
 import waves.planner.Writes;
 import waves.planner.room.ChatterGuard;
@@ -185,7 +187,9 @@ final class Replanner {
     boolean revised = changed;
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
-    Map<String, Double> left = revised ? Map.of() : groups.leftShares();
+    Map<String, Double> splitsLeftS = new HashMap<>();
+    cluster.splits().forEach(split -> splitsLeftS.put(split.group(), SplitGuard.leftS(split, cluster)));
+    var progress = new Progress(earlier, revised ? Map.of() : groups.leftShares(), splitsLeftS);
     cluster.background(
         () ->
             prepare(
@@ -194,8 +198,7 @@ final class Replanner {
                         backlog.get().withCompressions(compressions.get()),
                         writes.get(),
                         links,
-                        earlier,
-                        left)),
+                        progress)),
                 revised),
         result -> {
           arrived = result;

@@ -139,6 +139,11 @@ final class SplitGuard {
   }
 
   private double leftS(Split each) {
+    return leftS(each, cluster);
+  }
+
+  /** What {@code max_split_s} leaves it. */
+  static double leftS(Split each, ClusterView cluster) {
     double limitS = cluster.inventory().limits().maxSplitS();
     return limitS - (double) (cluster.epochMs() - each.sinceEpochMs()) / 1e3;
   }
@@ -187,7 +192,9 @@ final class SplitGuard {
     double backS = ways.backS(room, identity());
     double onS = ways.onS(room, identity());
     boolean stalled = ways.isStalled();
-    boolean hurried = turns > 0 || CrossingTime.hasNoTime(onS, leftS, limitS);
+    // A member that was lost in the commit can split a group at any time in its window.
+    double windowS = windowLeftS(each);
+    boolean hurried = turns > 0 || CrossingTime.hasNoTime(onS, Math.min(leftS, windowS), limitS);
     groups.all().stream()
         .filter(group -> group.unit().equals(each.group()) && hurried)
         .forEach(CommitGroup::hurry);
@@ -198,9 +205,9 @@ final class SplitGuard {
     if (turns > 0 && stalledS > OVERDUE_S) {
       ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
     }
-    // A member that was lost in the commit can split a group at any time in its window.
-    double windowS = windowLeftS(each);
-    if (turns == 0
+    if (windowS < 0) {
+      return false; // It has closed both ways.
+    } else if (turns == 0
         && backS < windowS
         && windowS < Math.min(leftS, MARGIN * backS + TURNING_S)
         && (stalledS > OVERDUE_S || (onS > windowS && backS < onS))) {

@@ -293,13 +293,13 @@ public final class WaveDispatcher implements Dispatcher {
   /** Gives a group up. It lingers until its attempts have ended. */
   private void abandon(CommitGroup group, String reason, boolean futile, double nowS) {
     group.abandon(reason);
-    QueueEntry entry = queue.of(group.first().vm().name());
-    if (entry != null) {
+    for (QueueEntry entry : entries(group)) {
       entry.meanRoom = group.convergence().meanRoom();
       queue.failed(entry, reason, futile, nowS);
     }
     for (Migration migration : List.copyOf(group.members())) {
       Host to = migration.to();
+      QueueEntry entry = queue.of(migration.vm().name());
       if (entry != null && to != null && (migration.failures() > 0 || !migration.isAble())) {
         entry.failedOn = to.name();
       }

@@ -9,6 +9,7 @@ import static waves.control.ledger.LedgerFixture.host;
 import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
+import static waves.control.ledger.LedgerFixture.without;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,13 @@ class TurningBackTest {
     log.list("a2", row("spare"));
     log.list("b2", row("db2"));
     assertThat(Inbound.of(log.ledger)).isEqualTo(Inbound.NONE);
+  }
+
+  @Test
+  void filesDoNotEndItsCompressionByLeavingOutARow() {
+    split();
+    assertRefused(log.survey(without(SITE, "db2")), "db is split", "leave out db2", "compressed");
+    assertRefused(log.survey(without(SITE, "db1")), "db is split", "leave out db1", "compressed");
   }
 
   @Test
