@@ -194,7 +194,8 @@ final class Job {
   void resume(Progress progress) {
     splitLeftS = progress.splitsLeftS().getOrDefault(name, 0.0);
     if (!window.equals(SwitchWindow.ALWAYS)) {
-      moves.forEach(move -> move.leftShare = progress.leftShares().getOrDefault(move.vm.name(), 1.0));
+      moves.forEach(
+          move -> move.leftShare = progress.leftShares().getOrDefault(move.vm.name(), 1.0));
     }
   }
 
@@ -268,7 +269,10 @@ final class Job {
   /** Whether, in a rehearsal, its split leaves no time to make way for others until then. */
   boolean isHurried(double untilS) {
     double restS = timeS * unsentBytes / bytes;
-    double leftS = split ? Math.min(splitLeftS, closesS) - untilS : maxSplitS - (untilS - Math.min(startS, untilS));
+    double leftS =
+        split
+            ? Math.min(splitLeftS, closesS) - untilS
+            : maxSplitS - (untilS - Math.min(startS, untilS));
     return (split || staged) && CrossingTime.hasNoTime(restS, leftS, maxSplitS);
   }
 

@@ -188,8 +188,8 @@ public final class Planner {
 
   /**
    * As {@link #plan}, during the night. The VMs keep their earlier hosts where not every VM finds
-   * room, so the night leaves out the ones that were named, and where new hosts would block more
-   * or take longer.
+   * room, so the night leaves out the ones that were named, and where new hosts would block more or
+   * take longer.
    */
   public static Plan replan(
       Backlog backlog,

@@ -149,10 +149,18 @@ class PlannerTest {
     }
     Backlog backlog = Backlog.of(hall.site(), 0);
     Plan again =
-        Planner.replan(backlog, Map.of(), Map.of(), new Progress(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of()));
+        Planner.replan(
+            backlog,
+            Map.of(),
+            Map.of(),
+            new Progress(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("two");
     again =
-        Planner.replan(backlog, Map.of(), Map.of(), new Progress(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of()));
+        Planner.replan(
+            backlog,
+            Map.of(),
+            Map.of(),
+            new Progress(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("three");
   }
 

@@ -188,7 +188,9 @@ final class Replanner {
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
     Map<String, Double> splitsLeftS = new HashMap<>();
-    cluster.splits().forEach(split -> splitsLeftS.put(split.group(), SplitGuard.leftS(split, cluster)));
+    cluster
+        .splits()
+        .forEach(split -> splitsLeftS.put(split.group(), SplitGuard.leftS(split, cluster)));
     var progress = new Progress(earlier, revised ? Map.of() : groups.leftShares(), splitsLeftS);
     cluster.background(
         () ->
