@@ -95,11 +95,15 @@ Three checks were wrong, and were replaced. Seeds are of d55b6fb.
 
 ## Seeds that still fail
 
+Seeds are of de6bdf6, unless another commit is named. A thousand take about 175 s on three cores.
+
 | seed | finding | open bug |
 | --- | --- | --- |
-| 1175 | `placement` | [unseen-vm-loses-its-rules](bugs/unseen-vm-loses-its-rules.md) |
-| 1856 | `safe-racks`: a host that was declared off was powered on again while cut off, and a guest was booted there | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |
-| 10376 | `affinity` | [lost-member-leaves-group-split-past-window](bugs/lost-member-leaves-group-split-past-window.md) |
-| 10508 | `windows`: a staged member switched over outside its window, in a third evacuation | not traced; the audit may be at fault |
+| 30699, 30890, 30934, 31159, 31299 | `affinity` | [lost-member-leaves-group-split-past-window](bugs/lost-member-leaves-group-split-past-window.md) |
+| 30978; 1856 of 2956e01 | `safe-racks`: a host that was declared off was powered on again, and a guest was booted there before its agent could reach a leader | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |
+| 21573, just before 655ab17 | `affinity`: a group that was found split waited for its window | [found-split-group-waits-past-limit](bugs/found-split-group-waits-past-limit.md) |
+| 31934 | the night never ends | [staged-group-crosses-and-returns-for-ever](bugs/staged-group-crosses-and-returns-for-ever.md) |
+| 31963, 31998 | they read like the second and the third | not traced |
 
-These are of 2956e01. Seeds 1 to 2,000 were run just before it, and 10,001 to 11,000 on it.
+In the second kind the leader receives exactly what it would from a host that is still off. The promise assumes that the operator's word is
+true, and the audit of d6cb82d excused any guest for 30 s after its boot. That excuse was not put back.

@@ -19,4 +19,6 @@ flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off
   `aLeapThatNoLeaderSawDoesNotLengthenAPause` is expected to fail.
 - In one (21717), a source resumed its guest while cut off and later lost power, and the row says 0. It was not traced further.
 
+In 7,000 further seeds there were more of both, some with a lower bound that a leap had made too high (31727, 51107), and one throttle that was too low (41185).
+
 **Cost.** Two fields in an agent's report, and a few figures that were right are now given only as bounds.

@@ -64,6 +64,24 @@ class HeldMovesTest {
     evacuatingASplitGroup(false, 700).pass(700).finish();
   }
 
+  @Test
+  @KnownBug(value = "staged-group-crosses-and-returns-for-ever", failsWith = "moves in vain")
+  void aGroupWithAMemberThatIsTooFarToMoveIsNotStagedAgainAndAgain() {
+    World hall =
+        Drill.hall(
+            5,
+            vm ->
+                Drill.inGroup(vm)
+                    .withLimits(vm.name().equals("vm4") ? 0.115 : 0.3, 0)
+                    .withMemory(vm.name().equals("vm2") ? 4L << 30 : 512L << 20));
+    Site site = hall.site().withStaging();
+    World world = Drill.writing(hall.withSite(site), 800, "vm0", "vm1", "vm2", "vm3");
+    world = Drill.writing(world, 1, "vm4");
+    Drill drill = new Drill(world, Policies.waves(Order.GRAPH), 0.048).evacuate().pass(1500);
+
+    assertThat(site.vms()).as("moves in vain").allMatch(vm -> drill.runs(vm.name()).size() <= 3);
+  }
+
   private static Drill evacuatingASplitGroup(boolean paused, int startS) {
     World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
     var drill = new Drill(world);
