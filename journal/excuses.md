@@ -95,7 +95,7 @@ Three checks were wrong, and were replaced. Seeds are of d55b6fb.
 
 ## Seeds that still fail
 
-Seeds are of de6bdf6, unless another commit is named. A thousand take about 175 s on three cores.
+Seeds are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 and 50,001 to 53,500, 11 fail. A thousand take about 175 s on three cores.
 
 | seed | finding | open bug |
 | --- | --- | --- |
@@ -103,7 +103,7 @@ Seeds are of de6bdf6, unless another commit is named. A thousand take about 175 
 | 30978; 1856 of 2956e01 | `safe-racks`: a host that was declared off was powered on again, and a guest was booted there before its agent could reach a leader | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |
 | 21573, just before 655ab17 | `affinity`: a group that was found split waited for its window | [found-split-group-waits-past-limit](bugs/found-split-group-waits-past-limit.md) |
 | 31934 | the night never ends | [staged-group-crosses-and-returns-for-ever](bugs/staged-group-crosses-and-returns-for-ever.md) |
-| 31963, 31998 | they read like the second and the third | not traced |
+| 31963, 31998, 52680, 53355 | they read like the first three | not traced |
 
 In the second kind the leader receives exactly what it would from a host that is still off. The promise assumes that the operator's word is
 true, and the audit of d6cb82d excused any guest for 30 s after its boot. That excuse was not put back.
