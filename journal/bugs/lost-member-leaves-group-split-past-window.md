@@ -16,7 +16,7 @@ goes first once either is near (`aLostMemberGoesBeforeWindowsThatCloseLaterThanI
 to and fro after its window has closed.
 
 **What is left.** Where neither way fits, `windows` forbids both moves that `affinity` asks for. Seeds 10376 and 20681 of
-`bench/faults` show it, and the audit counts it.
+`bench/faults` show it, and the audit counts it. Seeds 30699 and 22847 fail alike, and were not traced.
 
 **Tried: time in reserve.** I closed each group's window earlier by its longest copy, in the plan. That cost nothing, as
 19 of 620 groups were blocked either way, but it cannot help: in 10376 faults delay the commit to the window's last
