@@ -14,4 +14,9 @@ waiting call then takes the domain, and the agent's next calls queue behind it.
 | hand over without asking libvirt again | A held `resume`, snapshot or save would act on a source that the log has left. |
 | stop only when no call waits | libvirt tells no client of waiting calls. |
 
+**Measured**, on libvirt 11.3, to see if the stop could wait for a waiting call to fail. With a `setmem` held in mid-copy, and with none,
+the control state was `ok`, the domain's state was the same, and a monitor command took 0.04 s. The held call failed after 30.03 s.
+So nothing that the agent can ask shows it, and waiting 30 s does not help, since a call may come in the last of them. Once it has the domain, the resume
+after an abort waits for it too. No fix was built: the first option is what d6cb82d did, and it [ran a guest twice](../libvirt-custody.md#the-sources-job).
+
 **Test.** `LibvirtDriverIT.aCallThatLibvirtHoldsBackInTheCopyDoesNotRunInThePause`, expected to fail.

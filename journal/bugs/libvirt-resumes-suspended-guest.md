@@ -8,7 +8,15 @@ that copy. The guest runs again.
 **Cause.** libvirt resumes any paused domain whose migration fails, if it was running when that began
 (`qemuMigrationSrcRestoreDomainState`). `virsh migrate` does the same.
 
-**Why it stays.** A live agent lets such a copy finish, so that it does not fail. Nothing can once the daemon has died. A later
-agent could only suspend the guest again, after it has run, and it cannot tell whether that is still wanted.
+**Fixed part.** A live agent lets such a copy finish, so that it does not fail. It used to wait 35 s for that, once. Its next call could
+then time out on the busy QEMU and hang up, which broke the drain. It now asks QEMU nothing until the drain is over. With QEMU held up for 80 s, the guest stayed
+suspended. `LibvirtDriverIT.aDrainThatOutlastsOneWaitIsStillWaitedFor` shows the rule.
+
+**Tried**, on libvirt 11.3.
+
+| option | what it showed |
+| --- | --- |
+| Built: suspend the guest for Begin, and continue it through the monitor, so that libvirt thinks it was never running. | The guest stayed suspended when the agent was killed, but ran when the daemon was. By libvirt's source, its lock manager also gives the guest's leases up at the stop, and takes them back only at its own resume. The guest would run without them for the whole copy. Not kept. |
+| Measured: can a later agent tell that it should suspend the guest again? | After `suspend` and the agent's death, the domain is `running (migration canceled)`. After `suspend`, a `resume` that libvirt held back, and the same death, it is the same, and the `resume` fails as "already running". A backup tool's brief stop would thus become one for good. |
 
 **Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`, expected to fail.

@@ -201,8 +201,34 @@ final class Guests {
                   settleArrival(vm, attempt);
                 }
               }));
+          adoptOwedAutostarts();
         },
         _ -> later(this::settleEarlierArrivals));
+  }
+
+  /** A new cluster knows nothing of a switchover that was under way. */
+  private void adoptOwedAutostarts() {
+    commands.aside(
+        () -> {
+          Map<String, Long> owed = hypervisor.owedAutostarts();
+          loop.post((core, _) ->
+              owed.forEach((vm, attempt) -> {
+                if (!core.takesPartIn(attempt)) {
+                  withholdAutostart(vm, attempt);
+                }
+              }));
+        },
+        _ -> later(this::adoptOwedAutostarts));
+  }
+
+  private void withholdAutostart(String vm, long attempt) {
+    commands.inOrder(
+        vm,
+        () -> {
+          hypervisor.withholdAutostart(vm, attempt);
+          var _ = autostarts.follow(vm);
+        },
+        _ -> later(() -> withholdAutostart(vm, attempt)));
   }
 
   private void later(Runnable onLoop) {

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +118,48 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
   void endsWhenALaterIncarnationHasJoined() {
     welcome(2);
     assertThat(running).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  /** After any other status, its unit would start it again. */
+  @Test
+  void aReplacedAgentsProcessExitsWithTwo() throws Exception {
+    endsWhenALaterIncarnationHasJoined();
+    heard.clear();
+    connections.clear();
+    String cluster =
+        """
+        {"credentials": ".", "schedulers": [
+          {"id": "s", "raft": "127.0.0.1:1", "agent": "127.0.0.1:%d", "api": "127.0.0.1:2"}]}
+        """;
+    Path file = Files.writeString(folder.resolve("cluster.json"), cluster.formatted(scheduler.port()));
+    Path log = folder.resolve("log");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                "waves.cli.Main",
+                "agent",
+                "--host=b",
+                "--cluster=" + file,
+                "--listen=127.0.0.1:0",
+                "--sflow=127.0.0.1:0",
+                "--hypervisor=qemu:" + Files.createDirectory(folder.resolve("qemu")) + "?start=/bin/true")
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      await().atMost(Duration.ofSeconds(50)).until(() -> !connections.isEmpty() || !process.isAlive());
+      assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+      connection = connections.take();
+      join = next(ToScheduler::hasJoin).getJoin();
+      welcome(2);
+      welcome(3);
+      assertThat(process.waitFor()).isEqualTo(2);
+      assertThat(log).content().contains("another agent has taken over host b");
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test

@@ -215,7 +215,15 @@ public interface Hypervisor extends Closeable {
     return false;
   }
 
-  /** All such VMs, those of earlier agents and earlier boots included. */
+  /** By VM, the attempts that have turned off the autostart of a guest that is still here. */
+  default Map<String, Long> owedAutostarts() throws IOException {
+    return Map.of();
+  }
+
+  /** For one of those that the log does not know, and so will never {@link #settle}. */
+  default void withholdAutostart(String vm, long attempt) throws IOException {}
+
+  /** All VMs whose autostart is withheld, those of earlier agents and earlier boots included. */
   default Set<String> withheldAutostarts() throws IOException {
     return Set.of();
   }

@@ -53,6 +53,11 @@ record Definitions(Libvirt libvirt) {
     static final Label BLANK =
         new Label(ANY_ATTEMPT, Origin.SENT, new Autostart(true, false), "", false);
 
+    /** A copy that has arrived and never run is owed nothing yet. */
+    boolean owesAutostart() {
+      return owed.starts() && (origin == Origin.SENT || resumed);
+    }
+
     boolean isOf(long other) {
       return attempt == other || attempt == ANY_ATTEMPT;
     }
@@ -158,6 +163,9 @@ record Definitions(Libvirt libvirt) {
     if (label != null && !domain.isActive()) {
       boolean edited =
           !label.digest().isEmpty() && !label.digest().equals(Description.digest(xml(domain)));
+      if (label.origin() == Origin.SENT && Autostart.of(libvirt, domain).starts()) {
+        LOG.warn("autostart was turned on after the stop, and has not moved vm={}", domain.name());
+      }
       if (label.origin() != Origin.FOUND && !edited) {
         libvirt.undefine(domain);
         return;

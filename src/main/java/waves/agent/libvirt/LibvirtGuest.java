@@ -361,6 +361,21 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
+  void withholdAutostart(long attempt) throws IOException {
+    jobs.lock();
+    try {
+      var definitions = new Definitions(client());
+      if (active() instanceof Domain domain
+          && definitions.label(domain).orElse(null) instanceof Definitions.Label label
+          && label.isOf(attempt)
+          && label.owesAutostart()) {
+        definitions.withhold(domain, attempt, label.owed());
+      }
+    } finally {
+      jobs.unlock();
+    }
+  }
+
   boolean withholdsAutostart() throws IOException {
     return custody().withholdsAutostart();
   }

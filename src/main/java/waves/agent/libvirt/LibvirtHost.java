@@ -207,6 +207,19 @@ final class LibvirtHost extends DrivenHost implements Handshake {
   }
 
   @Override
+  public Map<String, Long> owedAutostarts() throws IOException {
+    Map<String, Long> owed = new TreeMap<>();
+    labels(Label::owesAutostart).forEach((vm, label) -> owed.put(vm, label.attempt()));
+    owed.keySet().retainAll(attachment.daemon.active().stream().map(Domain::name).toList());
+    return owed;
+  }
+
+  @Override
+  public void withholdAutostart(String vm, long attempt) throws IOException {
+    of(vm).withholdAutostart(attempt);
+  }
+
+  @Override
   public boolean withholdsAutostart(String vm) throws IOException {
     return of(vm).withholdsAutostart();
   }

@@ -91,7 +91,11 @@ public final class HostAgent {
    * with it is no proof: it also forgets a reverted one, with a host that is off.
    */
   public boolean hasLanded(String vm, long attempt) {
-    return sides.get(attempt) == null && guestsAtJoin.contains(vm);
+    return !takesPartIn(attempt) && guestsAtJoin.contains(vm);
+  }
+
+  public boolean takesPartIn(long attempt) {
+    return sides.get(attempt) != null;
   }
 
   /** Asks the leader that was heard last, if any. See {@link HostEffects#answered}. */

@@ -698,6 +698,44 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(runState()).isEqualTo("suspended");
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void anAutostartThatNoLogWillSettleComesBackOnceTheGuestBelongsHere() throws IOException {
+    copyWhole(source, destination);
+    assertThat(destination.owedAutostarts()).isEmpty();
+    assertThat(source.owedAutostarts()).isEqualTo(Map.of(VM, 1L));
+    source.withholdAutostart(VM, 1);
+    source.reviewAutostart(VM, false);
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    source.reviewAutostart(VM, true);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+  }
+
+  /** Any later call could time out on the busy QEMU, and libvirt would then resume the guest. */
+  @Test
+  @Execution(CONCURRENT)
+  void aDrainThatOutlastsOneWaitIsStillWaitedFor() throws IOException {
+    ProcessHandle qemu = process(SOURCE, "/qemu-system-x86_64");
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      administer(SOURCE, Libvirt::suspend);
+      signal("STOP", qemu);
+      try {
+        Thread.currentThread().interrupt();
+        assertThatIOException().isThrownBy(() -> source.cancel(VM));
+        assertThat(Thread.interrupted()).isTrue();
+        assertThatIOException()
+            .isThrownBy(() -> source.progress(VM))
+            .withMessageContaining("suspended");
+      } finally {
+        signal("CONT", qemu);
+      }
+      turnBack();
+    }
+    assertThat(states(source)).containsExactly(Guest.State.STOPPED);
+  }
+
   /** libvirt then waits for ever to hear that the guest has stopped, and keeps the job. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
