@@ -131,7 +131,8 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
         {"credentials": ".", "schedulers": [
           {"id": "s", "raft": "127.0.0.1:1", "agent": "127.0.0.1:%d", "api": "127.0.0.1:2"}]}
         """;
-    Path file = Files.writeString(folder.resolve("cluster.json"), cluster.formatted(scheduler.port()));
+    Path file =
+        Files.writeString(folder.resolve("cluster.json"), cluster.formatted(scheduler.port()));
     Path log = folder.resolve("log");
     Process process =
         new ProcessBuilder(
@@ -144,12 +145,16 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
                 "--cluster=" + file,
                 "--listen=127.0.0.1:0",
                 "--sflow=127.0.0.1:0",
-                "--hypervisor=qemu:" + Files.createDirectory(folder.resolve("qemu")) + "?start=/bin/true")
+                "--hypervisor=qemu:"
+                    + Files.createDirectory(folder.resolve("qemu"))
+                    + "?start=/bin/true")
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
     try {
-      await().atMost(Duration.ofSeconds(50)).until(() -> !connections.isEmpty() || !process.isAlive());
+      await()
+          .atMost(Duration.ofSeconds(50))
+          .until(() -> !connections.isEmpty() || !process.isAlive());
       assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
       connection = connections.take();
       join = next(ToScheduler::hasJoin).getJoin();
