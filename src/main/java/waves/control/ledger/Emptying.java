@@ -64,6 +64,16 @@ final class Emptying {
         .toList();
   }
 
+  /** A group that was asked back keeps off the hosts that any of its members must. */
+  static void share(Fleet fleet, List<Tracked> group) {
+    List<String> hosts =
+        group.stream().flatMap(vm -> vm.state().getEmptiedHostsList().stream()).toList();
+    group.stream()
+        .map(vm -> fleet.get(vm.name()))
+        .filter(vm -> vm.state().getGoalHall().equals(fleet.inventory().getFromHall()))
+        .forEach(vm -> keepOff(fleet, vm, hosts));
+  }
+
   private static List<Tracked> askedBack(Fleet fleet) {
     String hall = fleet.inventory().getFromHall();
     return fleet.all().stream().filter(vm -> vm.state().getGoalHall().equals(hall)).toList();

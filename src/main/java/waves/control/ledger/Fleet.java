@@ -443,7 +443,7 @@ public final class Fleet {
       list(calledOff, tracked, sign);
     }
     String hall = inventory.getFromHall();
-    if (Inbound.isAskedInto(tracked, hall) && !tracked.host().hall().equals(hall)) {
+    if (Inbound.isAskedInto(tracked, hall) && tracked.pending()) {
       list(returning, tracked, sign);
     }
     if (tracked.due()) {

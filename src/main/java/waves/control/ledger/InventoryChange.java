@@ -305,6 +305,8 @@ final class InventoryChange {
           .clearCalledOff()
           .clearEmptiedHosts()
           .clearTurnedUp()
+          .clearThirdHall()
+          .clearUnlanded()
           .clearWindowsFromEpochMs()
           .clearLeftHost()
           .clearFirstHost()

@@ -340,6 +340,7 @@ final class MoveRecords {
             state
                 .setHost(host)
                 .setGone(gone)
+                .setUnlanded(host.equals(attempt.getDestination()))
                 .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));

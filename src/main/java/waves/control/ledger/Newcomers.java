@@ -27,7 +27,7 @@ final class Newcomers {
   /**
    * A VM that is found on a host, or that files put there, begins the evacuation where it is. It
    * has no way back, unless one has been kept for it all along. A move back that it had finished
-   * before is over.
+   * before is over. In neither hall its request rests, since no link leads there.
    *
    * @param before as the ledger had it until now, if it did
    */
@@ -40,6 +40,8 @@ final class Newcomers {
         before != null
             && !before.pending()
             && before.state().getGoalHall().equals(fleet.inventory().getFromHall());
+    Tracked now = fleet.get(vm);
+    boolean isElsewhere = now.present() && !fleet.inPlay(now);
     boolean keepsWayBack =
         before != null
             && before.host().hall().equals(fleet.get(vm).host().hall())
@@ -47,7 +49,10 @@ final class Newcomers {
     fleet.update(
         vm,
         state -> {
-          state.setTurnedUp(true);
+          state
+              .setTurnedUp(true)
+              .clearUnlanded()
+              .setThirdHall(isElsewhere ? now.host().hall() : "");
           if (!keepsWayBack) {
             state.clearLeftHost();
           }
@@ -84,6 +89,7 @@ final class Newcomers {
           .forEach(one -> fleet.update(one.name(), Requests::cancel));
     } else if (first(all, one -> one.pending() && isMovable(one)) instanceof Tracked asked) {
       ask(all, asked.state().getGoalHall(), calledOff);
+      Emptying.share(fleet, all);
     } else if (unasked && first(mates, mate -> leads(mate, vm)) instanceof Tracked moved) {
       ask(List.of(vm), moved.state().getGoalHall(), calledOff);
     } else if (unasked && isOnAHostToEmpty(vm)) {

@@ -64,7 +64,8 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
 
   /** Whether it is not where it was asked to be, though it may be gone or excluded. */
   boolean pending() {
-    return !state.getGoalHall().isEmpty() && !state.getGoalHall().equals(host.hall());
+    return !state.getGoalHall().isEmpty()
+        && (state.getUnlanded() || !state.getGoalHall().equals(host.hall()));
   }
 
   /** Whether a hypervisor has listed it, or taken it in. */
@@ -79,7 +80,10 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
 
   /** Whether a request for it stands, met or not. */
   public boolean requested() {
-    return present() && !state.getExcluded() && !state.getGoalHall().isEmpty();
+    return present()
+        && !state.getExcluded()
+        && !state.getGoalHall().isEmpty()
+        && !state.getThirdHall().equals(host.hall());
   }
 
   /** Whether a request for it is still to be met. */

@@ -1,0 +1,73 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.SITE;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.host;
+import static waves.control.ledger.LedgerFixture.row;
+import static waves.control.ledger.LedgerFixture.vm;
+import static waves.control.ledger.LedgerFixture.with;
+
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Revert;
+import waves.site.Site;
+
+/** What is asked of a VM that turns up on another host, or in another group. */
+class TurningUpTest {
+  @Test
+  void aMoveBackThatNeverLandedStillStands() {
+    var log = LedgerFixture.surveyed(SITE);
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    long attempt = log.admit("lone", "a1", false);
+    log.commit(attempt);
+    long incarnation = log.ledger.agent("a1").getIncarnation();
+    log.apply(
+        Entry.newBuilder()
+            .setRevert(
+                Revert.newBuilder().setAttempt(attempt).setIncarnation(incarnation).setGone(true)));
+    log.settle(attempt, "a1", "b1");
+    assertThat(log.get("lone").present()).isFalse();
+    assertThat(Inbound.of(log.ledger).returning()).isNotNull();
+
+    log.list("b1", row("lone"));
+    assertThat(log.get("lone").due()).isTrue();
+    log.cross("lone", "a1", false);
+    assertThat(Inbound.of(log.ledger).returning()).isNull();
+  }
+
+  @Test
+  void aNewMemberOfAGroupThatWasAskedBackKeepsOffTheHostsEmptiedSince() {
+    Site site = with(SITE, vm("resident", "b2", "", ""));
+    var log = LedgerFixture.surveyed(site);
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addHosts("a2")));
+
+    assertAccepted(
+        log.survey(with(with(site, vm("resident", "b2", "web", "")), vm("lone", "a1", "web", ""))));
+    assertThat(log.get("resident").due()).isTrue();
+    assertThat(log.get("resident").state().getEmptiedHostsList()).containsExactly("a2");
+  }
+
+  @Test
+  void aMemberThatIsFoundInAThirdHallIsLeftThereUntilItComesBack() {
+    Site site = with(SITE, host("c1", "third"));
+    var log = LedgerFixture.surveyed(site);
+    log.restart("c1");
+    log.move("db1", false);
+    log.list("a2", row("spare"));
+    log.list("c1", row("db2"));
+    assertThat(log.hostOf("db2")).isEqualTo("c1");
+    assertThat(log.get("db2").due()).isFalse();
+    assertThat(log.get("db1").due()).isTrue();
+
+    log.list("c1");
+    log.list("a2", row("spare"), row("db2"));
+    assertThat(log.get("db2").due()).isTrue();
+  }
+}
