@@ -62,6 +62,13 @@ final class Log {
     return committed.size();
   }
 
+  /** Puts every disk back to a backup of this many entries. Every process must be dead. */
+  void restore(int entries) {
+    open.clear();
+    committed.subList(entries, committed.size()).clear();
+    replicas.forEach(replica -> replica.rewind(Math.min(replica.applied, entries)));
+  }
+
   void submit(Replica from, long inTerm, Entry entry) {
     if (from.equals(leader()) && inTerm == term) {
       double takesS =
