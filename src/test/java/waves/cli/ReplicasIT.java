@@ -76,7 +76,7 @@ class ReplicasIT {
   }
 
   @Test
-  void aReplacementBecomesPartOfTheMajority() throws IOException {
+  void aReplacementBecomesPartOfTheMajority() throws Exception {
     try (LocalCluster next = cluster.replacing("s2", "s3");
         ApiClient nextClient = next.client(OPERATOR);
         var agent = new IdleAgent(cluster, "b-1", List.of())) {
@@ -93,6 +93,7 @@ class ReplicasIT {
           .contains("the members are s0, s1, s3");
       assertThat(replicas(cluster, "")).contains("s3: a member that this cluster file lacks");
       until(() -> next.file.scheduler("s3").agent().toString().equals(agent.members().get("s3")));
+      until(() -> sharesItsPage("s1", "https://" + next.file.scheduler("s3").api()));
       cluster.stop("s0");
       assertThat(nextClient.status().vms().due()).isEqualTo(14);
 
@@ -235,6 +236,20 @@ class ReplicasIT {
         .proxy(HttpClient.Builder.NO_PROXY)
         .sslContext(cluster.credentials(user).context(_ -> true))
         .build();
+  }
+
+  /** Whether its page can fail over to that origin, and a page from there to it. */
+  private boolean sharesItsPage(String id, String origin) throws Exception {
+    String own = "https://" + cluster.file.scheduler(id).api();
+    try (HttpClient http = https(OPERATOR)) {
+      var page = HttpRequest.newBuilder(URI.create(own + "/"));
+      var report = HttpRequest.newBuilder(URI.create(own + "/v1/report")).header("Origin", origin);
+      return http.send(page.build(), BodyHandlers.ofString()).body().contains(origin)
+          && http.send(report.build(), BodyHandlers.discarding())
+              .headers()
+              .allValues("Access-Control-Allow-Origin")
+              .contains(origin);
+    }
   }
 
   private int agentsAt(String id) throws IOException {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -20,7 +22,9 @@ import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
+import waves.site.Moment;
 import waves.site.Site;
+import waves.site.Vm;
 import waves.site.VmRules;
 import waves.world.Fault;
 import waves.world.GuestLoad;
@@ -138,6 +142,35 @@ class TrueStatusTest {
     assertThat(after.vms().staying()).isOne();
     assertThat(after.late()).isFalse();
     assertThat(after.finishEpochMs()).isLessThanOrEqualTo(done.finishEpochMs());
+  }
+
+  @Test
+  void aBlockedMoveFromAnotherRackDoesNotMakeARackLate() {
+    assertThat(rackBeside(vm -> vm.withColdMoveReason("has a GPU")).late()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "other-move-makes-rack-late", failsWith = "the rack is late")
+  void aSlowMoveFromAnotherRackDoesNotMakeARackLate() {
+    Status status = rackBeside(vm -> vm.withRules(vm.rules().withWindow(Moment.after(7200), null)));
+    assertThat(status.late()).as("the rack is late").isFalse();
+  }
+
+  /** Status while the rack of vm0 is being emptied, and vm1 was asked to move as well. */
+  private static Status rackBeside(UnaryOperator<Vm> other) {
+    World world =
+        Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withMemory(48L << 30) : other.apply(vm));
+    Drill drill = new Drill(world);
+    drill.ask(
+        Command.newBuilder()
+            .setEvacuate(
+                Evacuate.newBuilder()
+                    .setInventory(Inventories.encode(world.site()))
+                    .addRacks("r0")));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    Status status = status(drill.pass(20));
+    assertThat(status.vms().moving()).isOne();
+    return status;
   }
 
   @Test

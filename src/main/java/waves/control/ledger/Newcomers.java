@@ -97,12 +97,16 @@ final class Newcomers {
     }
   }
 
-  /** A VM follows a group that has moved, but never into racks that may have been called safe. */
+  /**
+   * A VM follows a group that has moved, but never into racks that may have been called safe, nor
+   * to stay on a host that is to be empty.
+   */
   private boolean leads(Tracked mate, Tracked vm) {
     String hall = mate.state().getGoalHall();
     return mate.present()
         && !names.contains(mate.name())
-        && (hall.equals(fleet.inventory().getToHall()) || hall.equals(vm.host().hall()));
+        && (hall.equals(fleet.inventory().getToHall())
+            || (hall.equals(vm.host().hall()) && !isOnAHostToEmpty(vm)));
   }
 
   private boolean isOnAHostToEmpty(Tracked vm) {

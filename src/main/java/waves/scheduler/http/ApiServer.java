@@ -74,7 +74,7 @@ public final class ApiServer implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     gate = new Gate(credentials, backend);
-    page = new WebPage(cluster);
+    page = new WebPage(cluster, () -> backend.log().members());
     forwarder = new Transport(cluster, credentials, FORWARD_PATIENCE);
     try {
       javalin = Javalin.start(config -> configure(config, listen));

@@ -7,6 +7,7 @@ import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import waves.net.ClusterFile;
 import waves.report.Page;
 
@@ -17,15 +18,33 @@ import waves.report.Page;
 final class WebPage {
   static final String REPORT_PATH = "/v1/report";
 
-  private final List<String> origins;
-  private final byte[] page;
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Built(List<String> origins, byte[] page) {}
 
-  WebPage(ClusterFile cluster) throws IOException {
-    origins =
-        cluster.schedulers().stream()
-            .map(one -> ("https://" + one.api()).toLowerCase(Locale.ROOT).replaceFirst(":443$", ""))
-            .toList();
-    page = Page.live(origins);
+  private final ClusterFile cluster;
+  private final Supplier<List<ClusterFile.Scheduler>> members;
+  private volatile Built built;
+
+  WebPage(ClusterFile cluster, Supplier<List<ClusterFile.Scheduler>> members) throws IOException {
+    this.cluster = cluster;
+    this.members = members;
+    built = build(origins(cluster.schedulers()));
+  }
+
+  private static Built build(List<String> origins) throws IOException {
+    return new Built(origins, Page.live(origins));
+  }
+
+  /** The members', or the cluster file's while this scheduler knows of none. */
+  private List<String> origins() {
+    List<ClusterFile.Scheduler> now = members.get();
+    return origins(now.isEmpty() ? cluster.schedulers() : now);
+  }
+
+  private static List<String> origins(List<ClusterFile.Scheduler> schedulers) {
+    return schedulers.stream()
+        .map(one -> ("https://" + one.api()).toLowerCase(Locale.ROOT).replaceFirst(":443$", ""))
+        .toList();
   }
 
   void addTo(JavalinConfig config) {
@@ -34,17 +53,21 @@ final class WebPage {
     config.routes.options(REPORT_PATH, context -> context.status(HttpStatus.NO_CONTENT));
   }
 
-  private void serve(Context context) {
+  private void serve(Context context) throws IOException {
+    List<String> origins = origins();
+    if (!built.origins().equals(origins)) {
+      built = build(origins);
+    }
     context
         .header(Header.CACHE_CONTROL, "no-store")
         .header(Header.CONTENT_SECURITY_POLICY, "frame-ancestors 'none'")
         .contentType("text/html; charset=utf-8")
-        .result(page);
+        .result(built.page());
   }
 
   private void share(Context context) {
     String origin = context.header(Header.ORIGIN);
-    if (origin != null && origins.contains(origin)) {
+    if (origin != null && origins().contains(origin)) {
       context
           .header(Header.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
           .header(Header.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true")

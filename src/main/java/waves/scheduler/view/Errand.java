@@ -2,6 +2,7 @@ package waves.scheduler.view;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Settings;
 import waves.scheduler.api.Status;
@@ -15,8 +16,15 @@ import waves.scheduler.api.VmStatus.State;
  * @param lastSwitchEpochMs of those that do, or 0
  * @param givenUp how many a cancel has left in the hall
  * @param coldMoves how many cannot move live, once the start has come
+ * @param blocked whether any of them is, and {@code unheard} whether any waits for a silent agent
  */
-record Errand(int left, long lastSwitchEpochMs, int givenUp, int coldMoves) {
+record Errand(
+    int left,
+    long lastSwitchEpochMs,
+    int givenUp,
+    int coldMoves,
+    boolean blocked,
+    boolean unheard) {
   static Errand of(Settings settings, List<Tracked> vms, VmRows rows, VmCounts tally) {
     boolean asked = settings.getAcknowledgedEpochMs() != 0;
     Set<String> hosts =
@@ -27,23 +35,33 @@ record Errand(int left, long lastSwitchEpochMs, int givenUp, int coldMoves) {
         cold += vm.due() || settings.getWholeHall() || hosts.contains(vm.host().name()) ? 1 : 0;
       }
     }
+    Status.Counts counts = tally.counts();
+    Predicate<Tracked> own =
+        vm -> isOf(hosts, vm) && !vm.state().getGoalHall().equals(rows.fromHall());
+    boolean all = hosts.isEmpty() && counts.returning() == 0;
+    boolean blocked =
+        counts.blocked() > 0
+            && (all || vms.stream().filter(own).anyMatch(vm -> rows.state(vm) == State.BLOCKED));
+    boolean unheard =
+        counts.unheard() > 0
+            && (all
+                || vms.stream()
+                    .filter(own)
+                    .anyMatch(vm -> rows.state(vm).underWay() && rows.unheard(vm) != null));
     if (hosts.isEmpty()) {
-      Status.Counts counts = tally.counts();
       return new Errand(
           counts.due() - counts.moved() - counts.returning(),
           tally.lastLeftEpochMs,
           asked ? tally.cancelledVms : 0,
-          cold);
+          cold,
+          blocked,
+          unheard);
     }
-    return ofHosts(hosts, vms, rows, cold);
-  }
-
-  private static Errand ofHosts(Set<String> hosts, List<Tracked> vms, VmRows rows, int cold) {
     int left = 0;
     long lastSwitchEpochMs = 0;
     int givenUp = 0;
     for (Tracked vm : vms) {
-      if (hosts.contains(vm.host().name()) || hosts.contains(vm.state().getHome())) {
+      if (isOf(hosts, vm)) {
         State state = rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());
         left += state.underWay() && !vm.state().getGoalHall().equals(rows.fromHall()) ? 1 : 0;
@@ -53,6 +71,12 @@ record Errand(int left, long lastSwitchEpochMs, int givenUp, int coldMoves) {
         }
       }
     }
-    return new Errand(left, lastSwitchEpochMs, givenUp, cold);
+    return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
+  }
+
+  private static boolean isOf(Set<String> hosts, Tracked vm) {
+    return hosts.isEmpty()
+        || hosts.contains(vm.host().name())
+        || hosts.contains(vm.state().getHome());
   }
 }

@@ -169,7 +169,7 @@ public final class StatusSnapshot {
         settings.getDeadlineGiven(),
         state != State.DONE && needsSilentAgent(counts) ? null : earliest,
         earliest,
-        late(counts, errand, earliest),
+        late(errand, earliest),
         errand.givenUp(),
         errand.coldMoves(),
         facts.outlook().wave(),
@@ -249,7 +249,7 @@ public final class StatusSnapshot {
             .anyMatch(flight -> rows.silent().contains(flight.attempt().getDestination()));
   }
 
-  private boolean late(Status.Counts counts, Errand errand, @Nullable Long finishEpochMs) {
+  private boolean late(Errand errand, @Nullable Long finishEpochMs) {
     long deadline = facts.settings().getDeadlineEpochMs();
     if (deadline == 0) {
       return false;
@@ -262,8 +262,8 @@ public final class StatusSnapshot {
     // A new leader has no forecast for a moment, and no warning either.
     Outlook outlook = facts.outlook();
     boolean choked = !Double.isFinite(outlook.remainingS()) && !outlook.warnings().isEmpty();
-    boolean unheard = counts.unheard() > 0 && outlook.wave() > 0;
-    boolean stuck = counts.blocked() > 0 || unheard || choked;
+    boolean unheard = errand.unheard() && outlook.wave() > 0;
+    boolean stuck = errand.blocked() || unheard || choked;
     return stuck || facts.rows().epochMs() > deadline;
   }
 

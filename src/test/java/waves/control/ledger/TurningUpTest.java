@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.GIB;
 import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.assertAccepted;
 import static waves.control.ledger.LedgerFixture.host;
@@ -9,9 +10,12 @@ import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 
 import org.junit.jupiter.api.Test;
+import waves.control.proto.AllowStaging;
+import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Revert;
+import waves.site.Host;
 import waves.site.Site;
 
 /** What is asked of a VM that turns up on another host, or in another group. */
@@ -52,6 +56,27 @@ class TurningUpTest {
         log.survey(with(with(site, vm("resident", "b2", "web", "")), vm("lone", "a1", "web", ""))));
     assertThat(log.get("resident").due()).isTrue();
     assertThat(log.get("resident").state().getEmptiedHostsList()).containsExactly("a2");
+  }
+
+  @Test
+  void aGroupThatOnceWentOutAndBackLeavesAHostThatFilesPutInARackToEmpty() {
+    Site site = with(SITE, new Host("a3", "old", "emptied", 64 * GIB, 16, 1e9));
+    var log = LedgerFixture.surveyed(site);
+    assertAccepted(
+        log.command(
+            Command.newBuilder()
+                .setAllowStaging(AllowStaging.newBuilder().setGroup("db").setAllowed(true))));
+    log.move("db1", false);
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    log.move("db1", true);
+    log.cross("db1", "a1", true);
+    log.cross("db2", "a2", true);
+    assertAccepted(log.evacuate(Evacuate.newBuilder().addRacks("emptied")));
+
+    assertAccepted(log.survey(with(site, new Host("a2", "old", "emptied", 64 * GIB, 16, 1e9))));
+    assertThat(log.get("db2").due()).isTrue();
+    assertThat(log.get("db1").due()).isTrue();
   }
 
   @Test
