@@ -89,7 +89,7 @@ Three checks were wrong, and were replaced. Seeds are of d55b6fb.
 
 | seed | the check | is now | test |
 | --- | --- | --- | --- |
-| 10508 | A dead member's window bound its group only if that member was booted again later, which nobody can know beforehand. | It binds unless the member was dead at the stop. One that dies in the switchover now counts too. | `WindowsTest.aMemberThatIsShutDownHoldsNoGroupThoughItIsBootedLater` |
+| 10508 | A dead member's window bound its group only if that member was booted again later, which nobody can know beforehand. | It binds unless the member was dead at the stop. One that dies in the switchover now counts too, by the time of its death and not of its stop. | `WindowsTest.aMemberThatIsShutDownHoldsNoGroupThoughItIsBootedLater` |
 | 20148 | A second `return` was not to move VMs that a first had left behind, though the manual says that it does. | They must return. | `WayBackTest.aSecondReturnFinishesOneThatWasGivenUp` |
 | 20322 | A split was not seen before an evacuation's first `evacuate`, though `move` works then. | Only its length counts from there. | |
 

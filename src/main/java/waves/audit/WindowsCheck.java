@@ -22,7 +22,7 @@ final class WindowsCheck {
         List<GuestHistory> alive =
             night.unitOf(guest, move.stopS(), move.resumeS()).stream()
                 .filter(mate -> mate.vm().rules().hasWindow())
-                .filter(mate -> mate.equals(guest) || !mate.wasDead(move.stopS(), move.stopS()))
+                .filter(mate -> mate.equals(guest) || !hadDied(mate, move.stopS()))
                 .toList();
         boolean held =
             move.lengthS() > Night.FAILOVER_S
@@ -36,6 +36,12 @@ final class WindowsCheck {
       }
     }
     return findings;
+  }
+
+  /** One that was only stopped by then, and lost that copy later, had not. */
+  private static boolean hadDied(GuestHistory guest, double atS) {
+    return guest.wasDead(atS, atS)
+        && guest.stays.stream().noneMatch(stay -> stay.lost && stay.fromS <= atS && atS < stay.toS);
   }
 
   /** Whether all these VMs' windows may have been open from the one time to the other. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.audit.Audit;
 import waves.audit.Night;
@@ -145,38 +146,49 @@ final class Ordeal {
 
   /**
    * A blocked VM is tried again every few minutes, and the night may be given up just as such a try
-   * has begun. The run then goes on, under the audit, until that try is a minute old.
+   * has begun. The run then goes on, under the audit, until that try is a minute old, or anything
+   * else is left over.
    */
   private void seeRetriesOut() {
     Set<String> blocked = new HashSet<>();
-    double untilS = 0;
+    Map<String, Double> untilS = new HashMap<>();
     for (Event event : simulation.evidence()) {
       if (event instanceof Event.StatusRead read && read.standing() == Event.Standing.BLOCKED) {
         blocked.add(read.vm());
+      } else if (event instanceof Event.StatusRead read) {
+        blocked.remove(read.vm());
       } else if (event instanceof Event.Running running) {
         blocked.remove(running.vm());
       } else if (event instanceof Event.Receiving start && blocked.contains(start.vm())) {
-        untilS = start.atS() + RETRY_S;
+        untilS.put(start.vm(), start.atS() + RETRY_S);
       }
     }
-    while (simulation.scene.nowS() < untilS && !leftovers(simulation).isEmpty()) {
+    Predicate<String> isRetried = vm -> simulation.scene.nowS() < untilS.getOrDefault(vm, 0.0);
+    while (!leftovers(simulation).isEmpty() && leftovers(simulation, isRetried).isEmpty()) {
       simulation.pass(1);
     }
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */
   static List<String> leftovers(Simulation simulation) {
+    return leftovers(simulation, _ -> false);
+  }
+
+  private static List<String> leftovers(Simulation simulation, Predicate<String> spared) {
     List<String> found = new ArrayList<>();
     Ledger ledger = simulation.ledger();
     if (ledger == null) {
       return List.of("no scheduler leads");
     }
     found.addAll(Invariants.ofAll(ledger));
-    ledger.attempts().all().forEach(open -> found.add("unsettled: " + Transcript.brief(open)));
+    ledger.attempts().all().stream()
+        .filter(open -> !spared.test(open.getVm()))
+        .forEach(open -> found.add("unsettled: " + Transcript.brief(open)));
     simulation.halls.hosts.forEach((name, host) -> {
       for (Guest guest : host.hypervisor.guests()) {
-        if (guest.getState() != GuestState.RUNNING
-            || !ledger.fleet().residents(name).contains(guest.getVm())) {
+        if (!spared.test(guest.getVm())
+            && (guest.getState() != GuestState.RUNNING
+                || !ledger.fleet().residents(name).contains(guest.getVm()))) {
           found.add("a stray copy on " + name + ": " + Transcript.brief(guest));
         }
       }

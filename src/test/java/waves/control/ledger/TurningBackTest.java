@@ -47,6 +47,7 @@ class TurningBackTest {
 
     log.list("b1");
     log.list("b2");
+    assertThat(Inbound.of(log.ledger).groupByHost()).containsEntry("a1", "db");
     log.pass(600_000);
     log.apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
     log.list("b1", row("db1"));

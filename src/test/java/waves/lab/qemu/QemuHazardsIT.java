@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -314,6 +315,32 @@ final class QemuHazardsIT extends OrdinaryQemus {
     flipDisk();
     assertThatCode(() -> source.resume(VM, 1)).doesNotThrowAnyException();
     assertRunsWithItsDisk();
+  }
+
+  @Test
+  @KnownBug(value = "dropped-image-without-device-is-not-mended", failsWith = "has dropped a disk")
+  void anEncryptedImageWithNoDeviceThatQemuHasDroppedIsTakenBack() throws IOException {
+    bootWithEncryptedDisk("");
+    copy(64 * MIB);
+    await().until(() -> runState("a").equals("postmigrate"));
+    flipDisk();
+    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
+    flipDisk();
+    assertThatCode(() -> source.resume(VM, 1)).doesNotThrowAnyException();
+    assertRunsWithItsDisk();
+  }
+
+  @Test
+  @KnownBug(value = "snapshot-in-the-pause-is-written-over", failsWith = "a snapshot in the pause")
+  void aSnapshotIsKeptOutOfThePause() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    copy(64 * MIB);
+    await().until(() -> runState("a").equals("postmigrate"));
+    Throwable refusal =
+        catchThrowable(() ->
+            monitor(
+                "blockdev-snapshot-sync", Map.of("device", "d", "snapshot-file", root + "/top")));
+    assertThat(refusal).as("a snapshot in the pause").isInstanceOf(IOException.class);
   }
 
   private void bootWithEncryptedDisk(String device) throws IOException {
