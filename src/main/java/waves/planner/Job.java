@@ -181,11 +181,15 @@ final class Job {
     groups.forEach((key, job) -> job.split = present.contains(key));
     var timed =
         Multimaps.index(Iterables.filter(vms, vm -> vm.rules().hasWindow()), Vm::affinityGroup);
+    long acknowledgedMs = backlog.controls().acknowledgedEpochMs();
     for (Job job : timed.isEmpty() ? List.<Job>of() : jobs) {
       job.window =
           SwitchWindow.of(
               job.declared ? timed.get(job.name) : job.vms(),
-              backlog.controls().acknowledgedEpochMs());
+              acknowledgedMs);
+      if (!job.split) {
+        job.window = job.window.forCommitting(job.vms(), backlog.site().limits(), acknowledgedMs);
+      }
     }
     return jobs;
   }

@@ -32,7 +32,8 @@ public final class WindowMisses {
         window.closesEpochMs() <= (double) epochMs
             ? "has passed"
             : "leaves too little time for its copy"
-                + (window.splitMs() > 0 ? " and max_split_s, as it must be staged" : ""));
+                + (window.splitMs() > 0 ? " and max_split_s, as it must be staged" : "")
+                + (window.reserveMs() > 0 ? ", and for copying a lost member again" : ""));
   }
 
   static Obstacle forecast(Job job) {

@@ -2,6 +2,7 @@ package waves.site;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 
 /**
  * When a lone VM or a declared group may switch over. An end that nobody set is infinite.
@@ -9,9 +10,10 @@ import java.time.temporal.ChronoUnit;
  * @param marginMs how long before it closes guests are no longer stopped, so that a commit which
  *     meets a failover still lands in time
  * @param splitMs how much sooner still, for a commit that splits a group
+ * @param reserveMs the same for a group's joint commit, which splits it if a member is lost
  */
 public record SwitchWindow(
-    double opensEpochMs, double closesEpochMs, double marginMs, double splitMs) {
+    double opensEpochMs, double closesEpochMs, double marginMs, double splitMs, double reserveMs) {
   private static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double MOST_MARGIN_MS = 15_000;
 
@@ -24,7 +26,15 @@ public record SwitchWindow(
   /** The share of it that is kept after the opening, since clocks differ. */
   private static final double OPENING_SHARE = 0.1;
 
-  public static final SwitchWindow ALWAYS = new SwitchWindow(-NEVER, NEVER, MOST_MARGIN_MS, 0);
+  /** A lost member is allowed this long to run again, and this many times its memory's time. */
+  private static final double SETTLING_MS = 10_000;
+
+  private static final double COPY_TIMES = 2;
+
+  /** But no more than this share of a window, or a large group could never use a short one. */
+  private static final double RESERVE_SHARE = 1.0 / 3;
+
+  public static final SwitchWindow ALWAYS = new SwitchWindow(-NEVER, NEVER, MOST_MARGIN_MS, 0, 0);
 
   /**
    * The tightest of these VMs' windows.
@@ -44,7 +54,7 @@ public record SwitchWindow(
     }
     double lengthMs = closes == NEVER ? NEVER : closes - Math.max(opens, acknowledgedEpochMs);
     return new SwitchWindow(
-        opens, closes, Math.clamp(MARGIN_SHARE * lengthMs, 0, MOST_MARGIN_MS), 0);
+        opens, closes, Math.clamp(MARGIN_SHARE * lengthMs, 0, MOST_MARGIN_MS), 0, 0);
   }
 
   private static double epochMs(Moment moment, long acknowledgedEpochMs) {
@@ -58,7 +68,22 @@ public record SwitchWindow(
    * the split may last.
    */
   public SwitchWindow forSplitting(Limits limits) {
-    return new SwitchWindow(opensEpochMs, closesEpochMs, marginMs, 1e3 * limits.maxSplitS());
+    return new SwitchWindow(opensEpochMs, closesEpochMs, marginMs, 1e3 * limits.maxSplitS(), 0);
+  }
+
+  /**
+   * The part of it in which these VMs may commit together. A destination can lose one of them in
+   * the commit, and that one must have time to follow.
+   */
+  public SwitchWindow forCommitting(List<Vm> together, Limits limits, long acknowledgedEpochMs) {
+    if (together.size() < 2 || closesEpochMs == NEVER) {
+      return this;
+    }
+    double bytes = together.stream().mapToDouble(Vm::memoryBytes).max().orElseThrow();
+    double againMs = SETTLING_MS + COPY_TIMES * 1e3 * bytes / limits.streamBytesPerS();
+    double openMs = closesEpochMs - marginMs - Math.max(opensEpochMs, (double) acknowledgedEpochMs);
+    return new SwitchWindow(
+        opensEpochMs, closesEpochMs, marginMs, 0, Math.clamp(RESERVE_SHARE * openMs, 0, againMs));
   }
 
   /** From that time until the first moment at which a guest may be stopped. */
@@ -68,7 +93,7 @@ public record SwitchWindow(
 
   /** From that time until the last. */
   public double closesInS(long epochMs) {
-    return (closesEpochMs - marginMs - splitMs - (double) epochMs) / 1e3;
+    return (closesEpochMs - marginMs - splitMs - reserveMs - (double) epochMs) / 1e3;
   }
 
   public boolean allowsStop(long epochMs) {

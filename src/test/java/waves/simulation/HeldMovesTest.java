@@ -65,7 +65,6 @@ class HeldMovesTest {
   }
 
   @Test
-  @KnownBug(value = "staged-group-crosses-and-returns-for-ever", failsWith = "moves in vain")
   void aGroupWithAMemberThatIsTooFarToMoveIsNotStagedAgainAndAgain() {
     World hall =
         Drill.hall(

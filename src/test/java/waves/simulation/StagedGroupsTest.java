@@ -124,6 +124,26 @@ class StagedGroupsTest {
   }
 
   @Test
+  void oneThatKeepsMovingBackIsBlockedUntilItsLimitsChange() {
+    var drill = new Drill(Drill.groupToStage()).evacuate();
+    for (int turn = 0; turn < 5; turn++) {
+      for (int waitedS = 0; !drill.ledger().fleet().isSplit("group"); waitedS++) {
+        assertThat(waitedS).isLessThan(1000);
+        drill.pass(1);
+      }
+      drill.fault(Fault.Action.KILL, drill.events(Event.Sending.class).getLast().host(), 600);
+      assertThat(drill.pass(599).ledger().fleet().isSplit("group")).isFalse();
+    }
+    assertThat(drill.pass(600).ledger().fleet().vmsLeft()).isEqualTo(5);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("moved back 5 times");
+    assertThat(drill.status()).allMatch(read -> read.standing() == Event.Standing.BLOCKED);
+
+    var limits = SetVmLimits.newBuilder().setVm("vm0").setMaxDowntimeS(0.31);
+    drill.ask(Command.newBuilder().setSetVmLimits(limits));
+    assertThat(drill.pass(200).ledger().fleet().vmsLeft()).isZero();
+  }
+
+  @Test
   void noCordonOrSurveyClosesItsWayBack() {
     Drill drill = split();
     String last = drill.events(Event.Sending.class).getLast().host();

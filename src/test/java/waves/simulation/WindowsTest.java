@@ -182,6 +182,33 @@ class WindowsTest {
     assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
   }
 
+  @ParameterizedTest
+  @CsvSource({"150, 2", "178, 0"})
+  void aDelayedGroupCommitsOnlyWhileALostMemberCouldFollow(double pausedS, int moved) {
+    var drill = new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm), null, 200)));
+    drill.at(
+        Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
+    drill.evacuate().untilSeen(Event.Sending.class).ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(pausedS).ask(Command.newBuilder().setSetPaused(false));
+    Summary summary = drill.pass(1000).judge();
+    assertThat(summary.longestSplitS()).isLessThan(20);
+    assertThat(summary.moved()).isEqualTo(moved);
+  }
+
+  @Test
+  void aBriefStallSendsNoGroupALongerWayBackThatHasNoTimeToSpare() {
+    Drill drill = new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(vm.name().equals("vm0") ? 48L << 30 : 24L << 30), null, 103)));
+    drill.at(Fault.Step.RESUME, _ -> {
+          Attempt small = drill.ledger().attempts().ofVm("vm1").iterator().next();
+          drill.simulation.halls.host(small.getDestination()).crash(small);
+        });
+    drill.evacuate().untilSeen(Event.Crashed.class).pass(1).fault(Fault.Action.PAUSE, "a1", 4);
+    drill.pass(15).fault(Fault.Action.PAUSE, drill.runs("vm0").get(1), 4);
+    Summary summary = drill.pass(1000).judge();
+    assertThat(summary.longestSplitS()).isLessThan(60);
+    assertThat(summary.moved()).isEqualTo(2);
+  }
+
   @Test
   void aGroupTurnsBackIfItsLostMemberCannotFollowInItsWindow() {
     Drill drill =

@@ -153,9 +153,9 @@ final class AdmissionCheck {
       return null;
     } else if (feasibility.staged() && !split && windows.holds(entry, true, nowS)) {
       return null;
-    } else if (feasibility.staged() && !split && nowS < splits.restsUntilS(entry.unit.name())) {
-      String reason = "its group stalled while it was split, moved back, and waits to try again";
-      queue.setAside(entry, reason, splits.restsUntilS(entry.unit.name()));
+    } else if (feasibility.staged() && !split && splits.rest(entry.unit.name(), nowS) instanceof Setbacks.Rest rest) {
+      entry.blocked = rest.blocked() ? rest.why() : null;
+      queue.setAside(entry, rest.why().words(), rest.blocked() ? nowS + BLOCKED_LOOK_AGAIN_S : rest.untilS());
       return null;
     } else if (feasibility.staged()
         && !split

@@ -21,6 +21,7 @@ final class CommitGroup {
   private boolean split;
   private boolean paused;
   private boolean early;
+  private boolean probing;
   private boolean hurried;
   private @Nullable String abandoned;
 
@@ -107,6 +108,15 @@ final class CommitGroup {
   /** Notes whether its window has yet to open. */
   void setEarly(boolean shut) {
     early = shut;
+  }
+
+  /** Notes whether it is copied only to measure the path, and may not be stopped. */
+  void setProbing(boolean measuring) {
+    probing = measuring;
+  }
+
+  boolean isProbing() {
+    return probing;
   }
 
   boolean isEarly() {

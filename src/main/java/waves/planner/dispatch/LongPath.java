@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import waves.planner.Feasibility;
 import waves.planner.Obstacle;
+import waves.planner.PauseBudget;
 import waves.site.Vm;
 
 /**
@@ -24,6 +25,11 @@ final class LongPath {
       quietAtS = nowS;
     }
     roundTripS = nowS - quietAtS < MEASURED_S ? Math.max(roundTripS, measuredS) : measuredS;
+  }
+
+  /** Whether the path, as it was last measured, is too long for one of these VMs. */
+  boolean isTooLongFor(List<Vm> vms) {
+    return vms.stream().anyMatch(vm -> !PauseBudget.canKeep(vm.maxDowntimeS(), roundTripS));
   }
 
   /** Adds the unit's VMs, if the path as it was last measured is too long for one of them. */

@@ -450,7 +450,8 @@ final class RateScheduler {
       // With no rate to carry its writes, it is slowed as far as it may be.
       throttle = throttle > 0 && convergence.isParked() ? member.vm().maxThrottle() : throttle;
       double rate = member.bytesPerS();
-      double stopBelow = rate > 0 && (watched || !catchingUp) ? member.stopBelow().bytes() : 0;
+      boolean mayStop = rate > 0 && (watched || !catchingUp) && !member.group().isProbing();
+      double stopBelow = mayStop ? member.stopBelow().bytes() : 0;
       Pace before = move.pace();
       if (rate != before.bytesPerS()
           || throttle != before.throttle()

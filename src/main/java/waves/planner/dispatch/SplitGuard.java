@@ -36,21 +36,10 @@ final class SplitGuard {
 
   private static final double RESERVE_SHARE = 0.15;
 
+  private static final double LEAST_MARGIN = 1.2;
+
   /** A group that could no longer cross in time keeps its copies this long, or through a dip. */
   private static final double KEPT_S = 20;
-
-  /** How often a group has turned back, from which split, and until when it rests. */
-  private record Setback(int count, long sinceEpochMs, double untilS) {
-    private static final double FIRST_REST_S = 10;
-    private static final double MOST_REST_S = 300;
-
-    static Setback of(Split split, @Nullable Setback last, double nowS) {
-      int count =
-          last == null ? 1 : last.count + (last.sinceEpochMs == split.sinceEpochMs() ? 0 : 1);
-      double restS = Math.min(MOST_REST_S, FIRST_REST_S * Math.pow(2, count - 1));
-      return new Setback(count, split.sinceEpochMs(), nowS + restS);
-    }
-  }
 
   /** A group that has turned looks stalled until it has been planned for and admitted. */
   private static final double TURNING_S = 10;
@@ -72,7 +61,7 @@ final class SplitGuard {
   private final Set<String> split = new HashSet<>();
   private final Map<String, Double> stalledSinceS = new HashMap<>();
   private final Map<String, Course> courses = new HashMap<>();
-  private final Map<String, Setback> setbacks = new HashMap<>();
+  private final Setbacks setbacks = new Setbacks();
 
   SplitGuard(ClusterView cluster, CommitGroups groups, Sampler sampler, Bandwidth bandwidth) {
     this.bandwidth = bandwidth;
@@ -148,27 +137,44 @@ final class SplitGuard {
     return limitS - (double) (cluster.epochMs() - each.sinceEpochMs()) / 1e3;
   }
 
+  private List<Vm> members(String group) {
+    return cluster.members(group).stream().map(cluster::vm).filter(Objects::nonNull).toList();
+  }
+
+  /** Those of a staged move's declared group that have yet to cross. */
+  List<Vm> due(CommitGroup group) {
+    return members(group.unit()).stream().filter(vm -> cluster.goal(vm.name()) != null).toList();
+  }
+
   private double windowLeftS(Split each) {
-    List<Vm> members =
-        cluster.members(each.group()).stream().map(cluster::vm).filter(Objects::nonNull).toList();
-    return SwitchWindow.of(members, cluster.controls().acknowledgedEpochMs())
+    return SwitchWindow.of(members(each.group()), cluster.controls().acknowledgedEpochMs())
         .closesInS(cluster.epochMs());
   }
 
-  /** When a group that has turned back may be staged again. */
-  double restsUntilS(String name) {
-    Setback last = setbacks.get(name);
-    return last == null ? Double.NEGATIVE_INFINITY : last.untilS;
+  /** Why and until when a group that has turned back may not be staged again; null if it may. */
+  Setbacks.@Nullable Rest rest(String name, double nowS) {
+    return setbacks.rest(name, circumstances(name), nowS);
+  }
+
+  /** What the operator can change to give a group a better chance. */
+  private Setbacks.Circumstances circumstances(String name) {
+    return new Setbacks.Circumstances(cluster.controls(), members(name));
   }
 
   /** Turns the groups that must go the other way now to be whole in time, or at all. */
   void steer(WireRate room, Directives directives, double nowS) {
     stalledSinceS.keySet().retainAll(split);
+    courses.forEach((name, course) -> {
+      if (!course.retreating && !split.contains(name)) {
+        setbacks.forget(name);
+      }
+    });
     courses.keySet().retainAll(split);
     for (Split each : split.isEmpty() ? List.<Split>of() : cluster.splits()) {
       if (each.retreating()) {
-        setbacks.compute(each.group(), (_, last) -> Setback.of(each, last, nowS));
+        setbacks.turnedBack(each, nowS);
       }
+      courses.putIfAbsent(each.group(), new Course(false, 0));
       if (mustTurn(each, turns(each), room, nowS)) {
         (each.retreating() ? directives.advances : directives.retreats).add(each.group());
       }
@@ -210,7 +216,7 @@ final class SplitGuard {
     } else if (turns == 0
         && backS < windowS
         && windowS < Math.min(leftS, MARGIN * backS + TURNING_S)
-        && (stalledS > OVERDUE_S || (onS > windowS && backS < onS))) {
+        && ((stalledS > OVERDUE_S && isSafer(backS, onS, windowS)) || (onS > windowS && backS < onS))) {
       return true;
     }
     // Each turn throws copies away, so it waits twice as long before the next.
@@ -223,6 +229,11 @@ final class SplitGuard {
     }
     boolean lastChance = leftS < MARGIN * backS + RESERVE_SHARE * limitS;
     return lastChance && (slow || (stalled && stalledS >= patienceS));
+  }
+
+  /** A stall may pass, so it is no reason to take a longer way that has no time to spare. */
+  private static boolean isSafer(double backS, double onS, double windowS) {
+    return backS < onS || LEAST_MARGIN * backS + OVERDUE_S < windowS;
   }
 
   /**

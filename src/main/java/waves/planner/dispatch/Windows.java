@@ -94,7 +94,7 @@ final class Windows {
           && queue.of(unit.vms().getFirst().name()) instanceof QueueEntry entry) {
         if (!unit.vms().stream().map(Vm::name).allMatch(late::contains)) {
           SwitchWindow usable = usable(unit, unit.staged() && !unit.split());
-          entry.closesEpochMs = usable.closesEpochMs() - usable.splitMs();
+          entry.closesEpochMs = usable.closesEpochMs() - usable.splitMs() - usable.reserveMs();
           if (unit.staged() && !unit.split()) {
             toStage.add(entry);
           }
