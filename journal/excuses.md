@@ -102,8 +102,13 @@ Seeds are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 an
 | 30699, 30890, 30934, 31159, 31299 | `affinity` | [lost-member-leaves-group-split-past-window](bugs/lost-member-leaves-group-split-past-window.md) |
 | 30978; 1856 of 2956e01 | `safe-racks`: a host that was declared off was powered on again, and a guest was booted there before its agent could reach a leader | [live-host-is-taken-as-off](bugs/live-host-is-taken-as-off.md) |
 | 21573, just before 655ab17 | `affinity`: a group that was found split waited for its window | [found-split-group-waits-past-limit](bugs/found-split-group-waits-past-limit.md) |
-| 31934 | the night never ends | [staged-group-crosses-and-returns-for-ever](bugs/staged-group-crosses-and-returns-for-ever.md) |
-| 31963, 31998, 52680, 53355 | they read like the first three | not traced |
+| 31934 | the night never ends | [staged-group-crosses-and-returns-for-ever](bugs/staged-group-crosses-and-returns-for-ever.md), since fixed |
+| 31963 | `safe-racks`: a guest was booted 0.8 s after its host was declared off, and lost power 0.9 s later | the second kind |
+| 31998 | `affinity`: files made a group of VMs in both halls, and one's window opened 175 s later | the third kind |
+| 53355 | `affinity`: a member was lost twice, and the leader's clock leapt past the window | the first kind |
+| 52680 | not traced, as it no longer failed | |
+
+The seeds of the first kind pass since groups keep a reserve in their windows.
 
 In the second kind the leader receives exactly what it would from a host that is still off. The promise assumes that the operator's word is
 true, and the audit of d6cb82d excused any guest for 30 s after its boot. That excuse was not put back.

@@ -15,13 +15,15 @@ The lost member also waited behind other VMs' windows, since `max_split_s` left 
 goes first once either is near (`aLostMemberGoesBeforeWindowsThatCloseLaterThanItsOwn`). And a group is no longer turned
 to and fro after its window has closed.
 
-**What is left.** Where neither way fits, `windows` forbids both moves that `affinity` asks for. Seeds 10376 and 20681 of
-`bench/faults` show it, and the audit counts it. Seeds 30699 and 22847 fail alike, and were not traced.
+**A reserve.** Closing each group's window earlier in the plan alone could not help, since faults delay the commit. The plan, the dispatcher
+and the leader now all keep a joint commit out of the window's end (`SwitchWindow.forCommitting`): 10 s, and twice the largest member's time on
+one stream. A group that is later stays whole, and is `blocked` (`aDelayedGroupCommitsOnlyWhileALostMemberCouldFollow`). In seeds 10376, 20681,
+22847 and 30934 the commit came 0 to 11 s before the last stop. They pass now, as do 30699, 30890 and 53355, but a changed plan also changes where
+a seed's faults fall.
 
-**Tried: time in reserve.** I closed each group's window earlier by its longest copy, in the plan. That cost nothing, as
-19 of 620 groups were blocked either way, but it cannot help: in 10376 faults delay the commit to the window's last
-second. Only a refusal to commit so late would. That leaves every such group in the hall for certain, to guard against a
-hypervisor that dies in the milliseconds before it resumes, and a slower second copy would still defeat it. Both end with
-the same step by the operator, so I did not build that.
+**Cost.** A group that could only have committed in that reserve now misses its window, though no member might have been lost.
 
-`WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` is expected to fail.
+**What is left.** The reserve is at most a third of the window. Without that limit, no large group could use a short window at all, though its
+copy can begin before the window opens. So a member whose copy takes longer is not covered, and
+`WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` is still expected to fail. Nor can any reserve cover further faults: in 53355
+the member was lost twice, and the leader's clock then leapt 22 s. `windows` then forbids both moves that `affinity` asks for.

@@ -183,10 +183,7 @@ final class Job {
         Multimaps.index(Iterables.filter(vms, vm -> vm.rules().hasWindow()), Vm::affinityGroup);
     long acknowledgedMs = backlog.controls().acknowledgedEpochMs();
     for (Job job : timed.isEmpty() ? List.<Job>of() : jobs) {
-      job.window =
-          SwitchWindow.of(
-              job.declared ? timed.get(job.name) : job.vms(),
-              acknowledgedMs);
+      job.window = SwitchWindow.of(job.declared ? timed.get(job.name) : job.vms(), acknowledgedMs);
       if (!job.split) {
         job.window = job.window.forCommitting(job.vms(), backlog.site().limits(), acknowledgedMs);
       }

@@ -197,8 +197,19 @@ class WindowsTest {
 
   @Test
   void aBriefStallSendsNoGroupALongerWayBackThatHasNoTimeToSpare() {
-    Drill drill = new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(vm.name().equals("vm0") ? 48L << 30 : 24L << 30), null, 103)));
-    drill.at(Fault.Step.RESUME, _ -> {
+    Drill drill =
+        new Drill(
+            Drill.hall(
+                2,
+                vm ->
+                    timed(
+                        Drill.inGroup(vm)
+                            .withMemory(vm.name().equals("vm0") ? 48L << 30 : 24L << 30),
+                        null,
+                        103)));
+    drill.at(
+        Fault.Step.RESUME,
+        _ -> {
           Attempt small = drill.ledger().attempts().ofVm("vm1").iterator().next();
           drill.simulation.halls.host(small.getDestination()).crash(small);
         });

@@ -370,8 +370,12 @@ final class Switchovers {
 
   /** A clock can jump, so one of the unit's hosts must agree with this leader's. */
   private boolean isWindowOpen(List<Flight> unit) {
-    SwitchWindow window = Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
-        .forCommitting(unit.stream().map(flight -> flight.vm).toList(), ledger.fleet().site().limits(), ledger.settings().getAcknowledgedEpochMs());
+    SwitchWindow window =
+        Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
+            .forCommitting(
+                unit.stream().map(flight -> flight.vm).toList(),
+                ledger.fleet().site().limits(),
+                ledger.settings().getAcknowledgedEpochMs());
     long ownMs = epochMs.getAsLong();
     return window.allowsStop(ownMs)
         && unit.stream()

@@ -153,9 +153,12 @@ final class AdmissionCheck {
       return null;
     } else if (feasibility.staged() && !split && windows.holds(entry, true, nowS)) {
       return null;
-    } else if (feasibility.staged() && !split && splits.rest(entry.unit.name(), nowS) instanceof Setbacks.Rest rest) {
+    } else if (feasibility.staged()
+        && !split
+        && splits.rest(entry.unit.name(), nowS) instanceof Setbacks.Rest rest) {
       entry.blocked = rest.blocked() ? rest.why() : null;
-      queue.setAside(entry, rest.why().words(), rest.blocked() ? nowS + BLOCKED_LOOK_AGAIN_S : rest.untilS());
+      queue.setAside(
+          entry, rest.why().words(), rest.blocked() ? nowS + BLOCKED_LOOK_AGAIN_S : rest.untilS());
       return null;
     } else if (feasibility.staged()
         && !split

@@ -216,7 +216,8 @@ final class SplitGuard {
     } else if (turns == 0
         && backS < windowS
         && windowS < Math.min(leftS, MARGIN * backS + TURNING_S)
-        && ((stalledS > OVERDUE_S && isSafer(backS, onS, windowS)) || (onS > windowS && backS < onS))) {
+        && ((stalledS > OVERDUE_S && isSafer(backS, onS, windowS))
+            || (onS > windowS && backS < onS))) {
       return true;
     }
     // Each turn throws copies away, so it waits twice as long before the next.

@@ -214,7 +214,8 @@ public final class WaveDispatcher implements Dispatcher {
     for (CommitGroup group : List.copyOf(groups.all())) {
       group.members().forEach(Migration::learn);
       group.setEarly(windows.isShut(group));
-      group.setProbing(group.isStaged() && !group.isSplit() && path.isTooLongFor(splits.due(group)));
+      group.setProbing(
+          group.isStaged() && !group.isSplit() && path.isTooLongFor(splits.due(group)));
       Convergence.Failure failure = group.convergence().review(room, nowS);
       struggles.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
