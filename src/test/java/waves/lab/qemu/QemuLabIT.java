@@ -51,6 +51,12 @@ class QemuLabIT {
     Path site = scratch.resolve("site");
     copy("site.yaml", "max_downtime_ms: 300", "max_downtime_ms: 1000");
     copy("vms.csv", ",60,0.03125", ",100,0.0625");
+    // These guests' raw memory needs the link until the second fault is due.
+    Path vms = site.resolve("vms.csv");
+    Files.writeString(
+        vms,
+        Files.readString(vms)
+            .replaceAll("(?m)^((?:shop-web|shop-cache|billing|mail|wiki),.*),yes$", "$1,no"));
     copy("hosts.csv", "", "");
     copy("lab/faults.csv", "", "");
     Path out = scratch.resolve("out");
