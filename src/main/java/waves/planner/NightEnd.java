@@ -26,11 +26,12 @@ public final class NightEnd {
    *
    * @param streams how many moves fill the links
    * @param stagedS when the last staged group ends, before which no long move could be begun sooner
+   * @param windowsS the soonest end that the moves which wait for windows allow
    */
   static NightEnd of(
-      List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double endS) {
+      List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double windowsS, double endS) {
     double fromS = endS;
-    double leastS = 0;
+    double leastS = windowsS;
     for (Bound bound : bounds) {
       fromS = bound.kind() == Kind.GUEST ? Math.max(0, endS - bound.timeS()) : fromS;
       leastS = Math.max(leastS, bound.timeS());

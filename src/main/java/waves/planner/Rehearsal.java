@@ -166,7 +166,7 @@ final class Rehearsal {
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
     double stagedS =
         movable.stream().filter(job -> job.staged).mapToDouble(job -> job.endS).max().orElse(0);
-    NightEnd end = NightEnd.of(night.spells, bounds, streamS / night.nowS, stagedS, night.nowS);
+    NightEnd end = NightEnd.of(night.spells, bounds, streamS / night.nowS, stagedS, windowsS(movable), night.nowS);
     double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
       job.startS = leadS + end.at(job.startS);
@@ -190,6 +190,19 @@ final class Rehearsal {
         doubtS(movable, night.nowS),
         bounds,
         night.spells);
+  }
+
+  /** The soonest end that the ports allow, since no move begins before its window lets it. */
+  private static double windowsS(List<Job> jobs) {
+    var later = new Load();
+    double endS = 0;
+    for (Job job : jobs.stream().filter(each -> each.releaseS() > 0).sorted(Comparator.comparingDouble(Job::releaseS).reversed()).toList()) {
+      for (PlannedMove move : job.moves) {
+        later.add(move.ports, move.leftShare * move.bytes);
+        endS = Math.max(endS, job.releaseS() + later.longestS(move.ports));
+      }
+    }
+    return endS;
   }
 
   /**

@@ -60,7 +60,6 @@ class AgreementTest {
   }
 
   @Test
-  @KnownBug(value = "slow-host-ends-the-night-late", failsWith = "is late")
   void aHallWithLateWindowsAndASlowHostEndsInTime() {
     assertThat(Trial.of(6590).disagreements()).isEmpty();
   }
