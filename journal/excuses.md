@@ -108,7 +108,7 @@ Seeds are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 an
 | 53355 | `affinity`: a member was lost twice, and the leader's clock leapt past the window | the first kind |
 | 52680 | not traced, as it no longer failed | |
 
-The seeds of the first kind pass since groups keep a reserve in their windows.
+The seeds of the first kind pass since groups keep a reserve in their windows. Seed 112 then failed alike, by another way in.
 
 In the second kind the leader receives exactly what it would from a host that is still off. The promise assumes that the operator's word is
 true, and the audit of d6cb82d excused any guest for 30 s after its boot. That excuse was not put back.

@@ -22,8 +22,12 @@ one stream. A group that is later stays whole, and is `blocked` (`aDelayedGroupC
 a seed's faults fall.
 
 **Cost.** A group that could only have committed in that reserve now misses its window, though no member might have been lost.
+`bench/rules 1 24` left 3 of 4,886 VMs, in one hall with faults, where it had left none.
 
 **What is left.** The reserve is at most a third of the window. Without that limit, no large group could use a short window at all, though its
 copy can begin before the window opens. So a member whose copy takes longer is not covered, and
 `WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` is still expected to fail. Nor can any reserve cover further faults: in 53355
 the member was lost twice, and the leader's clock then leapt 22 s. `windows` then forbids both moves that `affinity` asks for.
+
+Seed 112 shows another way in, for which no fix was tried. Files add to a group a VM that crossed earlier, and whose silent host is in fact
+dead. The group counts as split, so its members go one by one with no reserve. One crosses, all schedulers fail, and the window closes on the other.

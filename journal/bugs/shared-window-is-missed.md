@@ -21,7 +21,7 @@ I first doubled each tight VM's lead until the rehearsal kept its window. That o
 and one was aborted for having sent ten times its memory.
 
 **Result.** Of 1,000 halls that no fix was made on (seeds 6001 to 7000), 806 fitted, and none of those left a VM. Before the
-last three rules, about one in 200 did. One [ended late](slow-host-ends-the-night-late.md). Thirteen that did not fit blocked
+last three rules, about one in 200 did. One [ended late](slow-host-ends-the-night-late.md), which is now foreseen. Thirteen that did not fit blocked
 [other VMs](crowded-window-leaves-other-vms.md).
 
 **Tests.** `AgreementTest`, and

@@ -1,11 +1,15 @@
 # A hall that fits can end late on a slow host
 
-**Open. Found by** `bench/planner agreement`: one of 806 fresh halls that fitted. Seed 6590 is forecast at 1,125 s, fits in
-1,277, and takes 1,330.
+**Fixed. Found by** `bench/planner agreement`: one of 806 fresh halls that fitted. Seed 6590 was forecast at 1,125 s, fitted in
+1,277, and took 1,330.
 
-**Cause.** Many windows open at 897 s. The night's last 200 s are eight VMs in turn on one port of 2.5 Gbps, with the
-links idle. Which of its five plans or its trials put that much there was not traced.
+**Cause.** Many windows open at 897 s, and the night's last 200 s are eight VMs in turn on one port of 2.5 Gbps. The rehearsal had that
+right. `NightEnd` then squeezed the links' idle time out of it, down to bounds that count each port's work from the night's start.
+So the plan gave 4 GiB one second on that port. The first guess, that a later plan chose worse hosts, was wrong.
 
-**Tried.** Later plans now keep the earlier hosts where those rehearse better, which cured seed 5298 but not this one.
+**Fix.** The end is squeezed no further than each port allows for the moves that wait for windows. The forecast is now 1,329 s. The night is
+no shorter: the hall is now told the truth.
 
-**Test.** `AgreementTest.aHallWithLateWindowsAndASlowHostEndsInTime`, expected to fail.
+**Test.** `AgreementTest.aHallWithLateWindowsAndASlowHostEndsInTime`.
+
+**Cost.** Such a hall's forecast is longer. Of seeds 6580 to 6780, 166 fit before and after.

@@ -29,7 +29,12 @@ public final class NightEnd {
    * @param windowsS the soonest end that the moves which wait for windows allow
    */
   static NightEnd of(
-      List<Spell> spells, List<Bound> bounds, double streams, double stagedS, double windowsS, double endS) {
+      List<Spell> spells,
+      List<Bound> bounds,
+      double streams,
+      double stagedS,
+      double windowsS,
+      double endS) {
     double fromS = endS;
     double leastS = windowsS;
     for (Bound bound : bounds) {

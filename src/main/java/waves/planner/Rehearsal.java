@@ -166,7 +166,9 @@ final class Rehearsal {
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
     double stagedS =
         movable.stream().filter(job -> job.staged).mapToDouble(job -> job.endS).max().orElse(0);
-    NightEnd end = NightEnd.of(night.spells, bounds, streamS / night.nowS, stagedS, windowsS(movable), night.nowS);
+    NightEnd end =
+        NightEnd.of(
+            night.spells, bounds, streamS / night.nowS, stagedS, windowsS(movable), night.nowS);
     double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
       job.startS = leadS + end.at(job.startS);
@@ -196,7 +198,11 @@ final class Rehearsal {
   private static double windowsS(List<Job> jobs) {
     var later = new Load();
     double endS = 0;
-    for (Job job : jobs.stream().filter(each -> each.releaseS() > 0).sorted(Comparator.comparingDouble(Job::releaseS).reversed()).toList()) {
+    for (Job job :
+        jobs.stream()
+            .filter(each -> each.releaseS() > 0)
+            .sorted(Comparator.comparingDouble(Job::releaseS).reversed())
+            .toList()) {
       for (PlannedMove move : job.moves) {
         later.add(move.ports, move.leftShare * move.bytes);
         endS = Math.max(endS, job.releaseS() + later.longestS(move.ports));
