@@ -6,7 +6,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import waves.site.Json;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What a {@link DiskRepair} needs, and QEMU no longer tells once it has dropped a disk. Nodes are
@@ -18,7 +19,10 @@ import waves.site.Json;
 public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers) {
   private static final Set<String> FILTERS = Set.of("throttle", "copy-on-read", "compress");
   private static final String GROUP = "throttle-group";
-  private static final String JSON = "json:";
+
+  /** How a throttle filter's file name begins. QEMU cuts it short, so it may not be whole JSON. */
+  private static final Pattern GROUP_IN_NAME =
+      Pattern.compile("json:\\{\"" + GROUP + "\": \"([^\"]+)\"");
 
   record Layer(String name, boolean isImage, boolean encrypted, Map<String, Object> options) {}
 
@@ -47,7 +51,7 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     return new DiskLayout(devices, layers);
   }
 
-  private static Map<String, Object> options(JsonNode node) throws IOException {
+  private static Map<String, Object> options(JsonNode node) {
     String driver = node.path("drv").asText();
     String detectZeroes = node.path("detect_zeroes").asText();
     Map<String, Object> options = new HashMap<>();
@@ -56,10 +60,9 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     options.put("detect-zeroes", detectZeroes);
     // QEMU does not tell this one. To ignore discards costs only space.
     options.put("discard", detectZeroes.equals("unmap") ? "unmap" : "ignore");
-    String opened = node.path("file").asText();
-    if (driver.equals("throttle") && opened.startsWith(JSON)) {
-      options.put(
-          GROUP, Json.MAPPER.readTree(opened.substring(JSON.length())).path(GROUP).asText());
+    Matcher group = GROUP_IN_NAME.matcher(node.path("file").asText());
+    if (driver.equals("throttle") && group.lookingAt()) {
+      options.put(GROUP, group.group(1));
     }
     return options;
   }

@@ -55,8 +55,11 @@ public final class DiskRepair {
     List<String> names;
     try {
       names = Disks.nodes(qmp).findValuesAsText("node-name");
-    } catch (QemuCommands.Refusal dropped) {
-      return true;
+    } catch (QemuCommands.Refusal refusal) {
+      if (Disks.anyIsDropped(qmp)) {
+        return true;
+      }
+      names = new BlockGraph(qmp).nodes;
     }
     return names.stream()
         .anyMatch(name ->
@@ -74,9 +77,27 @@ public final class DiskRepair {
     for (String device : layout.devices().keySet()) {
       String top = topOf(device);
       if (top != null && isDamaged(top)) {
-        qmp.call("qom-set", Map.of("path", device, "property", "drive", "value", reopen(top)));
+        switchOver(device, top, reopen(top));
         LOG.warn("opened a dropped disk again in {} device={} was={}", qmp, device, top);
       }
+    }
+  }
+
+  /**
+   * A device that has run since the drop may write, and so is refused an inactive node. To give up
+   * the old one flushes it and takes that right away. The new one reads its tables at the resume.
+   */
+  private void switchOver(String device, String old, String fresh) throws IOException {
+    Map<String, String> drive = Map.of("path", device, "property", "drive", "value", fresh);
+    try {
+      qmp.call("qom-set", drive);
+    } catch (QemuCommands.Refusal mayWrite) {
+      try {
+        qmp.call("blockdev-set-active", Map.of("node-name", old, "active", false));
+      } catch (QemuCommands.Refusal expected) {
+        // It gets no further than the dropped image. If the flush failed, the device still refuses.
+      }
+      qmp.call("qom-set", drive);
     }
   }
 

@@ -19,22 +19,26 @@ public final class Disks {
 
   /** Refuses if a {@code cont} would cost the guest a disk, or run it without one. */
   public static void requireUsable(QemuCommands qmp) throws IOException {
-    JsonNode nodes;
-    try {
-      nodes = nodes(qmp);
-    } catch (QemuCommands.Refusal dropped) {
-      throw new ResumeRefusedException(
-          "QEMU has dropped a disk that it could not open again (%s); mend the storage, end that"
-                  .formatted(dropped.reason())
-              + " QEMU and boot the guest, or give `cont` yourself to run it without the disk",
-          dropped);
-    }
-    probeAll(qmp, nodes.valueStream().filter(node -> !isActive(node)).toList());
+    probeAll(qmp, soundNodes(qmp).valueStream().filter(node -> !isActive(node)).toList());
   }
 
   /** Refuses if any image could not be opened again, whether or not QEMU has given it up. */
   static void requireStorage(QemuCommands qmp) throws IOException {
-    probeAll(qmp, nodes(qmp));
+    probeAll(qmp, soundNodes(qmp));
+  }
+
+  private static JsonNode soundNodes(QemuCommands qmp) throws IOException {
+    try {
+      return nodes(qmp);
+    } catch (QemuCommands.Refusal refusal) {
+      String cause =
+          hidesADrop(qmp, refusal)
+              ? "QEMU has dropped a disk that it could not open again (%s); mend the storage, end"
+                    + " that QEMU and boot the guest, or give `cont` yourself to run it without the"
+                    + " disk"
+              : "one of its disks cannot be read (%s); it resumes once the storage is back";
+      throw new ResumeRefusedException(cause.formatted(refusal.reason()), refusal);
+    }
   }
 
   private static void probeAll(QemuCommands qmp, Iterable<JsonNode> nodes) throws IOException {
@@ -50,9 +54,24 @@ public final class Disks {
     try {
       var _ = nodes(qmp);
       return false;
-    } catch (QemuCommands.Refusal dropped) {
+    } catch (QemuCommands.Refusal refusal) {
+      return hidesADrop(qmp, refusal);
+    }
+  }
+
+  /** A refused list names only the first node at fault, so any other may have been dropped. */
+  private static boolean hidesADrop(QemuCommands qmp, QemuCommands.Refusal list)
+      throws IOException {
+    if (list.reason().contains("is ejected")) {
       return true;
     }
+    var graph = new BlockGraph(qmp);
+    for (String node : graph.nodes) {
+      if (graph.child(node, "file") != null && !node.equals(PROBE) && isDropped(qmp, node)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the guest has a disk that could be dropped so. */
@@ -71,7 +90,7 @@ public final class Disks {
         .anyMatch(node -> isActive(node) && !node.path("ro").asBoolean());
   }
 
-  /** QEMU refuses this while it has a disk without a driver. */
+  /** QEMU refuses this while it has a disk without a driver, or cannot read the bitmaps of one. */
   static JsonNode nodes(QemuCommands qmp) throws IOException {
     return qmp.call("query-named-block-nodes", Map.of("flat", true));
   }

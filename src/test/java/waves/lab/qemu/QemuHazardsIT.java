@@ -39,6 +39,10 @@ import waves.agent.DeadAgent;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.DiskRepair;
+import waves.agent.qemu.Disks;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuDriver;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Qmp;
@@ -207,6 +211,93 @@ final class QemuHazardsIT extends OrdinaryQemus {
     await().until(() -> QemuProcess.all(root + "/").isEmpty());
     run("qemu-io", "-cread -P 1 0 4k", "-cread -P 2 64k 4k", "-cread -P 3 128k 4k", root + "/top");
     run("qemu-img", "check", root + "/top");
+  }
+
+  /** libvirt gives the second {@code cont} when a final copy breaks. */
+  @Test
+  void aDroppedImageUnderAnOverlayThatHasRunIsGivenBack() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    run("qemu-io", "-cwrite -P 1 0 4k", root + "/disk");
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-b" + root + "/disk", root + "/top");
+    Files.writeString(root.resolve("a.late"), "-drive if=virtio,file=" + root + "/top");
+    boot(PC, 64 * MIB);
+    useDisk("write -P 2 64k 64k");
+    DiskLayout layout = DiskLayout.read(commands());
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
+    await().until(() -> runState("a").equals("postmigrate"));
+    flipDisk();
+    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
+    monitor("cont", Map.of());
+    monitor("stop", Map.of());
+    flipDisk();
+    DiskRepair.mend(commands(), layout);
+    monitor("cont", Map.of());
+    useDisk("write -P 3 128k 4k");
+    monitor("quit", Map.of());
+    await().until(() -> QemuProcess.all(root + "/").isEmpty());
+    run("qemu-io", "-cread -P 1 0 4k", "-cread -P 2 64k 64k", "-cread -P 3 128k 4k", root + "/top");
+    run("qemu-img", "check", root + "/top");
+  }
+
+  /** QEMU reads an image's bitmaps to list its nodes, and refuses the list if it cannot. */
+  @Test
+  void anUnreadableBitmapIsNotTakenForADroppedDisk() throws IOException {
+    String config = withDisk();
+    Path image = root.resolve("disk");
+    run("qemu-img", "bitmap", "--add", "" + image, "backup");
+    boot(config, 64 * MIB);
+    try (QemuCommands qmp = commands()) {
+      DiskLayout layout = DiskLayout.read(qmp);
+      Files.write(image, new byte[0]);
+      assertThatIOException().isThrownBy(() -> qmp.call("query-named-block-nodes"));
+      assertThat(DiskRepair.isDue(qmp, layout)).isFalse();
+      assertThat(Disks.anyIsDropped(qmp)).isFalse();
+      assertThatThrownBy(() -> Disks.requireUsable(qmp))
+          .isInstanceOf(ResumeRefusedException.class)
+          .hasMessageContaining("once the storage is back");
+    }
+  }
+
+  /** QEMU cuts the filter's description short. */
+  @Test
+  void aThrottledDiskWithALongDescriptionIsSent() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    Files.writeString(
+        root.resolve("a.late"),
+        "-object throttle-group,id=g -blockdev throttle,node-name=t,throttle-group=g,"
+            + "file.driver=qcow2,file.file.driver=file,file.file.filename="
+            + root
+            + "/".repeat(4050 - root.toString().length())
+            + "disk");
+    boot(PLAIN, 64 * MIB);
+    assertThatCode(() -> source.startSending(VM, 1).close()).doesNotThrowAnyException();
+  }
+
+  /**
+   * Nobody reads the stream, so QEMU has yet to give up the disks, and would do so under the job.
+   */
+  @Test
+  @KnownBug(value = "block-job-in-pause-loses-guest", failsWith = "a block job after the stop")
+  void aBlockJobIsKeptOutOfThePause() throws IOException {
+    boot(withDisk(), 8192 * MIB);
+    var _ = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    Throwable refusal = catchThrowable(() -> monitor("block-stream", Map.of("device", "d")));
+    assertThat(refusal).as("a block job after the stop").isInstanceOf(IOException.class);
+  }
+
+  private QemuCommands commands() {
+    return new QemuCommands() {
+      @Override
+      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+        return monitor(command, arguments);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   static List<String> givenNames(JsonNode nodes) {
