@@ -34,8 +34,8 @@ public final class Disks {
       String cause =
           hidesADrop(qmp, refusal)
               ? "QEMU has dropped a disk that it could not open again (%s); mend the storage, end"
-                    + " that QEMU and boot the guest, or give `cont` yourself to run it without the"
-                    + " disk"
+                  + " that QEMU and boot the guest, or give `cont` yourself to run it without the"
+                  + " disk"
               : "one of its disks cannot be read (%s); it resumes once the storage is back";
       throw new ResumeRefusedException(cause.formatted(refusal.reason()), refusal);
     }
