@@ -64,6 +64,15 @@ final class Emptying {
         .toList();
   }
 
+  /** The VMs of which nothing has been asked, on hosts that new files move into the hall. */
+  static List<String> putInHall(Fleet old, Fleet next) {
+    return next.racksToEmpty().values().stream()
+        .filter(host -> old.findHost(host.name()) != null && !old.isBeingEmptied(host.name()))
+        .flatMap(host -> next.residents(host.name()).stream())
+        .filter(vm -> next.get(vm).state().getGoalHall().isEmpty())
+        .toList();
+  }
+
   /** A group that was asked back keeps off the hosts that any of its members must. */
   static void share(Fleet fleet, List<Tracked> group) {
     List<String> hosts =

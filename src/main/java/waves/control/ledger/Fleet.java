@@ -175,10 +175,7 @@ public final class Fleet {
     return Collections.unmodifiableCollection(splits.values());
   }
 
-  /**
-   * The splits that ended only since a member is gone. It may be rebooting, so its group keeps its
-   * way back for the rest of {@code max_split_s}.
-   */
+  /** The splits that would go on if their {@link #awaitReturn awaited} members ran. */
   Collection<SplitState> suspendedSplits() {
     return Collections.unmodifiableCollection(suspended.values());
   }
@@ -188,19 +185,58 @@ public final class Fleet {
     return split.getSinceEpochMs() + Math.round(1e3 * site.limits().maxSplitS());
   }
 
-  /** Whether an entry of that time would end a suspended split. */
-  public boolean hasSpentSuspension(long epochMs) {
-    return suspended.values().stream().anyMatch(split -> endsEpochMs(split) <= epochMs);
+  /** The splits, suspended ones too. */
+  List<SplitState> openSplits() {
+    return Stream.concat(splits.values().stream(), suspended.values().stream()).toList();
   }
 
-  /** Forgets the suspended splits whose time is up, or that no longer lack a member. */
+  private @Nullable SplitState openSplit(String group) {
+    return splits.getOrDefault(group, suspended.get(group));
+  }
+
+  /** Whether an entry of that time would end the wait for a member. */
+  public boolean hasSpentSuspension(long epochMs) {
+    return openSplits().stream()
+        .anyMatch(split -> split.getAwaitedCount() > 0 && endsEpochMs(split) <= epochMs);
+  }
+
+  /** Gives up the members whose time is up, and says whether that ended a suspended split. */
   boolean endSuspensions(long epochMs) {
+    splits.replaceAll((_, split) ->
+        split.getAwaitedCount() > 0 && endsEpochMs(split) <= epochMs
+            ? split.toBuilder().clearAwaited().build()
+            : split);
     return suspended
         .values()
-        .removeIf(split ->
-            endsEpochMs(split) <= epochMs
-                || isSplit(split.getGroup())
-                || members(split.getGroup()).stream().map(this::get).allMatch(Tracked::present));
+        .removeIf(split -> endsEpochMs(split) <= epochMs || !wouldSpanHalls(split.getGroup()));
+  }
+
+  /**
+   * Call it before a VM goes. It may only be rebooting, so a group that is crossing counts it where
+   * it last ran, for the rest of {@code max_split_s}.
+   */
+  void awaitReturn(String vm) {
+    Tracked member = get(vm);
+    if (inPlay(member) && isCrossing(member.group())) {
+      (isSplit(member.group()) ? splits : suspended)
+          .computeIfPresent(member.group(), (_, split) -> split.toBuilder().addAwaited(vm).build());
+    }
+  }
+
+  /** Whether its group must reckon with it: it runs in one of the two halls, or is awaited there. */
+  boolean takesPart(Tracked vm) {
+    return isInEitherHall(vm)
+        && (vm.present()
+            || (openSplit(vm.group()) instanceof SplitState split
+                && split.getAwaitedList().contains(vm.name())));
+  }
+
+  private Stream<Tracked> takingPart(String group) {
+    return members(group).stream().map(this::get).filter(this::takesPart);
+  }
+
+  private boolean wouldSpanHalls(String group) {
+    return takingPart(group).map(vm -> vm.host().hall()).distinct().count() > 1;
   }
 
   void suspend(SplitState split) {
@@ -211,10 +247,9 @@ public final class Fleet {
     return splits.containsKey(group);
   }
 
-  /** Whether moves have left the group split, so that it goes on whatever holds the others. */
+  /** Whether moves have left the group split, or would have if its awaited members ran. */
   public boolean isCrossing(String group) {
-    return isSplit(group)
-        && members(group).stream().map(this::get).anyMatch(vm -> inPlay(vm) && vm.hasLeftAHost());
+    return openSplit(group) != null && takingPart(group).anyMatch(Tracked::hasLeftAHost);
   }
 
   /** The VMs with a move ahead that a cancel has named. */
@@ -224,19 +259,19 @@ public final class Fleet {
 
   /** The VMs that have left this host while their group is split. It keeps their room. */
   Stream<Tracked> awayFrom(String host) {
-    return leavers.get(host).stream().map(this::get).filter(this::isAway);
+    return leavers.get(host).stream().map(this::get).filter(vm -> takesPart(vm) && isAway(vm));
   }
 
   /** Whether its group has been split ever since it crossed, and so has kept the host it left. */
   boolean crossedInThisSplit(Tracked vm) {
     return isAway(vm)
-        && splits.get(vm.group()) instanceof SplitState split
+        && openSplit(vm.group()) instanceof SplitState split
         && vm.state().getSwitchedEpochMs() >= split.getSinceEpochMs();
   }
 
   /** Whether it has crossed, and the rest of its group has not. */
   boolean isAway(Tracked vm) {
-    SplitState split = splits.get(vm.group());
+    SplitState split = openSplit(vm.group());
     return split != null && !split.getFromHall().equals(vm.host().hall());
   }
 
@@ -246,11 +281,11 @@ public final class Fleet {
    */
   Map<String, String> waysBack() {
     Map<String, String> groupByHost = new TreeMap<>();
-    for (String group : splits.keySet()) {
+    for (SplitState split : openSplits()) {
+      String group = split.getGroup();
       List<String> way =
-          members(group).stream()
-              .map(this::get)
-              .filter(this::inPlay)
+          takingPart(group)
+              .filter(vm -> vm.present() || !isAway(vm) || vm.hasLeftAHost())
               .map(vm -> isAway(vm) ? vm.state().getLeftHost() : vm.host().name())
               .toList();
       if (!way.contains("")) {
@@ -329,9 +364,12 @@ public final class Fleet {
 
   /** Whether the VM is in one of the evacuation's two halls. */
   public boolean inPlay(Tracked tracked) {
+    return tracked.present() && isInEitherHall(tracked);
+  }
+
+  private boolean isInEitherHall(Tracked tracked) {
     String hall = tracked.host().hall();
-    return tracked.present()
-        && (hall.equals(inventory.getFromHall()) || hall.equals(inventory.getToHall()));
+    return hall.equals(inventory.getFromHall()) || hall.equals(inventory.getToHall());
   }
 
   void add(Vm listed, VmState state) {
@@ -451,10 +489,13 @@ public final class Fleet {
       bytesLeft += sign * tracked.vm().memoryBytes();
     }
     Group group = groups.get(tracked.group());
-    if (group == null || !inPlay(tracked)) {
+    if (group == null) {
       return;
     }
     list(leavers.get(tracked.state().getLeftHost()), tracked, sign);
+    if (!inPlay(tracked)) {
+      return;
+    }
     if (tracked.host().hall().equals(inventory.getFromHall())) {
       group.inFromHall += sign;
     } else {
@@ -473,19 +514,33 @@ public final class Fleet {
    * @param fromHall the hall that it is leaving, should this be the start of a split
    */
   boolean review(String group, String fromHall, long epochMs) {
-    if (!spanningHalls.contains(group)) {
-      SplitState ended = splits.remove(group);
-      return ended != null && ended.getRetreating();
+    SplitState open = openSplit(group);
+    boolean goesOn = open != null && (spanningHalls.contains(group) || wouldSpanHalls(group));
+    splits.remove(group);
+    suspended.remove(group);
+    if (open == null) {
+      if (spanningHalls.contains(group)) {
+        putSplit(
+            SplitState.newBuilder()
+                .setGroup(group)
+                .setSinceEpochMs(epochMs)
+                .setFromHall(fromHall)
+                .build());
+      }
+      return false;
     }
-    if (!isSplit(group)) {
-      putSplit(
-          SplitState.newBuilder()
-              .setGroup(group)
-              .setSinceEpochMs(epochMs)
-              .setFromHall(fromHall)
-              .build());
+    List<String> awaited =
+        open.getAwaitedList().stream()
+            .filter(vm -> find(vm) instanceof Tracked known && !known.present())
+            .toList();
+    SplitState now = open.toBuilder().clearAwaited().addAllAwaited(awaited).build();
+    if (spanningHalls.contains(group)) {
+      putSplit(now);
+      return false;
+    } else if (goesOn) {
+      suspend(now);
     }
-    return false;
+    return open.getRetreating();
   }
 
   /**
@@ -494,28 +549,19 @@ public final class Fleet {
    * kept those, and goes on.
    */
   void reviewFound(String group, long epochMs) {
-    if (spanningHalls.contains(group) && !isSplit(group)) {
-      if (suspended.remove(group) instanceof SplitState earlier) {
-        putSplit(earlier);
-      } else {
-        members(group).forEach(vm -> update(vm, VmState.Builder::clearLeftHost));
-      }
+    if (spanningHalls.contains(group) && openSplit(group) == null) {
+      members(group).forEach(vm -> update(vm, VmState.Builder::clearLeftHost));
     }
     review(group, inventory.getFromHall(), epochMs);
   }
 
   void reviewAll(long epochMs) {
-    splits.keySet().retainAll(spanningHalls);
+    openSplits().forEach(split -> reviewFound(split.getGroup(), epochMs));
     List.copyOf(spanningHalls).forEach(group -> reviewFound(group, epochMs));
   }
 
   void putSplit(SplitState split) {
     splits.put(split.getGroup(), split);
-  }
-
-  /** The group's split, if moves have made it. */
-  @Nullable SplitState crossing(String group) {
-    return isCrossing(group) ? splits.get(group) : null;
   }
 
   boolean isRetreating(String group) {

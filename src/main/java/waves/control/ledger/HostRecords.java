@@ -15,7 +15,6 @@ import waves.control.proto.Outcome;
 import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Settings;
-import waves.control.proto.SplitState;
 import waves.control.proto.VmSpec;
 import waves.control.proto.VmState;
 import waves.site.Host;
@@ -235,16 +234,15 @@ final class HostRecords {
   private void setPresence(String vm, String host, boolean present) {
     Fleet fleet = ledger.fleet();
     String group = fleet.get(vm).group();
-    SplitState crossing = fleet.crossing(group);
+    if (!present && ledger.format().atLeast(Format.V3)) {
+      fleet.awaitReturn(vm);
+    }
     fleet.update(
         vm,
         state -> state.setHost(host).setGone(!present).clearProgramOwed().clearProgramFailure());
     String why = ledger.agent(host).getOff() ? " was declared off" : " does not run it";
     told.ofVm(present ? Kind.FOUND : Kind.GONE, vm, present ? "" : host + why);
     fleet.reviewFound(group, epochMs);
-    if (crossing != null && !fleet.isSplit(group) && ledger.format().atLeast(Format.V3)) {
-      fleet.suspend(crossing);
-    }
     ledger.revise();
   }
 

@@ -26,8 +26,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
     String hall = fleet.inventory().getFromHall();
     Tracked returning = fleet.returning().stream().findFirst().map(fleet::get).orElse(null);
     Set<String> groups = new TreeSet<>();
-    fleet.splits().forEach(split -> groups.add(split.getGroup()));
-    fleet.suspendedSplits().forEach(split -> groups.add(split.getGroup()));
+    fleet.openSplits().forEach(split -> groups.add(split.getGroup()));
     for (Attempt attempt : ledger.attempts().all()) {
       if (attempt.getOutcome() == Outcome.COMMITTED) {
         Tracked vm = fleet.get(attempt.getVm());

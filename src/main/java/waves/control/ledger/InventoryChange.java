@@ -154,6 +154,9 @@ final class InventoryChange {
         noteChange(known, next.get(vm.name()));
       }
     }
+    if (ledger.hasInventory()) {
+      ledger.withdrawn().replaceAll(leftOut::asWithdrawn);
+    }
     if (carried < old.all().size()) {
       old.all().forEach(this::keepIfLeftOut);
     }
@@ -163,8 +166,7 @@ final class InventoryChange {
     if (!opensRecord()) {
       old.splits().forEach(next::putSplit);
     }
-    // A host that comes or changes its rack could be reserved after that rack was called safe.
-    if (sameHalls && next.site().hosts().equals(old.site().hosts())) {
+    if (sameHalls) {
       old.suspendedSplits().forEach(next::suspend);
     }
     next.reviewAll(epochMs);
@@ -183,6 +185,9 @@ final class InventoryChange {
     }
     if (ledger.format().atLeast(Format.V3)) {
       changed.addAll(Emptying.followRacks(ledger));
+      if (goesOn) {
+        changed.addAll(Emptying.putInHall(old, next));
+      }
       hosts.takeIn(old.inventory().getHostsCount() == 0 ? List.of() : changed);
     } else if (!old.all().isEmpty()) {
       changed.forEach(vm -> hosts.requestIfLeaving(next.get(vm)));

@@ -205,11 +205,11 @@ public final class Ledger {
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
-    if (fleet != null && new Requests(this).carryOutCancels()) {
-      moves.abortUnwanted("its move was cancelled");
-    }
     if (fleet != null && fleet.endSuspensions(entry.getEpochMs())) {
       revise();
+    }
+    if (fleet != null && new Requests(this).carryOutCancels()) {
+      moves.abortUnwanted("its move was cancelled");
     }
     return reply;
   }
@@ -342,11 +342,12 @@ public final class Ledger {
 
   /**
    * Whether a pause or the start time keeps this group, or a lone VM, from moving. No pause holds a
-   * group that is seen to be split, and nothing holds one that is crossing.
+   * group that is seen to be split, and nothing holds one that moves have split. While a split is
+   * suspended it is held, and goes on by itself if its member runs again.
    */
   public boolean holds(String group, long epochMs) {
     return controls.holds(epochMs)
-        && !fleet().isCrossing(group)
+        && !(fleet().isSplit(group) && fleet().isCrossing(group))
         && (epochMs < controls.startEpochMs() || !isSeenSplit(group));
   }
 

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.control.proto.VmSpec;
 import waves.control.proto.VmState;
 import waves.site.Limits;
 import waves.site.Vm;
@@ -87,16 +88,26 @@ final class LeftOut {
       return known;
     }
     Vm vm = known.listed();
-    Limits before = ledger.fleet().site().limits();
     Limits now = next.site().limits();
     Vm limited =
         known.state().getNeverListed()
             ? vm.withLimits(now.maxDowntimeS(), now.maxThrottle())
-            : vm.withLimits(
-                tightened(vm.maxDowntimeS(), before.maxDowntimeS(), now.maxDowntimeS()),
-                tightened(vm.maxThrottle(), before.maxThrottle(), now.maxThrottle()));
+            : tightened(vm);
     boolean gone = !known.present() || next.findHost(known.host().name()) == null;
     return Tracked.of(limited, known.host(), known.state().toBuilder().setGone(gone).build());
+  }
+
+  /** A row that earlier files dropped follows the site's limits as a kept VM does. */
+  VmSpec asWithdrawn(VmSpec row) {
+    return Inventories.encode(tightened(Inventories.decode(row)));
+  }
+
+  private Vm tightened(Vm vm) {
+    Limits before = ledger.fleet().site().limits();
+    Limits now = next.site().limits();
+    return vm.withLimits(
+        tightened(vm.maxDowntimeS(), before.maxDowntimeS(), now.maxDowntimeS()),
+        tightened(vm.maxThrottle(), before.maxThrottle(), now.maxThrottle()));
   }
 
   /** A row may have stated the site's limit as its own, so that is never loosened. */

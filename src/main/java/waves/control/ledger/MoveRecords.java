@@ -334,6 +334,9 @@ final class MoveRecords {
   private void revert(Attempt attempt, String host, boolean gone, String reason) {
     Fleet fleet = ledger.fleet();
     put(attempt.toBuilder().setOutcome(Outcome.REVERTED));
+    if (gone && ledger.format().atLeast(Format.V3)) {
+      fleet.awaitReturn(attempt.getVm());
+    }
     fleet.update(
         attempt.getVm(),
         state ->

@@ -51,7 +51,7 @@ final class SplitCheck {
   static void requireBudget(Ledger ledger, Link changed, double bytesPerS, long epochMs)
       throws Refusal {
     Fleet fleet = ledger.fleet();
-    for (SplitState split : fleet.splits()) {
+    for (SplitState split : fleet.openSplits()) {
       if (fleet.isCrossing(split.getGroup())
           && epochMs < fleet.endsEpochMs(split)
           && bytesPerS == 0
@@ -65,11 +65,11 @@ final class SplitCheck {
   }
 
   private static boolean hasCrossed(Fleet fleet, Tracked vm) {
-    return fleet.inPlay(vm) && fleet.isAway(vm) && vm.hasLeftAHost();
+    return fleet.takesPart(vm) && fleet.isAway(vm) && vm.hasLeftAHost();
   }
 
   void ofFiles() throws Refusal {
-    for (SplitState split : old.splits()) {
+    for (SplitState split : old.openSplits()) {
       String group = split.getGroup();
       if (!old.isCrossing(group)) {
         continue;
@@ -80,14 +80,28 @@ final class SplitCheck {
         }
       }
       for (String vm : old.members(group)) {
-        if (old.inPlay(old.get(vm))) {
+        if (old.takesPart(old.get(vm))) {
           check(split, old.get(vm));
         }
+      }
+      if (!old.isSplit(group)) {
+        requireSameRacks(group);
       }
       if (epochMs < old.endsEpochMs(split) && lowered(group) instanceof String what) {
         throw refusal(group, "the files lower " + what + ", on which it was staged");
       } else if (takenAway(group) instanceof String what) {
         throw refusal(group, "the files " + what);
+      }
+    }
+  }
+
+  /** Or a host could be reserved for a suspended split in a rack that was called safe. */
+  private void requireSameRacks(String group) throws Refusal {
+    for (String vm : old.members(group)) {
+      String host = old.get(vm).state().getLeftHost();
+      if (next.isBeingEmptied(host)
+          && !(old.isBeingEmptied(host) && old.host(host).rack().equals(next.host(host).rack()))) {
+        throw refusal(group, "the files put %s, which %s left, in a new rack".formatted(host, vm));
       }
     }
   }
@@ -131,7 +145,7 @@ final class SplitCheck {
     for (String name : old.members(group)) {
       Tracked member = old.get(name);
       boolean compressed = old.site().mayCompress(member.vm());
-      if (compressed && next.find(name) == null && old.inPlay(member)) {
+      if (compressed && next.find(name) == null && old.takesPart(member)) {
         return "leave out %s, which would then not be compressed".formatted(name);
       } else if (compressed && !next.site().mayCompress(row(member))) {
         return "end the compression allowed for " + name;
@@ -247,7 +261,7 @@ final class SplitCheck {
     List<Vm> vms =
         Stream.of(
                 old.residents(name).stream().map(old::get),
-                old.awayFrom(name).filter(Tracked::present),
+                old.awayFrom(name),
                 files.residents(name).stream().filter(vm -> old.find(vm) == null).map(files::get))
             .flatMap(some -> some)
             .map(vm -> requireNonNullElse(files.find(vm.name()), vm).listed())

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.VmSpec;
 
@@ -20,6 +21,10 @@ final class WithdrawnRows {
     if (rows.size() > LeftOut.SPARE_VMS) {
       rows.pollFirstEntry();
     }
+  }
+
+  void replaceAll(UnaryOperator<VmSpec> change) {
+    rows.replaceAll((_, row) -> change.apply(row));
   }
 
   @Nullable VmSpec take(String vm) {

@@ -151,6 +151,9 @@ class TurningBackTest {
     log.evacuate(Evacuate.newBuilder().setAllowStaging(true));
     log.cross("lone", "b1", true);
     log.list("b1");
+    log.pass(600_000);
+    log.apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
+    assertThat(Inbound.of(log.ledger)).isEqualTo(Inbound.NONE);
     log.cross("db1", "b1", true);
     log.list("b1", row("db1"), row("lone"));
     log.apply(Entry.newBuilder().setRetreat("db"));

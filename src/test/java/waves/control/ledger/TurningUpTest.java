@@ -9,6 +9,7 @@ import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Command;
@@ -16,6 +17,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Revert;
 import waves.site.Host;
+import waves.site.Limits;
 import waves.site.Site;
 
 /** What is asked of a VM that turns up on another host, or in another group. */
@@ -94,5 +96,44 @@ class TurningUpTest {
     log.list("c1");
     log.list("a2", row("spare"), row("db2"));
     assertThat(log.get("db2").due()).isTrue();
+  }
+
+  @Test
+  void aMoveBackThatRestsInAThirdHallReservesTheHallUntilItIsCancelled() {
+    var log = LedgerFixture.surveyed(with(SITE, host("c1", "third")));
+    log.restart("c1");
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    log.list("b1");
+    log.list("c1", row("lone"));
+    assertThat(Inbound.of(log.ledger).returning()).isEqualTo(log.get("lone"));
+
+    assertAccepted(log.cancel("lone"));
+    assertThat(Inbound.of(log.ledger).returning()).isNull();
+  }
+
+  @Test
+  void aVmIsAskedForOnceFilesPutItsHostInTheHallToEmpty() {
+    Site site = with(SITE, vm("resident", "b2", "", ""));
+    var log = LedgerFixture.surveyed(site);
+    assertAccepted(log.evacuate(Evacuate.newBuilder()));
+    assertAccepted(log.survey(with(site, host("b2", "old"))));
+    assertThat(log.get("resident").due()).isTrue();
+  }
+
+  @Test
+  void aDroppedRowComesBackWithTheStricterLimitsOfLaterFiles() {
+    var late = vm("late", "b1", "", "others");
+    var log = LedgerFixture.surveyed(with(SITE, late));
+    assertAccepted(log.survey(SITE));
+    var strict = new Limits(0.7, 1e10, 1e9, 0.2, 0, 600, 4, false);
+    assertAccepted(
+        log.survey(
+            new Site(SITE.links(), strict, SITE.evacuation(), SITE.hosts(), SITE.vms(), List.of())));
+    log.list("b1", late);
+    assertThat(log.get("late").vm().spreadGroup()).isEqualTo("others");
+    assertThat(log.get("late").vm().maxThrottle()).isZero();
+    assertThat(log.get("late").vm().maxDowntimeS()).isEqualTo(0.2);
   }
 }
