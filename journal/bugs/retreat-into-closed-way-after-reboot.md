@@ -13,9 +13,9 @@ hall. The group turns only into a way that the log has kept.
 
 **What no fix can do.** A member that stays down past that time has failed, and the racks are then called safe. If it is
 booted in one, its mates follow it back only on `move --back`, since the racks may be losing power. Status shows it as
-blocked. Files that change the hosts end a suspension too.
+blocked. Commits and commands during a suspension were [a later bug](mate-crosses-during-reboot.md).
 
 **Tests.** `RebootedMemberTest` and `TurningBackTest.aGroupKeepsItsWayBackThroughTheRebootOfAMember`.
 
-**Cost.** If such a member is deleted, its mates' racks are safe up to `max_split_s` later; `cordon` frees them at once.
+**Cost.** If such a member is deleted, its mates' racks are safe up to `max_split_s` later.
 It is a rule of log format 3, with a new field in snapshots.

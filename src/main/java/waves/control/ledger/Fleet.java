@@ -223,7 +223,9 @@ public final class Fleet {
     }
   }
 
-  /** Whether its group must reckon with it: it runs in one of the two halls, or is awaited there. */
+  /**
+   * Whether its group must reckon with it: it runs in one of the two halls, or is awaited there.
+   */
   boolean takesPart(Tracked vm) {
     return isInEitherHall(vm)
         && (vm.present()

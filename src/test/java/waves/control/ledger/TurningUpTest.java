@@ -130,7 +130,8 @@ class TurningUpTest {
     var strict = new Limits(0.7, 1e10, 1e9, 0.2, 0, 600, 4, false);
     assertAccepted(
         log.survey(
-            new Site(SITE.links(), strict, SITE.evacuation(), SITE.hosts(), SITE.vms(), List.of())));
+            new Site(
+                SITE.links(), strict, SITE.evacuation(), SITE.hosts(), SITE.vms(), List.of())));
     log.list("b1", late);
     assertThat(log.get("late").vm().spreadGroup()).isEqualTo("others");
     assertThat(log.get("late").vm().maxThrottle()).isZero();
