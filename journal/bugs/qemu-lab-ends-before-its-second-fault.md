@@ -7,9 +7,10 @@ had held.
 four nights without that fault took 13 to 23 s on five shared cores. The failed test took 21 s with its start. Its
 output was not kept, so that its night was shorter than 10 s is inferred.
 
-**Fix.** Five more guests are sent raw, which alone takes the link 10 s. A group's member and the Linux guest stay
-compressed. The faults, their times and the assertions are unchanged.
+**Fix.** A ninth guest is idle and sent raw, and alone needs the link until the last fault is due. The faults, their
+times and the other guests are unchanged. A first try sent five of those raw instead, and a review rejected it for
+testing less compression.
 
 **Test.** `QemuLabIT`.
 
-**Cost.** Each of its two nights is some seconds longer.
+**Cost.** Each of its two nights is 10 to 16 s longer.

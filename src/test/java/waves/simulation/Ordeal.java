@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
+import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.site.Site;
@@ -163,7 +165,8 @@ final class Ordeal {
         untilS.put(start.vm(), start.atS() + RETRY_S);
       }
     }
-    Predicate<String> isRetried = vm -> simulation.scene.nowS() < untilS.getOrDefault(vm, 0.0);
+    Predicate<Attempt> isRetried =
+        open -> simulation.scene.nowS() < untilS.getOrDefault(open.getVm(), 0.0);
     while (!leftovers(simulation).isEmpty() && leftovers(simulation, isRetried).isEmpty()) {
       simulation.pass(1);
     }
@@ -174,19 +177,26 @@ final class Ordeal {
     return leftovers(simulation, _ -> false);
   }
 
-  private static List<String> leftovers(Simulation simulation, Predicate<String> spared) {
+  private static List<String> leftovers(Simulation simulation, Predicate<Attempt> spared) {
     List<String> found = new ArrayList<>();
     Ledger ledger = simulation.ledger();
     if (ledger == null) {
       return List.of("no scheduler leads");
     }
     found.addAll(Invariants.ofAll(ledger));
-    ledger.attempts().all().stream()
-        .filter(open -> !spared.test(open.getVm()))
-        .forEach(open -> found.add("unsettled: " + Transcript.brief(open)));
+    Set<List<String>> sparedCopies = new HashSet<>();
+    for (Attempt open : ledger.attempts().all()) {
+      if (spared.test(open)
+          && open.equals(Iterables.getLast(ledger.attempts().ofVm(open.getVm())))) {
+        sparedCopies.add(List.of(open.getVm(), open.getSource()));
+        sparedCopies.add(List.of(open.getVm(), open.getDestination()));
+      } else {
+        found.add("unsettled: " + Transcript.brief(open));
+      }
+    }
     simulation.halls.hosts.forEach((name, host) -> {
       for (Guest guest : host.hypervisor.guests()) {
-        if (!spared.test(guest.getVm())
+        if (!sparedCopies.contains(List.of(guest.getVm(), name))
             && (guest.getState() != GuestState.RUNNING
                 || !ledger.fleet().residents(name).contains(guest.getVm()))) {
           found.add("a stray copy on " + name + ": " + Transcript.brief(guest));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,33 +32,33 @@ class QemuLabIT {
   private Path example = Path.of("examples/qemu");
 
   @Test
-  void eightGuestsCrossWithEveryPromiseHeldWhileALeaderAndAnAgentAreKilled() throws Exception {
-    crossWithFaults(2, "--hypervisor=qemu");
+  void nineGuestsCrossWithEveryPromiseHeldWhileALeaderAndAnAgentAreKilled() throws Exception {
+    crossWithFaults(2, 0.4375, "--hypervisor=qemu");
   }
 
   @Test
   @EnabledIf(value = "hasLibvirtAndLinux", disabledReason = "needs libvirt, gcc and a kernel")
   void soDoLibvirtsWithALinuxGuestAmongThemWhileADaemonIsKilledToo() throws Exception {
     example = Path.of("examples/libvirt");
-    crossWithFaults(3, "--hypervisor=libvirt", "--linux=search");
+    crossWithFaults(3, 0.6875, "--hypervisor=libvirt", "--linux=search");
   }
 
   static boolean hasLibvirtAndLinux() throws IOException {
     return new Emulation(0, true, Set.of("search")).missing().isEmpty();
   }
 
-  private void crossWithFaults(int faults, String... options) throws Exception {
+  private void crossWithFaults(int faults, double ballastGib, String... options) throws Exception {
     // A pause limit that a busy machine can keep, and a writer that is too fast even for that.
     Path site = scratch.resolve("site");
     copy("site.yaml", "max_downtime_ms: 300", "max_downtime_ms: 1000");
     copy("vms.csv", ",60,0.03125", ",100,0.0625");
-    // These guests' raw memory needs the link until the second fault is due.
-    Path vms = site.resolve("vms.csv");
+    // An idle guest that is sent raw, and so needs the link until the last fault is due.
     Files.writeString(
-        vms,
-        Files.readString(vms)
-            .replaceAll("(?m)^((?:shop-web|shop-cache|billing|mail|wiki),.*),yes$", "$1,no"));
-    copy("hosts.csv", "", "");
+        site.resolve("vms.csv"),
+        "ballast,a-2,%s,1,ballast,,,0,,no\n".formatted(ballastGib),
+        StandardOpenOption.APPEND);
+    String hosts = Files.readString(example.resolve("hosts.csv"));
+    Files.writeString(site.resolve("hosts.csv"), hosts.replaceAll("(?m),[0-9.]+,2,1$", ",2,2,1"));
     copy("lab/faults.csv", "", "");
     Path out = scratch.resolve("out");
     List<String> command = Nodes.java("-Dwaves.test", List.of(), Nodes.MAIN);
@@ -73,7 +74,7 @@ class QemuLabIT {
     }
 
     assertThat(Json.MAPPER.readTree(out.resolve("summary.json").toFile()).get("moved").asInt())
-        .isEqualTo(8);
+        .isEqualTo(9);
     List<Event> events = EvidenceFiles.read(out).stream().flatMap(List::stream).toList();
     assertThat(events).filteredOn(Event.FaultBegan.class::isInstance).hasSize(faults);
     assertThat(events)
