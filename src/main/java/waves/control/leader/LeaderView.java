@@ -138,6 +138,7 @@ public final class LeaderView {
           case UNDECIDED, ABORTED ->
               (flight.reports.stopped()
                       || hindrance.keepsStopped()
+                      || flight.reports.sourceStep() == Step.IN_DOUBT
                       || wasLeftStopped(attempt, flight.reports.sourceStep()))
                   && !attempt.getSourceSettled();
           case LANDED, UNRECOGNIZED -> false;
