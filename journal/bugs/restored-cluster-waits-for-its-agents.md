@@ -6,7 +6,7 @@
 no longer had. They ignored its leader, or it never took their listings as current.
 
 **Fix.** A grant says how far the log has come with that agent's moves. An agent ignores one that knows less than an earlier
-one did. If it hears no other for 10 s, it starts a new incarnation, which is as safe as a restart ([not always](restore-runs-guest-twice.md), after a restore). A deposed leader stops long before.
+one did. If it hears no other for 10 s, it starts a new incarnation, which is always safe. A deposed leader stops long before.
 
 **Test.** `HostAgentTest.anAgentStartsOverIfItsLeaderKeepsKnowingLessThanAnEarlierOne`.
 

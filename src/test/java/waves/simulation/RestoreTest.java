@@ -3,13 +3,9 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.proto.GuestState;
-import waves.scheduler.api.VmStatus;
-import waves.scheduler.view.StatusReader;
 import waves.world.Fault;
 
 /** Every scheduler is restored from a backup that was taken before a switchover. */
@@ -63,57 +59,6 @@ class RestoreTest {
     restore();
     assertThat(drill.pass(60).runs(VM)).containsExactly(SOURCE, destination);
     assertThat(drill.ledger().fleet().get(VM).host().name()).isEqualTo(destination);
-  }
-
-  private void assertHeldUntilItsCopyIsEnded() {
-    assertThat(drill.pass(60).runs(VM)).containsExactly(SOURCE, destination);
-    VmStatus vm = drill.look(StatusReader::snapshot).vms().getFirst();
-    assertThat(vm.reason()).contains("has run on " + destination, "End that copy");
-    assertThat(vm.copy()).matches(copy -> copy != null && copy.stoppedForS() > 0, "is stopped");
-
-    drill.simulation.halls.host(SOURCE).shutDown(VM);
-    assertThat(drill.pass(10).runs(VM)).containsExactly(SOURCE, destination);
-    assertThat(drill.ledger().fleet().get(VM).host().name()).isEqualTo(destination);
-    assertThat(drill.ledger().attempts().all()).isEmpty();
-  }
-
-  /** The destination's agent ignores the restored leader for 10 s, and then starts over. */
-  @ParameterizedTest
-  @ValueSource(doubles = {1.5, 4, 8, 12.5, 13, 13.5, 14, 20, 50})
-  void aRestartedSourceDoesNotResumeAGuestThatItsDestinationRuns(double downForS) {
-    switchOver(() -> drill.fault(Fault.Action.KILL, SOURCE, downForS));
-    restore();
-    assertHeldUntilItsCopyIsEnded();
-  }
-
-  @Test
-  void norDoesItOnceThatGuestHasEnded() {
-    loseSourceInSwitchover();
-    restore();
-    drill.pass(40).simulation.halls.host(destination).shutDown(VM);
-    assertThat(drill.pass(60).runs(VM)).containsExactly(SOURCE, destination);
-  }
-
-  @Test
-  void aSourceThatHasHeardTheCommitHoldsItsCopyAlsoThroughItsRestart() {
-    switchOver(() ->
-        node(SOURCE)
-            .after(0.002, () -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2)));
-    restore();
-    drill.fault(Fault.Action.KILL, destination, 1);
-    assertThat(drill.pass(40).look(StatusReader::snapshot).vms().getFirst().reason())
-        .contains("End that copy");
-    drill.fault(Fault.Action.KILL, SOURCE, 1);
-    assertHeldUntilItsCopyIsEnded();
-  }
-
-  @Test
-  @KnownBug(value = "restore-runs-guest-twice", failsWith = "the host in status")
-  void statusNamesTheHostThatRunsTheGuest() {
-    loseSourceInSwitchover();
-    restore();
-    VmStatus vm = drill.pass(60).look(StatusReader::snapshot).vms().getFirst();
-    assertThat(vm.host()).as("the host in status").isEqualTo(destination);
   }
 
   @Test

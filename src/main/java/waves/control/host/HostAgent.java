@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
-import waves.control.proto.Arrival;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
@@ -179,8 +178,6 @@ public final class HostAgent {
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);
       }
-      // No source has had its first inspection answered yet.
-      hear(welcome.getArrivalsMap(), nowS);
       effects.joined();
     } else if (incarnation > join.getFollows()) {
       join = join.toBuilder().setFollows(incarnation).build();
@@ -194,16 +191,7 @@ public final class HostAgent {
         take(attempt, member, false, nowS);
       }
       assignments.getSettledList().forEach(sides::forget);
-      hear(assignments.getArrivalsMap(), nowS);
     }
-  }
-
-  private void hear(Map<Long, Arrival> arrivals, double nowS) {
-    arrivals.forEach((attempt, arrival) -> {
-      if (sides.get(attempt) instanceof Source source) {
-        change(source, _ -> source.hear(arrival, nowS), nowS);
-      }
-    });
   }
 
   private void take(Attempt attempt, Member self, boolean mayAdopt, double nowS) {

@@ -70,7 +70,7 @@ abstract sealed class Side permits Source, Destination {
 
   /** Takes an outcome from the log, unless it is older news. */
   final void learn(Outcome news, double nowS) {
-    if (rank(news) > rank(outcome) || yieldsTo(news)) {
+    if (rank(news) > rank(outcome)) {
       outcome = news;
       retryAtS = NEVER;
       learnt();
@@ -79,11 +79,6 @@ abstract sealed class Side permits Source, Destination {
   }
 
   void learnt() {}
-
-  /** Offers news that is no later than its outcome. Returns whether it takes that all the same. */
-  boolean yieldsTo(Outcome news) {
-    return false;
-  }
 
   static int rank(Outcome outcome) {
     return switch (outcome) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
-import waves.control.proto.Arrival;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Grant;
@@ -56,7 +55,6 @@ final class Source extends Side {
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
   private double watchAtS = Double.NEGATIVE_INFINITY;
-  private final ResumeBar bar = new ResumeBar();
 
   final Meter meter;
 
@@ -322,34 +320,12 @@ final class Source extends Side {
       endThrottle(nowS);
       // The guest comes first, since closing a stream waits for its connections.
       if (started && !released) {
-        ask(looksFirst() ? Task.INSPECT : Task.RELEASE);
+        ask(adopted ? Task.INSPECT : Task.RELEASE);
       }
       closeStream();
       if (!busy() && outcome != Outcome.UNDECIDED && hasPaid(nowS)) {
         ask(Task.SETTLE);
       }
-    }
-  }
-
-  /** Whether it must see what it holds before it releases that. */
-  private boolean looksFirst() {
-    return adopted || bar.isFinal();
-  }
-
-  /** Only a log that has been restored aborts what it has committed. */
-  @Override
-  boolean yieldsTo(Outcome news) {
-    boolean forgotten = outcome == Outcome.COMMITTED && news == Outcome.ABORTED;
-    if (forgotten) {
-      bar.makeFinal();
-    }
-    return forgotten;
-  }
-
-  void hear(Arrival arrival, double nowS) {
-    if (adopted && !released && !awaits(Task.RELEASE)) {
-      bar.hear(arrival, nowS);
-      advance(nowS);
     }
   }
 
@@ -382,15 +358,12 @@ final class Source extends Side {
         failure = "something else resumed the guest at its source after the final copy";
       }
       ask(Task.PAUSE);
-    } else if (awaitsLog() || !looksFirst()) {
+    } else if (awaitsLog() || !adopted) {
       advance(nowS);
     } else if (copy == GuestState.UNKNOWN) {
       retryLater(nowS);
     } else if (copy == GuestState.ABSENT) {
       released(nowS);
-    } else if (copy == GuestState.PAUSED && bar.holds(nowS)) {
-      step = bar.isFinal() ? Step.IN_DOUBT : step;
-      retryAt(nowS + WATCH_S);
     } else {
       ask(Task.RELEASE);
     }
@@ -540,7 +513,6 @@ final class Source extends Side {
         super.report(nowS)
             .setStreamClosed(streamClosed)
             .setOverran(overran)
-            .setAwaitsArrival(copy == GuestState.PAUSED && !released && bar.awaits(nowS))
             .setHeldBack(heldBack)
             .setCompressing(compressing)
             .setOwesRate(nowS < owedUntilS)

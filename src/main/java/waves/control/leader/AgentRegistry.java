@@ -17,16 +17,12 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
-import waves.control.proto.Arrival;
-import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
-import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
-import waves.control.proto.Outcome;
 import waves.control.proto.Reconcile;
 import waves.control.proto.ToAgent;
 import waves.control.proto.Welcome;
@@ -149,7 +145,6 @@ final class AgentRegistry {
     changed(host);
     Session session = session(host);
     session.connected = true;
-    session.everConnected = true;
     announceTo(session);
   }
 
@@ -196,13 +191,6 @@ final class AgentRegistry {
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
             .addAllAttempts(ledger.attempts().awaiting(session.host));
-    for (Attempt attempt : welcome.getAttemptsList()) {
-      Arrival arrival =
-          attempt.getSource().equals(session.host) ? arrival(attempt) : Arrival.UNSEEN;
-      if (arrival != Arrival.UNSEEN) {
-        welcome.putArrivals(attempt.getId(), arrival);
-      }
-    }
     if (ledger.hasInventory()) {
       welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));
       ledger.fleet().all().stream()
@@ -211,31 +199,6 @@ final class AgentRegistry {
     }
     effects.send(session.host, ToAgent.newBuilder().setWelcome(welcome).build());
     announceTo(session);
-  }
-
-  /**
-   * A restored log aborts moves that had committed, and only their destinations can tell. One that
-   * this leader has never heard is not waited for, since it may be dead.
-   */
-  Arrival arrival(Attempt attempt) {
-    Session destination = sessions.get(attempt.getDestination());
-    if (attempt.getOutcome() != Outcome.ABORTED
-        || destination == null
-        || !destination.everConnected
-        || ledger.agent(destination.host).getOff()) {
-      return Arrival.UNSEEN;
-    }
-    Listing listing = destination.lastListing;
-    if (listing == null) {
-      return Arrival.AWAITED;
-    }
-    if (listing.getGuestsList().stream()
-        .noneMatch(guest ->
-            guest.getVm().equals(attempt.getVm()) && guest.getState() == GuestState.RUNNING)) {
-      return Arrival.UNSEEN;
-    }
-    // An outdated listing may be from before the guest left that host.
-    return Census.isCurrent(ledger, destination.host, listing) ? Arrival.SEEN : Arrival.AWAITED;
   }
 
   /** Until every agent has had its chance to list the guest, it says nothing. */
@@ -274,8 +237,6 @@ final class AgentRegistry {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
-      session.lastListing =
-          listing.getAnswered() || session.lastListing == null ? listing : session.lastListing;
       unheard.remove(host);
       flows.listed(host, listing);
       changed(host);

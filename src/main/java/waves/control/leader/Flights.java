@@ -15,7 +15,6 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Abort;
-import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
@@ -26,7 +25,6 @@ import waves.control.proto.Report;
 import waves.control.proto.Revert;
 import waves.control.proto.Settle;
 import waves.control.proto.Step;
-import waves.control.proto.ToAgent;
 import waves.planner.Move.Stage;
 
 /** Keeps a {@link Flight} for each unsettled attempt, current with the log and the reports. */
@@ -227,11 +225,6 @@ final class Flights {
     flight.pause.hearSource(report, part, report.getTerm() == term);
     if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {
       flight.pause.hearFirstAgent(part);
-    }
-    if (part.getAwaitsArrival()) {
-      Assignments.Builder news =
-          Assignments.newBuilder().putArrivals(flight.attempt(), registry.arrival(flight.attempt));
-      effects.send(flight.sender.host, ToAgent.newBuilder().setAssignments(news).build());
     }
     if (part.getUnsure()) {
       flight.sender.metered.add(flight);

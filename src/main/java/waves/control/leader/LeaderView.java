@@ -138,7 +138,6 @@ public final class LeaderView {
           case UNDECIDED, ABORTED ->
               (flight.reports.stopped()
                       || hindrance.keepsStopped()
-                      || flight.reports.sourceStep() == Step.IN_DOUBT
                       || wasLeftStopped(attempt, flight.reports.sourceStep()))
                   && !attempt.getSourceSettled();
           case LANDED, UNRECOGNIZED -> false;

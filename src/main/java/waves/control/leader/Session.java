@@ -48,11 +48,6 @@ final class Session {
   long incarnation;
   @Nullable Listing listing;
 
-  /** The last one, even if its agent has been lost or replaced since. */
-  @Nullable Listing lastListing;
-
-  boolean everConnected;
-
   /** The number of the last request for a new listing. They rise, also from term to term. */
   long asked;
 

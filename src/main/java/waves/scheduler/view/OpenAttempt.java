@@ -33,11 +33,7 @@ record OpenAttempt(
 
   /** Whether the guest is not known to run anywhere. */
   boolean stopped() {
-    boolean held =
-        source == Step.STOPPED
-            || source == Step.READY
-            || source == Step.IN_DOUBT
-            || hindrance.keepsStopped();
+    boolean held = source == Step.STOPPED || source == Step.READY || hindrance.keepsStopped();
     boolean released = attempt.getSourceSettled() || hindrance.sourceCopy() == GuestState.RUNNING;
     return switch (attempt.getOutcome()) {
       case UNDECIDED -> held || (ordered && stalled);

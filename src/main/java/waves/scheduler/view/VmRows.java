@@ -339,13 +339,7 @@ record VmRows(
     String since =
         copy.stoppedForS() > 0 ? "Stopped for " + Times.words(copy.stoppedForS()) : "Stopped";
     String needed = flight.committed() ? copy.destination() : copy.source();
-    if (flight.source() == Step.IN_DOUBT) {
-      return new Reason(
-          ("The log has its move aborted, but it has run on %2$s, or was told to, as after a"
-               + " restore of the schedulers. So its old copy on %1$s stays stopped. End that copy;"
-               + " the guest is then found where it runs, or can be booted.")
-              .formatted(copy.source(), copy.destination()));
-    } else if (flight.hindrance().orderUnanswered() && !flight.committed()) {
+    if (flight.hindrance().orderUnanswered() && !flight.committed()) {
       return new Reason(
           "%s, as far as is known: %s was told to stop it, and has not been heard since. Start or reconnect its agent."
               .formatted(since, needed));

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.control.proto.Arrival;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Grant;
@@ -259,37 +258,7 @@ class HostAgentTest {
     assertThat(did.take()).containsOnly("inspect");
     tell(true, Outcome.LANDED, 1_003);
     agent.inspected(ID, OWN_PAUSED, 1_003);
-    assertThat(did.take()).containsExactly("inspect", "destroy");
-  }
-
-  private void welcomeAwaitingArrival() {
-    agent.start(0);
-    Welcome.Builder welcome =
-        Welcome.newBuilder()
-            .setIncarnation(INCARNATION)
-            .setNonce(NONCE)
-            .addAttempts(attempt(true, INCARNATION - 1, Outcome.ABORTED))
-            .putArrivals(ID, Arrival.AWAITED);
-    agent.received("s", ToAgent.newBuilder().setWelcome(welcome).build(), 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"UNSEEN, 1, true", "AWAITED, 14, false", "AWAITED, 15, true", "SEEN, 1000, false"})
-  void aRestartedSourceWaitsOnlySoLongToHearWhatItsDestinationRuns(
-      Arrival arrival, double nowS, boolean resumes) {
-    welcomeAwaitingArrival();
-    agent.inspected(ID, OWN_PAUSED, 0);
-    assertThat(did.take()).doesNotContain("cancel and resume");
-    tell(Assignments.newBuilder().putArrivals(ID, arrival), nowS);
-    agent.inspected(ID, OWN_PAUSED, nowS);
-    assertThat(did.take().contains("cancel and resume")).isEqualTo(resumes);
-  }
-
-  @Test
-  void aGuestThatStillRunsAtItsSourceIsReleasedWithoutThatWait() {
-    welcomeAwaitingArrival();
-    agent.inspected(ID, OWN_RUNNING, 0);
-    assertThat(did.take()).contains("cancel and resume");
+    assertThat(did.take()).containsExactly("destroy");
   }
 
   @Test
