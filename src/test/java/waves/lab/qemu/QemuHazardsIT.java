@@ -260,6 +260,27 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
+  /** The owner's stop stands for a disk error's. QEMU fails the final copy by itself. */
+  @Test
+  @KnownBug(value = "bitmap-disk-outage-stops-guest", failsWith = "a disk is dropped")
+  void anOutageCostsNoDiskOfAGuestWithAStoredBitmap() throws IOException {
+    Path other = root.resolve("other");
+    run("qemu-img", "create", "-fqcow2", "" + other, "1M");
+    run("qemu-img", "bitmap", "--add", "" + other, "backup");
+    Files.writeString(root.resolve("a.late"), "-drive if=none,id=e,file=" + other);
+    boot(withDisk(), 64 * MIB);
+    source.expectThrottle(VM);
+    var _ = discard(source.startSending(VM, 1));
+    flipDisk();
+    Files.write(other, new byte[0]);
+    monitor("stop", Map.of());
+    await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("failed"));
+    await().atMost(LIMIT).until(() -> !runState("a").equals("finish-migrate"));
+    assertThat(Files.readString(root.resolve("a.log")))
+        .as("a disk is dropped")
+        .doesNotContain("Could not reopen qcow2");
+  }
+
   /** QEMU cuts the filter's description short. */
   @Test
   void aThrottledDiskWithALongDescriptionIsSent() throws IOException {
