@@ -107,6 +107,7 @@ Seeds are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 an
 | 31998 | `affinity`: files made a group of VMs in both halls, and one's window opened 175 s later | the third kind |
 | 53355 | `affinity`: a member was lost twice, and the leader's clock leapt past the window | the first kind |
 | 112 of de41158 | `affinity`: files made a group of VMs in both halls, and one's window left too little time | the third kind |
+| 783 of 76b41f8 | the events lack a safe rack: the run ends 0.8 s after a [suspended split](bugs/mate-crosses-during-reboot.md) does, and the leader looks for safe racks once a second | none filed; to look again at once is untried |
 | 52680 | not traced, as it no longer failed | |
 
 The seeds of the first kind pass since groups keep a reserve in their windows. Seed 112 then failed alike, by another way in.
