@@ -75,6 +75,15 @@ public interface Move {
   /** Whether a host or the path has gone quiet, so that a rate would be wasted on it. */
   boolean stalled();
 
+  /** While every lane that it tries stalls, the rate that is enough to try again. Else infinite. */
+  default double probeBytesPerS() {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  default boolean unanswered() {
+    return Double.isFinite(probeBytesPerS());
+  }
+
   /** Whether it is fit to stop, and waits for other switchovers or for a slow log. */
   boolean deferred();
 

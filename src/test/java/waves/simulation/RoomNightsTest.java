@@ -8,9 +8,11 @@ import static waves.site.Units.MBPS;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +98,26 @@ class RoomNightsTest {
                 new Steps.Change<>(atS + 5 + downS, load(36)),
                 new Steps.Change<>(atS + 60, load(8))));
     assertThat(new Drill(world(96, link, 10)).pass(25).evacuate().finish().moved()).isEqualTo(96);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 5})
+  void aDestinationThatNoStreamReachesHoldsUpOnlyItsOwnVms(double refreshS) {
+    Drill drill = new Drill(world(24, steady(30), refreshS)).pass(25);
+    var halls = drill.simulation.halls;
+    Set<Node> sources = new HashSet<>();
+    Set<Node> walled = new HashSet<>();
+    for (int i = 0; i < 24; i++) {
+      sources.add(halls.host("a" + i).node);
+      if (i % 4 == 0) {
+        walled.add(halls.host("b" + i).node);
+      }
+    }
+    halls.network.partitions.add(new Network.Partition(sources, walled));
+
+    drill.evacuate().pass(100);
+    assertThat(drill.ledger().fleet().vmsLeft()).isLessThanOrEqualTo(8);
+    assertThat(drill.pass(600).ledger().fleet().vmsLeft()).isZero();
   }
 
   @Test

@@ -43,6 +43,7 @@ final class Flight implements Move {
   final LastCall lastCall = new LastCall();
   final Pause pause = new Pause();
   final Throughput throughput = new Throughput();
+  final Answers answers = new Answers();
 
   Pace pace = Pace.PARKED;
 
@@ -113,6 +114,7 @@ final class Flight implements Move {
   }
 
   void checkHosts(double nowS) {
+    answers.age(nowS);
     quiet =
         !sender.connected
             || !receiver.connected
@@ -238,7 +240,7 @@ final class Flight implements Move {
   }
 
   double grantedThrottle() {
-    return able() && !pathless ? Math.clamp(pace.throttle(), 0, vm.maxThrottle()) : 0;
+    return able() && !pathless && !unanswered() ? Math.clamp(pace.throttle(), 0, vm.maxThrottle()) : 0;
   }
 
   /** Whether its copy is to begin ready for a throttle, which QEMU cannot keep below 1%. */
@@ -378,6 +380,11 @@ final class Flight implements Move {
   @Override
   public boolean stalled() {
     return quiet || pathless;
+  }
+
+  @Override
+  public double probeBytesPerS() {
+    return answers.probeBytesPerS();
   }
 
   @Override

@@ -124,7 +124,7 @@ final class Receipts {
       long keep = Math.max(lane.wantedAllowanceBytes, lane.grantedAllowanceBytes);
       lane.holdAllowance(Math.min(lane.heldAllowanceBytes, Math.max(keep, use.getHeldBytes())));
     }
-    watchForOutage(lane, use, nowS);
+    watchAnswers(flight, lane, use, nowS);
     if (use.getCarriedBytes() > lane.carriedBytes) {
       if (lane.carriedAtS > lane.steadySinceS + SETTLING_S && isBusy(flight, lane, use)) {
         window.watch(
@@ -145,18 +145,27 @@ final class Receipts {
         reroute.run();
       }
     }
-    if (use.getStalledS() > Timing.STALLED_S && nowS - lane.leasedSinceS > Timing.STALLED_S) {
-      lane.avoidUntilS = nowS + AVOID_S;
-      reroute.run();
-    }
   }
 
-  private static void watchForOutage(LaneLease lane, LaneUse use, double nowS) {
+  private void watchAnswers(Flight flight, LaneLease lane, LaneUse use, double nowS) {
     double stalledS = Math.min(use.getStalledS(), nowS - lane.leasedSinceS);
-    if (stalledS > CUT_OFF_S + use.getRoundTripS()) {
-      lane.account.outages.stalled(nowS - stalledS, nowS);
-    } else if (lane.dialled && use.getCarriedBytes() > lane.carriedBytes) {
-      lane.account.outages.answered(nowS - use.getStalledS());
+    if (stalledS > Timing.STALLED_S) {
+      lane.avoidUntilS = nowS + AVOID_S;
+      // Twice the least rate at which a lane that waits is taken to have stalled.
+      flight.answers.stalled(2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S, nowS);
+      // A destination that has never answered says nothing of the link.
+      if (flight.answers.everCame()) {
+        lane.account.outages.stalled(nowS - stalledS, nowS);
+      }
+      reroute.run();
+    } else if (use.getCarriedBytes() > lane.carriedBytes) {
+      if (lane.dialled) {
+        lane.account.outages.answered(nowS - use.getStalledS());
+      }
+      // Dialling is counted as carried too, and a first figure holds earlier lanes' bytes.
+      if (use.getRoundTripS() > 0 || (use.getStalledS() == 0 && lane.carriedBytes > 0)) {
+        flight.answers.answered(nowS);
+      }
     }
   }
 

@@ -181,7 +181,7 @@ final class AdmissionCheck {
 
   private @Nullable Host destination(QueueEntry entry, Vm vm, Destinations book, double nowS) {
     Host host = DestinationPicker.planned(vm.name(), book, cluster);
-    if (host != null && !(entry.retries.failures() > 1 && host.name().equals(entry.failedOn))) {
+    if (host != null && !(entry.retries.failures() > 1 && entry.failedOn.contains(host.name()))) {
       return host;
     }
     if (host == null && Double.isNaN(entry.homelessSinceS)) {
@@ -191,7 +191,11 @@ final class AdmissionCheck {
       return null;
     }
     Host other =
-        DestinationPicker.other(vm.name(), h -> !h.name().equals(entry.failedOn), book, cluster);
+        DestinationPicker.other(vm.name(), h -> !entry.failedOn.contains(h.name()), book, cluster);
+    if (other == null && entry.failedOn.size() > 1) {
+      String last = entry.failedOn.getLast();
+      other = DestinationPicker.other(vm.name(), h -> !h.name().equals(last), book, cluster);
+    }
     return other != null ? other : host;
   }
 

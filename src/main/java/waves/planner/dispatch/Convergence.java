@@ -264,10 +264,10 @@ final class Convergence {
 
   private @Nullable Failure silent(double nowS) {
     for (Migration member : group.members()) {
-      if (!member.isAble() && (member.move() != null || (member.isDue() && !isParked()))) {
+      if (member.isStuck() && (member.move() != null || (member.isDue() && !isParked()))) {
         stuckSinceS = Math.min(stuckSinceS, nowS);
         double gib =
-            member.move() == null || member.isStalled()
+            member.move() == null || member.isStalled() || member.isUnanswered()
                 ? 0
                 : (double) member.vm().memoryBytes() / Units.GIB;
         return stuckS(nowS) < SILENT_S + PREPARING_S_PER_GIB * gib

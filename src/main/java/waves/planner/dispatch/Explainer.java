@@ -153,7 +153,7 @@ final class Explainer {
       return "it is switching over";
     } else if (group.isPaused()) {
       return "it waits until its whole group could cross within max_split_s";
-    } else if (migration.isStalled()) {
+    } else if (migration.isStalled() || migration.isUnanswered()) {
       return "one of its hosts, or the path between them, has gone quiet";
     } else if (blocked != null) {
       return blocked.words();

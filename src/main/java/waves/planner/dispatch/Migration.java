@@ -271,6 +271,20 @@ final class Migration {
     return attempt != null && attempt.isStalled();
   }
 
+  /** Whether every lane that it tries stalls. It is able in between, to try again. */
+  boolean isUnanswered() {
+    return move() instanceof Move move && move.unanswered();
+  }
+
+  boolean isStuck() {
+    return !isAble() || isUnanswered();
+  }
+
+  /** So much of a rate as it should have, which is a trickle while it is unanswered. */
+  double usable(double bytesPerS) {
+    return move() instanceof Move move ? Math.min(bytesPerS, move.probeBytesPerS()) : bytesPerS;
+  }
+
   /** Whether a rate would be of use to it now. */
   boolean isAble() {
     return !isStalled() && (stage() == Stage.STANDBY || stage() == Stage.COPYING);

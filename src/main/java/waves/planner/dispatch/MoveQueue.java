@@ -60,7 +60,7 @@ final class MoveQueue {
 
   private static void inherit(QueueEntry entry, QueueEntry old, boolean changed) {
     entry.retries = changed ? old.retries.reprieved() : old.retries;
-    entry.failedOn = old.failedOn;
+    entry.failedOn.addAll(old.failedOn);
     entry.homelessSinceS = changed ? Double.NaN : old.homelessSinceS;
     entry.meanRoom = old.meanRoom;
     entry.noisySinceS = old.noisySinceS;
@@ -155,7 +155,7 @@ final class MoveQueue {
     QueueEntry entry = of(vm);
     if (entry != null && entry.unit.vms().stream().allMatch(isThere)) {
       entry.retries = Retries.NONE;
-      entry.failedOn = "";
+      entry.failedOn.clear();
     }
   }
 

@@ -3,6 +3,8 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Needs;
 import waves.planner.Obstacle;
@@ -71,8 +73,8 @@ final class QueueEntry {
   /** What its last attempt got over dips and calms together, if dips undid its work. */
   @Nullable WireRate meanRoom;
 
-  /** The destination on which it last failed. */
-  String failedOn = "";
+  /** The destinations on which it has failed, the latest last. */
+  final SequencedSet<String> failedOn = new LinkedHashSet<>();
 
   double homelessSinceS = Double.NaN;
   double noisySinceS = Double.NaN;

@@ -307,7 +307,7 @@ final class RateScheduler {
     hold(group);
     for (Migration member : group.members()) {
       MemberSchedule own = member.schedule();
-      double wanted = member.isAble() ? own.wantedBytesPerS() : 0;
+      double wanted = member.isAble() ? member.usable(own.wantedBytesPerS()) : 0;
       boolean waiting = !member.isBegun() && own.wantedBytesPerS() > 0;
       boolean hasRoom = waiting && bandwidth.mayBegin(member.ports());
       member.setDue(
@@ -342,7 +342,7 @@ final class RateScheduler {
     for (Migration member : group.members()) {
       Needs packed = member.needs();
       double rate = member.bytesPerS();
-      boolean hurried = member.schedule().wantedBytesPerS() >= member.topBytesPerS();
+      boolean hurried = member.usable(member.schedule().wantedBytesPerS()) >= member.topBytesPerS();
       if (packed.isCompressed() && hurried && member.isAble() && (!starved || rate == 0)) {
 
         double raw = allocator.rawInstead(packed, rate);
@@ -359,7 +359,7 @@ final class RateScheduler {
   }
 
   private void raise(Migration member, double wantedBytesPerS) {
-    member.setRate(allocator.grant(member.needs(), member.bytesPerS(), wantedBytesPerS));
+    member.setRate(allocator.grant(member.needs(), member.bytesPerS(), member.usable(wantedBytesPerS)));
   }
 
   /**

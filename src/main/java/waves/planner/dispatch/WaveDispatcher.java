@@ -302,8 +302,8 @@ public final class WaveDispatcher implements Dispatcher {
     for (Migration migration : List.copyOf(group.members())) {
       Host to = migration.to();
       QueueEntry entry = queue.of(migration.vm().name());
-      if (entry != null && to != null && (migration.failures() > 0 || !migration.isAble())) {
-        entry.failedOn = to.name();
+      if (entry != null && to != null && (migration.failures() > 0 || migration.isStuck())) {
+        entry.failedOn.addLast(to.name());
       }
       if (migration.move() == null) {
         dismiss(migration);

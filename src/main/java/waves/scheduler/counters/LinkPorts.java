@@ -24,6 +24,11 @@ final class LinkPorts {
    */
   private static final double STANDBY_SHARE = 1e-4;
 
+  private static final double SELDOM_S = 1;
+
+  /** A refresh is timed no better than this. */
+  private static final double REFRESH_DOUBT_S = 0.25;
+
   /** A set of labels may be repeated, so a port is also known by how many came before it. */
   record Port(Map<String, String> labels, long repeat) {
     static Port after(List<? extends Series<?>> earlier, Series<?> port) {
@@ -159,7 +164,16 @@ final class LinkPorts {
     return sound < mostSound;
   }
 
-  /** The ports' spans may end at different times. The sum's ends at their mean. */
+  /** Whether a port that is seldom refreshed should have a newer count by now. */
+  private static boolean isDue(LinkReading port) {
+    return port.spanS() > SELDOM_S
+        && port.ageS() > port.spanS() / (1 + port.errorShare()) - REFRESH_DOUBT_S;
+  }
+
+  /**
+   * The ports' spans may end at different times. The sum's ends at their mean, but is no newer than
+   * a port that is due: its count may have stuck within its last span, whose rate is then too low.
+   */
   private LinkReading sum(List<LinkReading> ports) {
     double total = 0;
     double migration = 0;
@@ -174,7 +188,7 @@ final class LinkPorts {
       errorShare = Math.max(errorShare, port.errorShare());
     }
     for (LinkReading port : ports) {
-      ageS = LinkState.isStale(spanS, port.ageS()) ? Math.max(ageS, port.ageS()) : ageS;
+      ageS = isDue(port) || LinkState.isStale(spanS, port.ageS()) ? Math.max(ageS, port.ageS()) : ageS;
     }
     return new LinkReading(
         link,

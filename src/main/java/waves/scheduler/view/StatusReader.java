@@ -248,7 +248,7 @@ public final class StatusReader {
         one.source(),
         one.destination(),
         ordered,
-        move != null && move.stalled(),
+        move != null && (move.stalled() || move.unanswered()),
         move != null && move.deferred(),
         copy,
         one.hindrance());
