@@ -153,12 +153,14 @@ final class Receipts {
       lane.avoidUntilS = nowS + AVOID_S;
       // Twice the least rate at which a lane that waits is taken to have stalled.
       flight.answers.stalled(2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S, nowS);
+      reroute.run();
+    }
+    if (use.getCarriedBytes() <= lane.carriedBytes) {
       // A destination that has never answered says nothing of the link.
-      if (flight.answers.everCame()) {
+      if (stalledS > CUT_OFF_S + use.getRoundTripS() && flight.answers.everCame()) {
         lane.account.outages.stalled(nowS - stalledS, nowS);
       }
-      reroute.run();
-    } else if (use.getCarriedBytes() > lane.carriedBytes) {
+    } else if (stalledS <= Timing.STALLED_S) {
       if (lane.dialled) {
         lane.account.outages.answered(nowS - use.getStalledS());
       }

@@ -72,6 +72,9 @@ final class RateScheduler {
     PARKED
   }
 
+  /** Of the links, for unanswered moves to try again out of turn. */
+  private static final double MOST_TRICKLES_SHARE = 0.1;
+
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
   private record Place(
       CommitGroup group, double dueEpochMs, Priority priority, double criticality, double rank)
@@ -102,6 +105,7 @@ final class RateScheduler {
   private final CriticalPath criticalPath;
   private final List<Place> line = new ArrayList<>();
   private final List<Migration> ending = new ArrayList<>();
+  private final List<Migration> probing = new ArrayList<>();
   private final Map<CommitGroup, Double> finishingSinceS = new HashMap<>();
 
   private double idleBytesPerS;
@@ -159,6 +163,7 @@ final class RateScheduler {
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     awaitLeads();
+    giveTrickles();
     boolean first = true;
     idleBytesPerS = bandwidth.linksBytesPerS();
     for (Place place : line) {
@@ -196,6 +201,21 @@ final class RateScheduler {
           && lead.stage() == Stage.PREPARING
           && !group.isBegun()) {
         group.first().schedule().want(0);
+      }
+    }
+  }
+
+  /** Unanswered moves try again out of turn. Otherwise each would waste a turn to find out. */
+  private void giveTrickles() {
+    probing.clear();
+    double leftBytesPerS = (1 - MOST_TRICKLES_SHARE) * bandwidth.linksBytesPerS();
+    for (Place place : line) {
+      for (Migration member : place.group.members()) {
+        if (member.isUnanswered() && member.isAble() && bandwidth.linksBytesPerS() > leftBytesPerS) {
+          member.setRate(0);
+          raise(member, member.schedule().wantedBytesPerS());
+          probing.add(member);
+        }
       }
     }
   }
@@ -368,6 +388,9 @@ final class RateScheduler {
    */
   private void hold(CommitGroup group) {
     for (Migration member : group.members()) {
+      if (probing.contains(member)) {
+        continue;
+      }
       MemberSchedule own = member.schedule();
       boolean held = !group.isLone() && own.step() == Step.CATCHING_UP && member.isAble();
       member.setRate(0);
