@@ -9,7 +9,11 @@ outages of the link, so tenants were overrated and blamed. So were lanes that we
 
 **Fix.** A move whose lanes stall, with none answered for 3 s, is *unanswered* (`Answers`) until one is answered, or none
 has stalled for 5 s. It tries again on a trickle with no throttle, status calls it stalled, and the 45 s run on. A stall
-counts as an outage only after 1 s, and only if that move has been answered before.
+counts as an outage only if its lane carries nothing more, and its move has been answered before.
+
+Trickles are given out of turn, up to a tenth of the links. Given in turn, they starved, the state lapsed, and each such
+move wasted a second of the whole room after every switchover. They also showed that a mean was scaled up for an outage
+without its margin for error, which left tenants 1.5% short. The margin is now scaled too.
 
 With six such hosts, five VMs then went from one to the next for good: they are the emptiest, and only the last failure
 was remembered. A VM now avoids every destination on which it has failed, while there is another.

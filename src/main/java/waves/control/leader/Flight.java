@@ -240,7 +240,9 @@ final class Flight implements Move {
   }
 
   double grantedThrottle() {
-    return able() && !pathless && !unanswered() ? Math.clamp(pace.throttle(), 0, vm.maxThrottle()) : 0;
+    return able() && !pathless && !unanswered()
+        ? Math.clamp(pace.throttle(), 0, vm.maxThrottle())
+        : 0;
   }
 
   /** Whether its copy is to begin ready for a throttle, which QEMU cannot keep below 1%. */

@@ -211,7 +211,9 @@ final class RateScheduler {
     double leftBytesPerS = (1 - MOST_TRICKLES_SHARE) * bandwidth.linksBytesPerS();
     for (Place place : line) {
       for (Migration member : place.group.members()) {
-        if (member.isUnanswered() && member.isAble() && bandwidth.linksBytesPerS() > leftBytesPerS) {
+        if (member.isUnanswered()
+            && member.isAble()
+            && bandwidth.linksBytesPerS() > leftBytesPerS) {
           member.setRate(0);
           raise(member, member.schedule().wantedBytesPerS());
           probing.add(member);
@@ -379,7 +381,8 @@ final class RateScheduler {
   }
 
   private void raise(Migration member, double wantedBytesPerS) {
-    member.setRate(allocator.grant(member.needs(), member.bytesPerS(), member.usable(wantedBytesPerS)));
+    member.setRate(
+        allocator.grant(member.needs(), member.bytesPerS(), member.usable(wantedBytesPerS)));
   }
 
   /**

@@ -237,7 +237,7 @@ final class OtherTraffic {
     boolean longSpan = latest.toS - latest.fromS > LONG_SPAN_S;
     double rise = load == null ? 0 : latest.bytesPerS - Math.min(load.bytesPerS, earlierBytesPerS);
     double fearedBytesPerS =
-        longSpan ? Math.max(latest.bytesPerS + rise, latest.bytesPerS / upShare(latest)) : 0;
+        longSpan ? Math.max(latest.bytesPerS + rise, reservedBytesPerS / upShare(latest)) : 0;
     earlierBytesPerS = load == null ? latest.bytesPerS : load.bytesPerS;
     load = latest;
     double windowS = holdS(latest.toS - latest.fromS);

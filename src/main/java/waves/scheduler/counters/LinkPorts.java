@@ -188,7 +188,8 @@ final class LinkPorts {
       errorShare = Math.max(errorShare, port.errorShare());
     }
     for (LinkReading port : ports) {
-      ageS = isDue(port) || LinkState.isStale(spanS, port.ageS()) ? Math.max(ageS, port.ageS()) : ageS;
+      ageS =
+          isDue(port) || LinkState.isStale(spanS, port.ageS()) ? Math.max(ageS, port.ageS()) : ageS;
     }
     return new LinkReading(
         link,

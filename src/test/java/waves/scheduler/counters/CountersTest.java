@@ -118,7 +118,8 @@ class CountersTest {
   void theThinLastRateOfAPortThatSticksIsNotRenewedByTheOthers() throws IOException {
     for (int poll = 0; poll < 160; poll++) {
       int octets = 600 * (poll / 15);
-      String page = port(1, "" + octets) + port(2, "" + octets) + port(3, "" + Math.min(octets, 3660));
+      String page =
+          port(1, "" + octets) + port(2, "" + octets) + port(3, "" + Math.min(octets, 3660));
       List<LinkReading> readings = exporter.readings(page, 0.2, poll / 5.0, poll / 5.0);
       if (poll >= 105 && !readings.getFirst().partial()) {
         assertThat(poll / 5.0 - readings.getFirst().ageS()).isLessThan(105 / 5.0);
