@@ -225,7 +225,12 @@ final class Requests {
         .forEach(group -> ledger.fleet().setRetreating(group, false));
   }
 
+  /** Only a group that runs in both halls outlasts a cancel, as a gone member may never return. */
   private boolean goesOn(String group) {
+    return ledger.fleet().isSplit(group) && mayBeLeftSplit(group);
+  }
+
+  private boolean mayBeLeftSplit(String group) {
     return ledger.format().atLeast(Format.V3)
         ? ledger.fleet().isCrossing(group)
         : ledger.fleet().isSplit(group);
@@ -254,7 +259,7 @@ final class Requests {
     List<Tracked> named =
         ledger.format().atLeast(Format.V2) ? withAllMates(asked) : withMates(asked);
     for (Tracked vm : named) {
-      if (request.getExcluded() && goesOn(vm.group())) {
+      if (request.getExcluded() && mayBeLeftSplit(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
       } else if (request.getExcluded() && maySplitItsGroup(vm)) {

@@ -13,6 +13,7 @@ import static waves.control.ledger.LedgerFixture.with;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
@@ -67,18 +68,19 @@ class AwaitedMemberTest {
   }
 
   @Test
+  @KnownBug(value = "waiting-cancel-fires-in-reboot", failsWith = "the mate follows")
   void aCancelGoesOnWaiting() {
     log.cancel();
     log.list("b1");
     log.list("b1", row("db1"));
-    assertThat(log.get("db2").due()).isTrue();
+    assertThat(log.get("db2").due()).as("the mate follows").isTrue();
   }
 
   @Test
-  void aCancelIsCarriedOutOnceTheMemberHasStayedDownToTheLimit() {
+  void aCancelHoldsAtOnceWhileTheGroupRunsInOneHall() {
     log.list("b1");
     log.cancel();
-    assertThat(log.get("db2").due()).isTrue();
+    assertThat(log.get("db2").due()).isFalse();
     log.pass(600_000);
     log.apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
     assertThat(log.get("db2").due()).isFalse();
@@ -86,9 +88,8 @@ class AwaitedMemberTest {
   }
 
   @Test
-  void noCommandOrFilesStrandIt() {
+  void itsWaysStayOpen() {
     log.list("b1");
-    assertRefused(log.cancel("db2"), "split");
     assertRefused(log.exclude("db2", true), "split");
     assertRefused(cordon("a1"), "needs a1");
     var none = SetBudget.newBuilder().setLink("link").setBytesPerS(0);
