@@ -9,7 +9,7 @@ new split.
 
 **Fix.** A split lists the members that went during it, and counts each where it last ran until `max_split_s` is up.
 Whatever ends a split suspends it if it would go on with them, and whatever splits the group again resumes it. Such a
-group is crossing for `cancel`, `exclude`, `cordon`, `budget 0` and new files. Files that change other hosts no longer
+group is crossing for `exclude`, `cordon`, `budget 0` and new files. Files that change other hosts no longer
 end a suspension, and those that put a host it left in another rack are refused.
 
 A pause, a start time and the leave to stage still hold a suspended group, as they stop holding it when the member runs

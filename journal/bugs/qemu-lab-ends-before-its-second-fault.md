@@ -14,3 +14,6 @@ testing less compression.
 **Test.** `QemuLabIT`.
 
 **Cost.** Each of its two nights is 10 to 16 s longer.
+
+**Left to do.** The hosts grew to 2 GiB to hold the ballast. A second review rejected that, since memory that is counted twice
+would now pass. Only a-2 and b-1 should grow, and by the ballast alone.
