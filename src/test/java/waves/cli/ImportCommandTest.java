@@ -520,6 +520,19 @@ class ImportCommandTest {
   }
 
   @Test
+  void aRuleThatStandsOnlyInListsStillKeepsItsVmsApart() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
+        a|poweredOn|2|8192|Anti Affinity|r1, r2|P|esx-1
+        b|poweredOn|2|8192|Anti Affinity|r1, r3|P|esx-1
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(site().vms()).extracting(Vm::spreadGroup).containsExactly("P/r1", "P/r1");
+  }
+
+  @Test
   void aVmsHostIsFoundInAnyLetterCaseAndIdleRowsOfRacksAreNamed() throws IOException {
     writeWorkbook("VM|Powerstate|CPUs|Memory|Host\nweb|poweredOn|2|4096|ESX-1", TWO_HOSTS);
     write("racks", "host,rack,row\nesx-1,r1,a\nesx2,r2,a\n");

@@ -4,9 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.site.Problems;
@@ -25,19 +23,25 @@ final class ClusterRules {
   /** The vCenters and data centres that have a cluster of each name. */
   private final SetMultimap<String, String> placesByCluster = HashMultimap.create();
 
-  private final Set<String> wholeNames = new HashSet<>();
+  /** The cells of rule names that hold each part, by its cluster and its name. */
+  private final SetMultimap<List<String>, String> cellsByPart = HashMultimap.create();
 
   ClusterRules(List<Row> vms, Problems problems) {
     this.problems = problems;
     vms.forEach(row -> placesByCluster.put(row.text("cluster"), place(row)));
-    vms.forEach(row -> wholeNames.add(row.text("cluster_rule_name_s")));
+    for (Row row : vms) {
+      String cell = row.text("cluster_rule_name_s");
+      LIST.split(cell).forEach(part -> cellsByPart.put(key(row, part), cell));
+    }
   }
 
   OfVm of(Row row) {
     List<String> kinds = LIST.splitToList(row.text("cluster_rule_s"));
     List<String> names = LIST.splitToList(row.text("cluster_rule_name_s"));
-    // One kind before several names is one name with commas, unless a part is a rule by itself.
-    if (kinds.size() == 1 && !names.isEmpty() && names.stream().noneMatch(wholeNames::contains)) {
+    // One kind before several names is one name with commas, unless another cell has a part of it.
+    if (kinds.size() == 1
+        && !names.isEmpty()
+        && names.stream().allMatch(part -> cellsByPart.get(key(row, part)).size() == 1)) {
       names = List.of(row.text("cluster_rule_name_s"));
     }
     boolean oneKind = kinds.size() == 1 && !names.isEmpty();
@@ -56,6 +60,10 @@ final class ClusterRules {
       }
     }
     return rules;
+  }
+
+  private static List<String> key(Row row, String part) {
+    return List.of(place(row), row.text("cluster"), part);
   }
 
   private static String place(Row row) {
