@@ -9,11 +9,9 @@ output was not kept, so that its night was shorter than 10 s is inferred.
 
 **Fix.** A ninth guest is idle and sent raw, and alone needs the link until the last fault is due. The faults, their
 times and the other guests are unchanged. A first try sent five of those raw instead, and a review rejected it for
-testing less compression.
+testing less compression. A second grew every host to 2 GiB, and was rejected since memory that is counted twice would
+then pass. Only the ballast's source and one destination grow, by its size.
 
 **Test.** `QemuLabIT`.
 
 **Cost.** Each of its two nights is 10 to 16 s longer.
-
-**Left to do.** The hosts grew to 2 GiB to hold the ballast. A second review rejected that, since memory that is counted twice
-would now pass. Only a-2 and b-1 should grow, and by the ballast alone.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,8 +58,12 @@ class QemuLabIT {
         site.resolve("vms.csv"),
         "ballast,a-2,%s,1,ballast,,,0,,no\n".formatted(ballastGib),
         StandardOpenOption.APPEND);
-    String hosts = Files.readString(example.resolve("hosts.csv"));
-    Files.writeString(site.resolve("hosts.csv"), hosts.replaceAll("(?m),[0-9.]+,2,1$", ",2,2,1"));
+    // Its source and one destination grow by its size, so the others have no more room than before.
+    Files.writeString(
+        site.resolve("hosts.csv"),
+        Pattern.compile("(?m)^((?:a-2|b-1),[^,]*,[^,]*,)([^,]*)")
+            .matcher(Files.readString(example.resolve("hosts.csv")))
+            .replaceAll(host -> host.group(1) + (Double.parseDouble(host.group(2)) + ballastGib)));
     copy("lab/faults.csv", "", "");
     Path out = scratch.resolve("out");
     List<String> command = Nodes.java("-Dwaves.test", List.of(), Nodes.MAIN);
