@@ -1,6 +1,7 @@
 package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 import waves.KnownBug;
@@ -47,6 +48,54 @@ class UntracedSeedsTest {
   @KnownBug(value = "untraced-seeds", failsWith = "unsettled")
   void settlesEveryAttempt() {
     assertPasses(72921);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0003 was split")
+  void joinsAGroupInTime() {
+    assertPasses(70609);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0005 was split")
+  void joinsAGroupInTimeAmongBlockedVms() {
+    assertPasses(71381);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0005 was split")
+  void leavesNoGroupSplitForGood() {
+    assertPasses(71495);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0000 was split")
+  void passesNoSplitLimitNarrowly() {
+    assertPasses(72244);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0006 was split")
+  void leavesNoOtherGroupSplitForGood() {
+    assertPasses(72635);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "app-0000 was split")
+  void joinsAGroupThatTheFilesMade() {
+    assertPasses(112);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "the events give the safe racks")
+  void tellsOfEverySafeRack() {
+    assertPasses(783);
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "the true inventory was refused")
+  void takesTheOperatorsLastFiles() {
+    assertThatCode(() -> assertPasses(70319)).doesNotThrowAnyException();
   }
 
   private static void assertPasses(long seed) {
