@@ -1,18 +1,49 @@
-# Seeds that fail, and are not traced
+# Seeds that fail, and their causes
 
-**Open. Found by** `bench/faults 70001 74000`, in which 13 seeds fail. Each may be a bug of the product or of its check.
+**Open. Found by** `bench/faults 70001 74000`, in which 13 seeds fail. Nothing here is fixed. Seeds are of 01573503, and
+times are those in the first column of `bench/faults SEED`. All was seen in the simulator, and none of it was repeated on
+real processes. Ways to avoid a fault follow from the code and the manual, and were not tried.
 
-| seed | finding |
-| --- | --- |
-| 72955 | `durable`: in a fifth evacuation, a VM began to move that was cancelled or never asked for |
-| 73606 | `progress`: a request was dropped |
-| 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it |
-| 70079 | `one-host`: a VM stood for 124 ms of 100, likewise |
-| 71504 | `windows`: a switchover outside its window |
-| 71163 | `placement`: a VM went to a host that lacks its needs, on which its tenant had once booted it |
-| 72921 | an attempt was open when the night ended |
-| 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups |
-| 70319 | the last files of the operator were refused, since a group still awaited a member |
+| seed | finding | at fault |
+| --- | --- | --- |
+| 72955 | `durable`: a VM began to move that was cancelled or never asked for | the checker |
+| 73606 | `progress`: a request was dropped | not traced |
+| 71163 | `placement`: a VM went to a host that lacks its needs | not traced |
+| 72921 | an attempt was open when the night ended | not traced |
+| 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | not traced |
+| 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | not traced |
+| 71504 | `windows`: a switchover outside its window | not traced |
+| 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
+| 70319 | the last files of the operator were refused, since a group still awaited a member | not traced |
 
 **Test.** `UntracedSeedsTest` expects the first seven to fail. Any change to the product can shift a seed, and one that
 then passes proves nothing.
+
+## 72955: a rebooted VM was asked for by its old host
+
+**Seen.**
+
+1. At 13.3 s a-0000 loses power, and vm-00001 dies with it. The host is declared off at 26.2 s. Files drop it, and
+   later files list it again.
+2. At 40.9 s the VM is booted on a-0002. Status goes on naming a-0000.
+3. The fifth evacuation begins at 45.8 s. Everything is cancelled at 69.5 s.
+4. At 71.6 s an `evacuate` of a-0000 is acknowledged. The VM's status goes from unrequested to waiting.
+5. At 82.7 s a-0000 is declared off again, and the ledger finds the VM on a-0002. Its request stands, and its move
+   begins at 92.4 s.
+
+In the audit of that evacuation the VM's stays lack a-0000, so `Steering.mayBindAnyway` does not count step 4 for it.
+With the method patched to count it, the seed passes.
+
+**Inferred.** The files that listed a-0000 again ended the word that it was off
+([by design](off-host-outranks-fresh-files.md)), so the ledger kept the VM there.
+
+**Cause.** The checker allows for a cluster that knows a guest only by the host of an earlier life. But
+`GuestHistory.state` hands only the last run on to the next evacuation, so `wasOn` and
+`Steering.mayKnowOnlyAnEarlierLife` lose that host when the halls change.
+
+**Harm.** A VM leaves the hall from a host that the operator did not name. Status had it on the named host, which is
+[a known issue](status-names-wrong-host.md).
+
+**To avoid it,** declare a dead host off, and take its VMs out of later files.
+
+**Fix needed.** Hand on the hosts of earlier lives, for as long as the cluster cannot have heard from them.
