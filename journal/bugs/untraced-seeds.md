@@ -7,7 +7,7 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | seed | finding | at fault |
 | --- | --- | --- |
 | 72955 | `durable`: a VM began to move that was cancelled or never asked for | the checker |
-| 73606 | `progress`: a request was dropped | not traced |
+| 73606 | `progress`: a request was dropped | the checker |
 | 71163 | `placement`: a VM went to a host that lacks its needs | not traced |
 | 72921 | an attempt was open when the night ended | not traced |
 | 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | not traced |
@@ -47,3 +47,24 @@ With the method patched to count it, the seed passes.
 **To avoid it,** declare a dead host off, and take its VMs out of later files.
 
 **Fix needed.** Hand on the hosts of earlier lives, for as long as the cluster cannot have heard from them.
+
+## 73606: a dead VM's status was held against its next life
+
+**Seen.**
+
+1. vm-00000 is asked for, and its tenant shuts it down at 5.2 s.
+2. At 49.2 s files leave out its host, a-0001. At 52.1 s the VM is booted there, and the ledger notes a guest on a host
+   that the files lack.
+3. At 53.8 s files list the host again and swap the halls. That ends the evacuation, 1.7 s after the boot. The ledger
+   sees the VM 0.03 s later.
+4. The checker judges the VM by a read that was answered at 51.9 s, before the boot, and says that it is unrequested.
+
+**Cause.** `GuestHistory.add` discards reads that say "unrequested" for 30 s after a boot, but keeps those from before
+the boot. `ProgressCheck.check` takes the last one that is left for the state of the running guest.
+
+**Inferred.** No request was lost: no listed host ran the VM while the evacuation lasted. The seed does not show what the
+product would have done had the halls stayed.
+
+**Harm.** None was seen, so there is nothing to avoid.
+
+**Fix needed.** `GuestHistory.lastRead` must ignore reads from before the last boot. The finding then becomes a doubt.
