@@ -8,7 +8,7 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | --- | --- | --- |
 | 72955 | `durable`: a VM began to move that was cancelled or never asked for | the checker |
 | 73606 | `progress`: a request was dropped | the checker |
-| 71163 | `placement`: a VM went to a host that lacks its needs | not traced |
+| 71163 | `placement`: a VM went to a host that lacks its needs | the checker, and the promise is unclear |
 | 72921 | an attempt was open when the night ended | not traced |
 | 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | not traced |
 | 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | not traced |
@@ -68,3 +68,27 @@ product would have done had the halls stayed.
 **Harm.** None was seen, so there is nothing to avoid.
 
 **Fix needed.** `GuestHistory.lastRead` must ignore reads from before the last boot. The finding then becomes a doubt.
+
+## 71163: a VM returned to the host on which its tenant had booted it
+
+**Seen.**
+
+1. vm-00019 needs `zone=secure`. At 43.4 s, while hall-b is being emptied, its tenant boots it on b-0005, which lacks
+   that label. The ledger makes b-0005 its home.
+2. At 67.3 s its move to a-0001 begins. At 67.5 s both copies die, and it is booted on a-0001. Its home stays b-0005.
+3. At 84.7 s `return` makes b-0005 its original host. After one failed attempt it lands there at 107.9 s.
+
+**Cause.** `Newcomers.turnUp` keeps the home of a VM that turns up in the other hall, and `Constraint.Labels` lets a VM
+onto its home. `PlacementCheck.check` means to allow any host that the VM "has run on", but collects only the sources of
+finished moves. This VM left b-0005 by a reboot, so that host is missing.
+
+**Inferred.** The product does as designed, and the checker would have passed had the move of step 2 finished. But the
+promise says "the host that it began on", which a reader may take for a-0001: the VM ran there when that evacuation
+began, and its present life began there too.
+
+**Harm.** `return` puts a VM back on a host that breaks its `needs`, if somebody else had put it there.
+
+**To avoid it,** `cordon` that host before `return`. The VM then gets another.
+
+**Fix needed.** `PlacementCheck` should also count the hosts on which a VM was booted. The promise should say that a
+host on which a VM is found during an evacuation counts as one that it began on.
