@@ -9,7 +9,7 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | 72955 | `durable`: a VM began to move that was cancelled or never asked for | the checker |
 | 73606 | `progress`: a request was dropped | the checker |
 | 71163 | `placement`: a VM went to a host that lacks its needs | the checker, and the promise is unclear |
-| 72921 | an attempt was open when the night ended | not traced |
+| 72921 | an attempt was open when the night ended | the test; it also shows wasted copies by the product |
 | 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | not traced |
 | 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | not traced |
 | 71504 | `windows`: a switchover outside its window | not traced |
@@ -92,3 +92,29 @@ began, and its present life began there too.
 
 **Fix needed.** `PlacementCheck` should also count the hosts on which a VM was booted. The promise should say that a
 host on which a VM is found during an evacuation counts as one that it began on.
+
+## 72921: the night ended in the middle of a blocked group's retry
+
+**Seen.**
+
+1. vm-00011 may pause for 124 ms, which a round trip of 46 ms rules out. Its group of ten is blocked, and status says
+   why. The group is tried again now and then, at 3,381 s and 3,692 s last.
+2. Its members are admitted one after another. The night is given up at 3,697.7 s, when eight have begun.
+3. `Ordeal.seeRetriesOut` gives those eight a minute. vm-00019 begins at 3,699.1 s, is not among them, and so ends the
+   wait. The open attempts are then reported.
+
+**Cause.** `seeRetriesOut` works out which attempts are retries only once, before it waits.
+
+**Also seen, in the product.** The retry at 3,381 s sent 30 GB for nine members in 8.5 s. Only then, after four aborted
+attempts of vm-00011, was the group given up. In the last retry, too, vm-00011 was admitted last, and aborted within
+4 ms by `Switchovers.abortIfBroken`.
+
+**Inferred.** The last retry would have ended the same way, so no attempt is stuck. Retries begin since
+`RoundTrip.age` lets the figure lapse after 300 s at most, and only streams can measure it again.
+
+**Harm.** A group that cannot move uses the links' budget for some seconds about every five minutes.
+
+**To avoid it,** raise the limit as status advises, or `cancel` the group.
+
+**Fix needed.** `seeRetriesOut` should take in retries that begin while it waits, up to a fixed end. The product should
+give up the whole group as soon as the round trip rules out any member, even one that has not begun.
