@@ -10,7 +10,7 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | 73606 | `progress`: a request was dropped | the checker |
 | 71163 | `placement`: a VM went to a host that lacks its needs | the checker, and the promise is unclear |
 | 72921 | an attempt was open when the night ended | the test; it also shows wasted copies by the product |
-| 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | not traced |
+| 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | the checker; the product could narrow the gap |
 | 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | not traced |
 | 71504 | `windows`: a switchover outside its window | not traced |
 | 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
@@ -118,3 +118,28 @@ attempts of vm-00011, was the group given up. In the last retry, too, vm-00011 w
 
 **Fix needed.** `seeRetriesOut` should take in retries that begin while it waits, up to a fixed end. The product should
 give up the whole group as soon as the round trip rules out any member, even one that has not begun.
+
+## 72874: an order to stop outlived its leader
+
+**Seen.**
+
+1. From 8.540 to 8.870 s nothing that the leader sends gets out. At 8.550 s it orders vm-00011 and vm-00015 to stop.
+2. The leader does nothing after 8.660 s. Its orders arrive when the cut ends, and the guests stop at 8.871 s.
+3. Both sources are `READY` at 8.92 s, and report to the old leader.
+4. A new leader takes over at 9.283 s, and commits both at once. They resume at 9.352 s.
+
+**Inferred.** The leader stepped down at 8.660 s, for lack of a majority. `Source.mayStop` obeyed since the leader had
+heard the sources within `Timing.JUST_HEARD_S`, 0.4 s. They became `READY` without the leader's word, since
+`LastCall.suits` leaves that out where a round trip (41 ms) is over 5% of the limit.
+
+**Cause.** A fault does explain the pause, and the promise lists it: the leader fails before the decision. But
+`Faults.covered` ignores a fault that was over before the stop, here by 1 ms, though the election that it caused was
+still to come.
+
+**Harm.** A guest stands for the rest of an election. It resumes by itself, on one host.
+
+**To avoid it,** allow a pause of 20 round trips or more, so that the source waits for the leader's word.
+
+**Fix needed.** `Night.heldUpS` should count a fault on the leader that ended up to `JUST_HEARD_S` before the stop, if
+the leader then changed. The product could narrow the gap: `Source` should refuse an order that is older than the time
+that it allows. This one was 0.32 s old, and allowed 0.17 s.
