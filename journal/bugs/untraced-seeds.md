@@ -12,7 +12,7 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | 72921 | an attempt was open when the night ended | the test; it also shows wasted copies by the product |
 | 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | the checker; the product could narrow the gap |
 | 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | **the product** |
-| 71504 | `windows`: a switchover outside its window | not traced |
+| 71504 | `windows`: a switchover outside its window | the checker, as the promise is worded; **the product** does miss the true window |
 | 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
 | 70319 | the last files of the operator were refused, since a group still awaited a member | not traced |
 
@@ -171,3 +171,28 @@ its limit, on a fault that the promise does not list. No data is lost.
 
 **Fix needed.** `orderUnit` must not stop a unit whose `longestS` is 0 or less. With that patched in, no VM with this limit is
 stopped, and the seed passes. No other test was run with the patch.
+
+## 71504: a wrong clock on the leader shifted the windows for good
+
+**Seen.**
+
+1. vm-00020's window is from 12.75 to 58.75 s after `evacuate`.
+2. At 5.0 s the leader's wall clock jumps 27.2 s ahead. At 5.5 s an `evacuate` with a new start sets the windows afresh,
+   from that leader's stamp. Status now says that the window opens 33 s later than it did.
+3. The clock is right again by 7.9 s, but the window stays where it is: it ends at 91.4 s, and not at 64.3 s.
+4. The VM switches over at 75.9 s. The checker has the window end at 75.4 s at the latest, as it counts from the true
+   time of another `evacuate`, at 16.6 s.
+
+**Cause.** `EvacuationClock.restarted` takes the stamp as it is. The promise allows that: "Seconds count from the
+leader's stamp on `evacuate`". `WindowsCheck.latestZeroS` and `earliestZeroS` use the client's times, and make no
+allowance for a scheduler's wrong clock.
+
+**Inferred.** A clock that is behind would open windows early in the same way.
+
+**Harm.** A VM switched over 11.7 s after the end of the window that the operator meant. Every window in seconds is off
+by the clock's error, even once the clock is mended. Status shows the shifted times.
+
+**To avoid it,** give windows as dates and times, or check the schedulers' clocks before `evacuate`.
+
+**Fix needed.** `WindowsCheck` should count from the logged stamp where a scheduler's clock was wrong. To remove the
+harm, the leader must refuse an `evacuate` that sets windows in seconds while its agents' clocks disagree with its own.
