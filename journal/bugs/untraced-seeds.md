@@ -1,6 +1,6 @@
 # Seeds that fail, and their causes
 
-**Open. Found by** `bench/faults 70001 74000`, in which 13 seeds fail. Nothing here is fixed. Seeds are of 01573503, and
+**Open. Found by** `bench/faults 70001 74000`, in which 13 seeds fail. One is fixed. Seeds are of 01573503, and
 times are those in the first column of `bench/faults SEED`. All was seen in the simulator, and none of it was repeated on
 real processes. Ways to avoid a fault follow from the code and the manual, and were not tried.
 
@@ -11,12 +11,12 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | 71163 | `placement`: a VM went to a host that lacks its needs | the checker, and the promise is unclear |
 | 72921 | an attempt was open when the night ended | the test; it also shows wasted copies by the product |
 | 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | the checker; the product could narrow the gap |
-| 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | **the product** |
+| 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | **the product**, [since fixed](guest-is-stopped-with-no-time-to-copy.md) |
 | 71504 | `windows`: a switchover outside its window | the checker, as the promise is worded; **the product** does miss the true window |
 | 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
 | 70319 | the last files of the operator were refused, since a group still awaited a member | not traced |
 
-**Test.** `UntracedSeedsTest` expects the first seven to fail. Any change to the product can shift a seed, and one that
+**Test.** `UntracedSeedsTest` expects the others to fail, with seeds 112 and 783. Any change to the product can shift a seed, and one that
 then passes proves nothing.
 
 ## 72955: a rebooted VM was asked for by its old host
@@ -143,34 +143,6 @@ still to come.
 **Fix needed.** `Night.heldUpS` should count a fault on the leader that ended up to `JUST_HEARD_S` before the stop, if
 the leader then changed. The product could narrow the gap: `Source` should refuse an order that is older than the time
 that it allows. This one was 0.32 s old, and allowed 0.17 s.
-
-## 70079: a guest is stopped for a switchover that cannot be in time
-
-**Seen.**
-
-1. vm-00001 may pause for 100 ms, and the round trip is 49 ms. It is rightly blocked, but admitted again at 56.6 s.
-   `Leases.roundTripS` is then 0, since no figure has settled.
-2. At 58.058 s `Switchovers.orderUnit` works out that the final copy may take **-34 ms**. `isFitToStop` takes a lead of
-   59 MB from the 12 MB that are left. As -47 MB is less than -34 ms at 1.25 GB/s, the guest counts as fit.
-3. It stops at 58.084 s. At 58.114 s a follower, one of the three of five schedulers in the leader's hall, is cut off.
-4. The leader aborts at 58.129 s, and that takes 53 ms to commit. The source has become `READY` meanwhile, so it waits.
-   The guest resumes at the source after 124 ms.
-
-The VM is stopped in vain five more times that night, for 73 to 76 ms each. At the first of those the abort takes
-4 ms to commit. Two other VMs are stopped with a negative time too.
-
-**Inferred.** Without that follower the majority lay across the halls, which added a round trip to the commit.
-
-**Cause.** `Switchovers.isFitToStop` compares two negative numbers. The other guard, in `abortIfBroken`, needs a settled
-round trip, which a small guest can outrun after a failover or after `RoundTrip.age`.
-
-**Harm.** A guest that status calls blocked is paused again and again for nothing. One slow commit then takes it past
-its limit, on a fault that the promise does not list. No data is lost.
-
-**To avoid it,** raise the limit as status advises, or `exclude` the VM.
-
-**Fix needed.** `orderUnit` must not stop a unit whose `longestS` is 0 or less. With that patched in, no VM with this limit is
-stopped, and the seed passes. No other test was run with the patch.
 
 ## 71504: a wrong clock on the leader shifted the windows for good
 

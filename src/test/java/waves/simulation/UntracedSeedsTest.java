@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import org.junit.jupiter.api.Test;
 import waves.KnownBug;
 
-/** Seeds that fail for reasons not yet traced. A seed stands in until its case is scripted. */
+/** Seeds that still fail, by the fault of the product or of a check. A seed stands in until its case is scripted. */
 class UntracedSeedsTest {
   @Test
   @KnownBug(value = "untraced-seeds", failsWith = "durable BROKEN")
@@ -24,12 +24,6 @@ class UntracedSeedsTest {
   @KnownBug(value = "untraced-seeds", failsWith = "long pause")
   void keepsAGroupsPause() {
     assertPasses(72874);
-  }
-
-  @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "long pause")
-  void keepsAShortPause() {
-    assertPasses(70079);
   }
 
   @Test

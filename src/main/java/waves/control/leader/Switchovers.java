@@ -227,7 +227,7 @@ final class Switchovers {
         unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
     double giveUpS = giveUpS(unit, nowS);
     double longestS = Math.min(gate.copyS(limitS, nowS), giveUpS - travelS);
-    if (!whole || !isFitToStop(unit, longestS, nowS)) {
+    if (!whole || longestS <= 0 || !isFitToStop(unit, longestS, nowS)) {
       return Flight.NEVER;
     }
     double stopAtS = unit.getFirst().stopDueAtS(nowS);
