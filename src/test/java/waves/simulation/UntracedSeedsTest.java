@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import org.junit.jupiter.api.Test;
 import waves.KnownBug;
 
-/** Seeds that still fail, by the fault of the product or of a check. A seed stands in until its case is scripted. */
+/**
+ * Seeds that still fail, by the fault of the product or of a check. A seed stands in until its case
+ * is scripted.
+ */
 class UntracedSeedsTest {
   @Test
   @KnownBug(value = "untraced-seeds", failsWith = "durable BROKEN")
