@@ -95,7 +95,7 @@ Three checks were wrong, and were replaced. Seeds are of d55b6fb.
 
 ## Seeds that still fail
 
-[Later failures](bugs/untraced-seeds.md) are not traced.
+[Later failures](bugs/untraced-seeds.md) are traced in part.
 Seeds here are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 and 50,001 to 53,500, 11 fail. A thousand take about 175 s on three cores.
 
 | seed | finding | open bug |

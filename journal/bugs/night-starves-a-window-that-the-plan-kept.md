@@ -13,5 +13,8 @@ sooner.
 **Test.** `PlanAndNightTest.neighboursWaitForAVmWhoseWindowTheirChatterWouldCost` and
 `aBusyVmGivesItsHostsPortToOneWhoseWindowClosesSooner`.
 
+**Still open.** Those tests pass in the simulator, but on real processes v8 still missed its window in 2 of 2 runs, on two
+cores of a busy machine. Why is not traced. `checks/known/tools/night-starves-a-window-that-the-plan-kept` runs it.
+
 **Cost.** The neighbours wait for that window, which can lengthen the night. The busy move resends more. A declared
 group that is catching up still goes before any window.

@@ -168,3 +168,17 @@ by the clock's error, even once the clock is mended. Status shows the shifted ti
 
 **Fix needed.** `WindowsCheck` should count from the logged stamp where a scheduler's clock was wrong. To remove the
 harm, the leader must refuse an `evacuate` that sets windows in seconds while its agents' clocks disagree with its own.
+
+## Seeds 100,001 to 110,000
+
+At 1680f08c, 16 fail. None is traced.
+
+| seed | finding |
+| --- | --- |
+| 103779, 107859 | `safe-racks`: in a second evacuation, a rack was called safe while it held a guest |
+| 101487, 109516 | `durable`: a switchover before the start time |
+| 101967, 108825 | `durable`: a move that was cancelled or never asked for |
+| 109881 | `progress`: a request was dropped |
+| 101175, 103332, 106517, 106882, 107567 | `affinity`: a group was split past its limit |
+| 101167, 107565 | the events lack a safe rack |
+| 101732, 102486 | an attempt was open when the night ended |

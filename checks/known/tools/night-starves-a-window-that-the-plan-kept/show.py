@@ -30,7 +30,7 @@ b2,hall-b,r0,256,64,25
 """
 TRAFFIC = "from,to,mbps\nv7,v8,4000\nv3,v7,1000\nv1,v9,4000\nv7,v3,4000\nv8,v3,5000\nv3,v6,200\n"
 
-folder = site("site", VMS, HOSTS, YAML)
+folder = site("site", VMS, HOSTS, YAML.replace("max_downtime_ms: 1000", "max_downtime_ms: 300"))
 if not CONTROL:
     (folder / "traffic.csv").write_text(TRAFFIC)
 if not json.loads(run("plan", folder, "--json").stdout)["fits"]:
