@@ -18,5 +18,6 @@ if CONTROL:
     time.sleep(5)
     send(qemu, signal.SIGCONT)
 ended = until(lambda: (vm := hall.vm("db")) and (vm["copy"] or {}).get("attempt") != attempt, 65, 1)
+need(lambda: hall.vm("db"), 10, "an answer from the leader")
 print(hall.waves("why", "db").text)
 verdict(*((0, "the attempt has ended") if ended else (1, "the attempt still stands 65 s after its QEMU hung")))

@@ -90,7 +90,7 @@ class UntracedSeedsTest {
   }
 
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "the true inventory was refused")
+  @KnownBug(value = "untraced-seeds", failsWith = "inventory was refused: group app-0001 is split")
   void takesTheOperatorsLastFiles() {
     assertThatCode(() -> assertPasses(70319)).doesNotThrowAnyException();
   }
