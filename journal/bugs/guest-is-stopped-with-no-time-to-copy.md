@@ -27,4 +27,6 @@ its limit, on a fault that the promise does not list. No data is lost.
 
 **Test.** `HopelessStopTest`, which runs the seed. A later change can shift a seed, so a scripted night would be better.
 
-**Cost.** None was measured.
+**Cost.** None was measured. A review saw a band of round trips, about 82 to 96 ms for a limit of 300 ms with the leader in
+the destination hall, in which `Switchovers` neither stops such a guest nor aborts its attempt. That held before for a guest with no
+lead. Whether anything else ends the attempt was not checked.

@@ -171,7 +171,7 @@ harm, the leader must refuse an `evacuate` that sets windows in seconds while it
 
 ## Seeds 100,001 to 110,000
 
-At 1680f08c, 16 fail. None is traced.
+At 1680f08c, 16 fail. The first four are traced below.
 
 | seed | finding |
 | --- | --- |
@@ -182,3 +182,9 @@ At 1680f08c, 16 fail. None is traced.
 | 101175, 103332, 106517, 106882, 107567 | `affinity`: a group was split past its limit |
 | 101167, 107565 | the events lack a safe rack |
 | 101732, 102486 | an attempt was open when the night ended |
+
+- **103779** is the product's fault, and [shows on real processes](dropped-silent-host-leaves-rack-safe.md).
+- **107859:** a host that was declared off regained power and booted a guest before its agent rejoined, as in
+  [live-host-is-taken-as-off](live-host-is-taken-as-off.md).
+- **109516:** a leader that was 45 s ahead acknowledged a start time, and a later leader moved a VM before it. It is
+  inferred that `EvacuationClock` took the start as past and dropped it for good. **101487** looks the same.

@@ -95,6 +95,12 @@ class UntracedSeedsTest {
     assertThatCode(() -> assertPasses(70319)).doesNotThrowAnyException();
   }
 
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "the start time had not come")
+  void keepsAStartTimeThatALeaderWithAFastClockTook() {
+    assertPasses(109516);
+  }
+
   private static void assertPasses(long seed) {
     assertThat(new Ordeal(seed, Policies.waves(Order.GRAPH)).run().failures()).isEmpty();
   }
