@@ -16,8 +16,9 @@ real processes. Ways to avoid a fault follow from the code and the manual, and w
 | 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
 | 70319 | the last files of the operator were refused, since a group still awaited a member | not traced |
 
-**Test.** `UntracedSeedsTest` expects the others to fail, with seeds 112 and 783. Any change to the product can shift a seed, and one that
-then passes proves nothing.
+**The work list** is the seeds of this page, with 112 and 783, all of which fail at f16facc3. So do 640563, 640873, 640953,
+641041, 642289, 642676, 643251 and 643630. No test runs them: any change to the product can shift a seed, and one that
+then passes proves nothing. Each gets a scripted test when its cause is mended.
 
 ## 72955: a rebooted VM was asked for by its old host
 
