@@ -31,8 +31,8 @@ sample showed takes all the room. Moves back keep to the room of the way out, as
 **Also left.** A budget that is tiny but not 0 escapes both checks if the first member is stopped in the milliseconds
 between the leader's judgement and the log's.
 
-**Tests.** `StagedGroupsTest`, where `itIsWholeInTimeThoughTenantsLeaveNoRoom` is expected to fail, as is the script in
-`checks/known` for the lost majority. `SafeRacksTest` had a group turn towards silent hosts. It now silences them after
+**Tests.** `StagedGroupsTest`, where `itIsWholeInTimeThoughTenantsLeaveNoRoom` is expected to fail. What is left
+is a stated [assumption](../../docs/promises.md#what-is-assumed). `SafeRacksTest` had a group turn towards silent hosts. It now silences them after
 the turn.
 
 **Cost.** For up to `max_split_s` the last link cannot be freed at once. `pause` still stops every other move.

@@ -12,10 +12,10 @@ is in doubt, and names the other.
 Also weighed: to have each read of a VM wait for a listing. That would not serve the lists of VMs, and under libvirt a
 listing makes a trial of every guest's migration.
 
-**Still open.** Status lags by the look, the listing and a commit. While the old host is silent, the `host` field keeps
+**What stays, as an [assumption](../../docs/promises.md#what-is-assumed).** Status lags by the look, the listing and a commit. While the old host is silent, the `host` field keeps
 naming it. That host may be cut off and run the guest too, so the ledger follows only once it is declared off.
 
 **Tests.** `HypervisorContract.noticesGuestsThatComeAndGo`, `HostAgentTest.aGuestThatStartsOrEndsIsListedAtOnce…` and
-`DoubtTest.aGuestOfASilentHostThatRunsElsewhereIsSaidToDoSo`. The script in `checks/known` is expected to fail, for a silent host.
+`DoubtTest.aGuestOfASilentHostThatRunsElsewhereIsSaidToDoSo`.
 
 **Cost.** Four reads of a folder, or four calls to libvirt, each second.
