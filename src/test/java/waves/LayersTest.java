@@ -58,6 +58,18 @@ class LayersTest {
   }
 
   @Test
+  void theDriversShareOnlyWhatIsInTheQemuPackage() {
+    for (String driver : List.of("waves.agent.bare..", "waves.agent.libvirt..")) {
+      noClasses()
+          .that(resideInAPackage("waves.agent..").and(resideOutsideOfPackages(driver)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage(driver)
+          .check(PRODUCT);
+    }
+  }
+
+  @Test
   void theAuditUsesNothingThatItJudges() {
     noClasses()
         .that()

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Map;
 
 /** QEMU's migration capabilities, which outlast a migration and so are set afresh for each. */
-final class Capabilities {
+public final class Capabilities {
   private Capabilities() {}
 
-  static boolean isOn(QemuCommands qmp, String name) throws IOException {
+  public static boolean isOn(QemuCommands qmp, String name) throws IOException {
     return on(qmp).contains(name);
   }
 
-  static List<String> on(QemuCommands qmp) throws IOException {
+  public static List<String> on(QemuCommands qmp) throws IOException {
     return qmp.call("query-migrate-capabilities")
         .valueStream()
         .filter(each -> each.path("state").asBoolean())
@@ -23,7 +23,7 @@ final class Capabilities {
   }
 
   /** Turns these on, and every other one off. */
-  static void only(QemuCommands qmp, List<String> wanted) throws IOException {
+  public static void only(QemuCommands qmp, List<String> wanted) throws IOException {
     List<Map<String, Object>> all = new ArrayList<>();
     for (JsonNode each : qmp.call("query-migrate-capabilities")) {
       String name = each.path("capability").asText();

@@ -13,8 +13,8 @@ import java.util.Optional;
  *
  * @param images by disk, from its top image down
  */
-record DiskUse(Map<String, List<String>> images) {
-  static DiskUse read(QemuCommands qmp) throws IOException {
+public record DiskUse(Map<String, List<String>> images) {
+  public static DiskUse read(QemuCommands qmp) throws IOException {
     Map<String, List<String>> images = new HashMap<>();
     for (JsonNode disk : qmp.call("query-block")) {
       images.put(
@@ -25,7 +25,7 @@ record DiskUse(Map<String, List<String>> images) {
   }
 
   /** A job does not travel, and one that runs while the disks are given up can skip its writes. */
-  static Optional<String> obstacle(QemuCommands qmp) throws IOException {
+  public static Optional<String> obstacle(QemuCommands qmp) throws IOException {
     return qmp.call("query-block-jobs")
         .valueStream()
         .filter(job -> !job.path("status").asText().equals("concluded"))
@@ -35,7 +35,7 @@ record DiskUse(Map<String, List<String>> images) {
                 .formatted(job.path("device").asText(), job.path("type").asText()));
   }
 
-  void requireUnchanged(String vm, QemuCommands qmp) throws IOException {
+  public void requireUnchanged(String vm, QemuCommands qmp) throws IOException {
     if (obstacle(qmp).orElse(null) instanceof String why) {
       throw new IOException(vm + " cannot move: " + why);
     } else if (!equals(read(qmp))) {

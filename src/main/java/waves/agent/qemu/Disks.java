@@ -84,7 +84,7 @@ public final class Disks {
   }
 
   /** Whether QEMU has taken over a disk, as it does to run a guest that it has received. */
-  static boolean anyIsTaken(QemuCommands qmp) throws IOException {
+  public static boolean anyIsTaken(QemuCommands qmp) throws IOException {
     return nodes(qmp)
         .valueStream()
         .anyMatch(node -> isActive(node) && !node.path("ro").asBoolean());

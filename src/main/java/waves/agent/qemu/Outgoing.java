@@ -27,8 +27,8 @@ import waves.agent.hypervisor.Progress;
  * could never be woken at a source that had finished.
  */
 public final class Outgoing implements ReadableByteChannel {
-  static final String AUTO_CONVERGE = "auto-converge";
-  static final String SWITCHOVER_ACK = "switchover-ack";
+  public static final String AUTO_CONVERGE = "auto-converge";
+  public static final String SWITCHOVER_ACK = "switchover-ack";
 
   /** QEMU looks for dirty pages at every turn once it could send what it knows of in this time. */
   private static final int NEAR_MS = 1000;
@@ -106,7 +106,7 @@ public final class Outgoing implements ReadableByteChannel {
   }
 
   /** A launch by QEMU's own commands. */
-  static Launch launch(QemuCommands qmp, Path path) {
+  public static Launch launch(QemuCommands qmp, Path path) {
     return mayThrottle -> {
       List<String> wanted = new ArrayList<>(List.of("return-path", SWITCHOVER_ACK));
       if (mayThrottle) {
@@ -216,7 +216,7 @@ public final class Outgoing implements ReadableByteChannel {
     return canThrottle() ? 0 : NEAR_MS / 1000.0;
   }
 
-  boolean canThrottle() {
+  public boolean canThrottle() {
     return watchdog != null;
   }
 
@@ -249,12 +249,12 @@ public final class Outgoing implements ReadableByteChannel {
    * Has a final copy that is given up drained to its end. If it broke, QEMU would take the guest's
    * {@link Disks} back at once, whether or not their storage answers.
    */
-  void alwaysFinish() {
+  public void alwaysFinish() {
     alwaysFinishes = true;
   }
 
   /** Takes in one of QEMU's events. Those from before a stop must come before its answer. */
-  void heard(JsonNode event) {
+  public void heard(JsonNode event) {
     String name = event.path("event").asText();
     if (name.equals("SUSPEND")) {
       abandon("the guest suspended itself during its copy");

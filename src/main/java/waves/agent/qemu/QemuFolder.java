@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record QemuFolder(Path path) {
   public static final String MONITOR = "qmp";
   public static final String LOG = "log";
-  static final String FENCE = "fence";
+  public static final String FENCE = "fence";
   static final String ENCODED = "([^%]|%\\p{XDigit}{2})+";
 
   /** The options that make a QEMU one of this folder's guests. */
@@ -73,7 +73,7 @@ public record QemuFolder(Path path) {
    * Returns null if nothing listens there. Encoders differ, so whoever started the QEMU may have
    * spelt the name in another way.
    */
-  @Nullable SocketChannel connect(String vm, String kind) throws IOException {
+  public @Nullable SocketChannel connect(String vm, String kind) throws IOException {
     SocketChannel socket = connect(file(vm, kind));
     for (Path other : socket == null ? files(kind) : List.<Path>of()) {
       if (socket == null && vmOf(other).equals(vm)) {

@@ -48,7 +48,7 @@ public record QemuProcess(long pid, List<String> words) {
   }
 
   /** Where it was told to put the agent's monitor. */
-  Optional<Path> monitor() {
+  public Optional<Path> monitor() {
     return parts("chardev")
         .filter(part -> part.matches("path=/" + QemuFolder.ENCODED + "\\." + QemuFolder.MONITOR))
         .filter(_ -> parts("chardev").anyMatch(("id=" + QemuFolder.chardev("qmp"))::equals))
@@ -61,7 +61,7 @@ public record QemuProcess(long pid, List<String> words) {
     return parts("machine").noneMatch("none"::equals);
   }
 
-  boolean hasThread(long thread) {
+  public boolean hasThread(long thread) {
     return Files.exists(PROC.resolve(pid + "/task/" + thread));
   }
 

@@ -97,11 +97,11 @@ public final class Qmp implements QemuCommands {
     return ended;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return socket.isOpen();
   }
 
-  QemuVersion version() {
+  public QemuVersion version() {
     return QemuVersion.of(greeting.join().path("version"));
   }
 

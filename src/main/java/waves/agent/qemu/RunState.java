@@ -30,21 +30,21 @@ public final class RunState {
   }
 
   /** A guest that has suspended itself may wake at any time. */
-  static boolean isLive(String runState) {
+  public static boolean isLive(String runState) {
     return runState.equals("running") || runState.equals("suspended");
   }
 
-  static boolean isOver(JsonNode migration) {
+  public static boolean isOver(JsonNode migration) {
     return NOT_MIGRATING.contains(migration.path("status").asText());
   }
 
   /** Whether no migration is under way, or still ending. */
-  static boolean isSettled(QemuCommands qmp) throws IOException {
+  public static boolean isSettled(QemuCommands qmp) throws IOException {
     return isOver(qmp.call("query-migrate")) && !of(qmp).equals("finish-migrate");
   }
 
   /** Whether it was started to receive a guest, and has not been told where to listen. */
-  static boolean isEmpty(QemuCommands qmp) throws IOException {
+  public static boolean isEmpty(QemuCommands qmp) throws IOException {
     return of(qmp).equals("inmigrate") && qmp.call("query-migrate").isEmpty();
   }
 }

@@ -15,7 +15,7 @@ import java.util.Set;
  * the migration's thread run. If the migration ends just then, the timer arms itself again after it
  * was deleted, and its next tick aborts QEMU.
  */
-final class SyncTimer {
+public final class SyncTimer {
   /** A migration that never went this long without a look has left no timer. */
   static final Duration HARMLESS_GAP = Duration.ofMillis(4500);
 
@@ -30,7 +30,7 @@ final class SyncTimer {
    * Deletes any timer that an earlier migration has left, by one that fails at once: its start arms
    * the same timer afresh, and its end deletes it. It leaves {@code auto-converge} off.
    */
-  static void disarm(QemuCommands qmp, Path socket) throws IOException {
+  public static void disarm(QemuCommands qmp, Path socket) throws IOException {
     if (!RunState.isSettled(qmp) || !AT_HOME.contains(RunState.of(qmp))) {
       return;
     }

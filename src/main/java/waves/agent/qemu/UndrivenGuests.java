@@ -34,12 +34,12 @@ public record UndrivenGuests(String only, String why) {
   }
 
   /** This host's QEMUs that have a guest. */
-  List<QemuProcess> processes() throws IOException {
+  public List<QemuProcess> processes() throws IOException {
     return QemuProcess.all(only).stream().filter(QemuProcess::hasGuest).toList();
   }
 
   /** One whose name is taken goes by its process id. */
-  List<Guest> list(List<QemuProcess> suspects, Set<String> taken) throws IOException {
+  public List<Guest> list(List<QemuProcess> suspects, Set<String> taken) throws IOException {
     if (!suspects.isEmpty()) {
       Polling.sleep(EXIT_TIME);
     }

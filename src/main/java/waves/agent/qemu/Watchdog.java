@@ -80,7 +80,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   }
 
   private Process spawn(Path stream) throws IOException {
-    List<String> command = new ArrayList<>(Starter.APART);
+    List<String> command = new ArrayList<>(OwnSession.PREFIX);
     command.addAll(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -1,4 +1,4 @@
-/** The hypervisor driver for QEMU, over QMP. docs/hypervisors.md says what it expects of a host. */
+/** What the bare driver and the libvirt driver share: QMP, disks, rounds and the throttle. */
 @NullMarked
 package waves.agent.qemu;
 

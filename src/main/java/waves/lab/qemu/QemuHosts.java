@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import waves.agent.qemu.QemuDriver;
+import waves.agent.bare.QemuDriver;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Qmp;
 import waves.audit.evidence.Event;

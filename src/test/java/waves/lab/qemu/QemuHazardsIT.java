@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.AgentJvm;
 import waves.agent.DeadAgent;
+import waves.agent.bare.QemuDriver;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
@@ -43,7 +44,6 @@ import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
-import waves.agent.qemu.QemuDriver;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Qmp;
 

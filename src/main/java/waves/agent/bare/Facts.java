@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
-import waves.agent.qemu.Note.Phase;
+import waves.agent.qemu.DiskUse;
+import waves.agent.qemu.Qmp;
+import waves.agent.qemu.RunState;
 
 /** What a QEMU says of its guest. */
 final class Facts {

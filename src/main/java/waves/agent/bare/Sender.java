@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
@@ -7,6 +7,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import waves.agent.qemu.Claim;
+import waves.agent.qemu.Holder;
+import waves.agent.qemu.Outgoing;
 import waves.net.SecureSocket;
 
 /**

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import java.io.IOException;
 import java.net.URI;
@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.qemu.HostUri;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.UndrivenGuests;
 import waves.site.BadInput;
 
 /** Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&only=TEXT]}. */

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.QemuProcess;
 import waves.site.Json;
 
 /**

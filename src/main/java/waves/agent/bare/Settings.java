@@ -1,10 +1,12 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.QemuCommands;
 
 /** A QEMU's migration settings that a sending changes, and that would spoil a later one by hand. */
 record Settings(List<String> capabilities, Map<String, JsonNode> parameters) {

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -13,12 +13,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import waves.agent.bare.QemuGuest.Sighting;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Progress;
-import waves.agent.qemu.QemuGuest.Sighting;
+import waves.agent.qemu.Claim;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.UndrivenGuests;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
 final class QemuHost extends DrivenHost {

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -11,6 +11,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.qemu.Claim;
+import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
 
 /** The agent's line to whichever QEMU holds a VM on this host, made again when it is needed. */
 final class Monitor {

@@ -1,10 +1,16 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.Disks;
+import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.RunState;
 import waves.site.Json;
 
 /**

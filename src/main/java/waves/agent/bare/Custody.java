@@ -1,11 +1,17 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.ResumeRefusedException;
-import waves.agent.qemu.Note.Phase;
+import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.DiskRepair;
+import waves.agent.qemu.Disks;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.Qmp;
+import waves.agent.qemu.RunState;
 
 /**
  * Decides, by its {@link Note}, what an attempt may do to the QEMU at the end of one connection.

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,15 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import waves.agent.qemu.OwnSession;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
 
 /** One run of the operator's program that starts a destination's QEMU. */
 final class Starter {
-  /**
-   * Runs a program in a session of its own, which spares it the signals that the agent's terminal
-   * sends, and without the agent's real-time priority.
-   */
-  static final List<String> APART = List.of("setsid", "chrt", "--other", "0");
-
   private static final Duration LEAST_LIMIT = Duration.ofSeconds(30);
 
   /** QEMU may touch all of its memory before it answers, at about a second for each GiB. */
@@ -42,7 +39,7 @@ final class Starter {
     Files.deleteIfExists(folder.file(vm, QemuFolder.MONITOR));
     Files.deleteIfExists(folder.file(vm, QemuFolder.FENCE));
     List<String> command = new ArrayList<>();
-    command.addAll(APART);
+    command.addAll(OwnSession.PREFIX);
     command.addAll(List.of(program.toString(), vm, Long.toString(memoryBytes)));
     command.addAll(List.of("-S", "-incoming", "defer"));
     command.addAll(folder.monitorOptions(vm));

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

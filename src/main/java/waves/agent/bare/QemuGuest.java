@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -16,11 +16,22 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
-import waves.agent.qemu.Note.Phase;
+import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.Claim;
+import waves.agent.qemu.DiskUse;
+import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.Pacing;
+import waves.agent.qemu.PageSample;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
+import waves.agent.qemu.RunState;
+import waves.agent.qemu.SyncTimer;
+import waves.agent.qemu.Watchdog;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
 final class QemuGuest implements DrivenGuest {

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.Qmp;
 import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */

@@ -1,10 +1,13 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
+import waves.agent.qemu.Watchdog;
 
 /** The {@link Watchdog} of a QEMU that listens in a folder. It uses the second monitor. */
 public final class QemuWatchdog {

@@ -1,4 +1,4 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
 import waves.site.BadInput;
 import waves.site.Json;
 
