@@ -9,14 +9,23 @@ import org.jspecify.annotations.Nullable;
  *     or the one that a published plan gave it
  * @param priority higher goes sooner; 0 unless the operator moved it first
  * @param publishedS when it switches over in that plan
+ * @param request the name of the request that the move serves. Each request has its own forecast
  */
-public record Goal(String hall, String home, int priority, @Nullable Double publishedS) {
+public record Goal(
+    String hall, String home, int priority, @Nullable Double publishedS, String request) {
+  /** The request of the VMs that {@code evacuate} or {@code return} asked for. */
+  public static final String EVACUATION = "evacuation";
+
   public Goal(String hall, String home, int priority) {
-    this(hall, home, priority, null);
+    this(hall, home, priority, null, EVACUATION);
   }
 
   /** As a published plan has it. */
   public Goal like(String host, double switchS) {
-    return new Goal(hall, host, priority, switchS);
+    return new Goal(hall, host, priority, switchS, request);
+  }
+
+  public Goal forRequest(String name) {
+    return new Goal(hall, home, priority, publishedS, name);
   }
 }

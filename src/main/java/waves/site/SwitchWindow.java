@@ -86,6 +86,14 @@ public record SwitchWindow(
         opensEpochMs, closesEpochMs, marginMs, 0, Math.clamp(RESERVE_SHARE * openMs, 0, againMs));
   }
 
+  /**
+   * The window of a group that is split. It never closes, since the promise to make a group whole
+   * outranks the promise to keep its window.
+   */
+  public SwitchWindow forRejoining() {
+    return new SwitchWindow(opensEpochMs, NEVER, marginMs, 0, 0);
+  }
+
   /** From that time until the first moment at which a guest may be stopped. */
   public double opensInS(long epochMs) {
     return (opensEpochMs + OPENING_SHARE * marginMs - (double) epochMs) / 1e3;

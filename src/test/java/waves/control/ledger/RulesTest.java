@@ -69,7 +69,7 @@ class RulesTest {
     like("lone");
     log.command(Command.newBuilder().setSurvey(Inventories.encode(with("lone", GPU))));
     log.evacuate(SITE);
-    assertThat(goal("lone")).isEqualTo(new Goal("new", "b2", 0, 60.0));
+    assertThat(goal("lone")).isEqualTo(new Goal("new", "b2", 0).like("b2", 60));
     like("spare");
     assertThat(goal("lone").publishedS()).isNull();
   }
