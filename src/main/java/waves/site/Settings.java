@@ -1,6 +1,7 @@
 package waves.site;
 
 import static waves.site.Units.GBPS;
+import static waves.site.Units.MB;
 
 import java.io.IOException;
 import java.io.Reader;
@@ -28,11 +29,17 @@ import waves.site.Problems.Place;
  *
  * @param namesCompression if not, that is left to the rows of {@code vms.csv}
  */
-record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean namesCompression) {
+record Settings(
+    List<Link> links,
+    List<Store> stores,
+    Limits limits,
+    Evacuation evacuation,
+    boolean namesCompression) {
   private static final long MOST_BYTES = 1 << 20;
   private static final List<String> KEYS =
       List.of(
           "links",
+          "stores",
           "migration_share",
           "rack_uplink_gbps",
           "stream_gbps",
@@ -55,6 +62,7 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean 
           var settings =
               new Settings(
                   links(top, problems, places),
+                  stores(top, places),
                   limits(top),
                   evacuation(top),
                   top.has("compression"));
@@ -96,6 +104,9 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean 
             limits.migrationCores(),
             "evacuate",
             evacuate);
+    if (!stores.isEmpty()) {
+      top.put("stores", stores.stream().map(Settings::entry).toList());
+    }
     var style = new DumperOptions();
     style.setDefaultFlowStyle(DumperOptions.FlowStyle.AUTO);
     Files.writeString(file, new Yaml(style).dump(top));
@@ -137,6 +148,25 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean 
       }
     }
     return List.copyOf(links);
+  }
+
+  private static List<Store> stores(Section top, Places places) {
+    if (!top.has("stores")) {
+      return List.of();
+    }
+    List<Store> stores = new ArrayList<>();
+    for (Section store :
+        top.sections("stores", List.of("name", "hall", "racks", "read_mb_s", "moves_to"))) {
+      stores.add(
+          new Store(
+              store.text("name"),
+              store.text("hall"),
+              store.has("racks") ? store.texts("racks") : List.of(),
+              store.has("read_mb_s") ? store.number("read_mb_s") * MB : 0,
+              store.has("moves_to") ? store.text("moves_to") : ""));
+      places.stores.add(store.place());
+    }
+    return List.copyOf(stores);
   }
 
   private static Limits limits(Section top) {
@@ -181,6 +211,20 @@ record Settings(List<Link> links, Limits limits, Evacuation evacuation, boolean 
             link.bytesPerS() / GBPS);
     if (link.mtu() > 0) {
       entry.put("mtu", link.mtu());
+    }
+    return entry;
+  }
+
+  private static Map<String, Object> entry(Store store) {
+    Map<String, Object> entry = ordered("name", store.name(), "hall", store.hall());
+    if (!store.racks().isEmpty()) {
+      entry.put("racks", new ArrayList<>(store.racks()));
+    }
+    if (store.bytesPerS() > 0) {
+      entry.putAll(ordered("read_mb_s", store.bytesPerS() / MB));
+    }
+    if (!store.movesTo().isEmpty()) {
+      entry.put("moves_to", store.movesTo());
     }
     return entry;
   }

@@ -11,12 +11,31 @@ public record Site(
     Evacuation evacuation,
     List<Host> hosts,
     List<Vm> vms,
-    List<Flow> traffic) {
+    List<Flow> traffic,
+    List<Store> stores) {
   private static final double DAY_MS = 86_400_000;
+
+  /** One that says nothing of its storage. */
+  public Site(
+      List<Link> links,
+      Limits limits,
+      Evacuation evacuation,
+      List<Host> hosts,
+      List<Vm> vms,
+      List<Flow> traffic) {
+    this(links, limits, evacuation, hosts, vms, traffic, List.of());
+  }
+
+  /** The ways from one hall to another. */
+  public List<LinkPath> paths(String from, String to) {
+    return links.stream().filter(link -> link.joins(from, to)).map(LinkPath::of).toList();
+  }
 
   /** The links that join the two halls of the evacuation. */
   public List<Link> crossings() {
-    return links.stream().filter(link -> link.joins(evacuation.from(), evacuation.to())).toList();
+    return paths(evacuation.from(), evacuation.to()).stream()
+        .flatMap(path -> path.links().stream())
+        .toList();
   }
 
   /** The most that migration may put on a link in any second. */
@@ -53,7 +72,7 @@ public record Site(
                         link.bytesPerS(),
                         Link.ASSUMED_MTU))
             .toList();
-    return new Site(assumed, limits, evacuation, hosts, vms, traffic);
+    return new Site(assumed, limits, evacuation, hosts, vms, traffic, stores);
   }
 
   /** The VMs that live in the hall to be emptied. */
@@ -81,23 +100,27 @@ public record Site(
   }
 
   public Site withLimits(Limits others) {
-    return new Site(links, others, evacuation, hosts, vms, traffic);
+    return new Site(links, others, evacuation, hosts, vms, traffic, stores);
   }
 
   public Site withEvacuation(Evacuation other) {
-    return new Site(links, limits, other, hosts, vms, traffic);
+    return new Site(links, limits, other, hosts, vms, traffic, stores);
   }
 
   public Site withHosts(List<Host> others) {
-    return new Site(links, limits, evacuation, others, vms, traffic);
+    return new Site(links, limits, evacuation, others, vms, traffic, stores);
   }
 
   public Site withTraffic(List<Flow> flows) {
-    return new Site(links, limits, evacuation, hosts, vms, flows);
+    return new Site(links, limits, evacuation, hosts, vms, flows, stores);
   }
 
   public Site withVms(List<Vm> others) {
-    return new Site(links, limits, evacuation, hosts, others, traffic);
+    return new Site(links, limits, evacuation, hosts, others, traffic, stores);
+  }
+
+  public Site withStores(List<Store> others) {
+    return new Site(links, limits, evacuation, hosts, vms, traffic, others);
   }
 
   /** Whether both the site and the VM allow its memory to be compressed. */

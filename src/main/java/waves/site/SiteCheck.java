@@ -8,6 +8,7 @@ import static waves.site.Units.MBPS;
 
 import com.google.common.base.Strings;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class SiteCheck {
   public static final int MOST_VMS = 500_000;
   private static final int MOST_HOSTS = 100_000;
   private static final int MOST_LINKS = 1_000;
+  private static final int MOST_STORES = 10_000;
   public static final int MOST_NAME_CHARS = 255;
   private static final double MOST_GIB = 1 << 20;
   private static final double MOST = 1e9;
@@ -29,6 +31,7 @@ public final class SiteCheck {
   private final Set<String> halls = new LinkedHashSet<>();
   private final Set<String> hostNames = new LinkedHashSet<>();
   private final Set<String> vmNames = new LinkedHashSet<>();
+  private final Set<String> uuids = new HashSet<>();
   private final Map<String, Boolean> rackSpread = new HashMap<>();
   private final Map<String, Spellings> spellings = new HashMap<>();
 
@@ -57,9 +60,11 @@ public final class SiteCheck {
     places.hosts.addAll(hosts);
     places.vms.addAll(vms);
     var check = new SiteCheck(problems, places);
-    check.settings(new Settings(site.links(), site.limits(), site.evacuation(), true));
+    check.settings(
+        new Settings(site.links(), site.stores(), site.limits(), site.evacuation(), true));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);
+    check.stores(site.stores(), site.vms());
     check.traffic(site.traffic(), true);
   }
 
@@ -115,6 +120,9 @@ public final class SiteCheck {
       if (name(place, "host", vm.host()) && hostsKnown && !hostNames.contains(vm.host())) {
         problems.unknown(place, "host", vm.host(), hostNames);
       }
+      if (!vm.uuid().isEmpty()) {
+        unique(place, "uuid", vm.uuid(), uuids);
+      }
       label(place, "app", vm.app());
       group(place, "affinity_group", vm.affinityGroup());
       group(place, "spread_group", vm.spreadGroup());
@@ -126,6 +134,41 @@ public final class SiteCheck {
       if (!vm.spreadGroup().isEmpty()
           && rackSpread.computeIfAbsent(vm.spreadGroup(), _ -> byRack) != byRack) {
         problems.add(place, "spread_by differs within spread_group " + quote(vm.spreadGroup()));
+      }
+    }
+  }
+
+  /** A mistyped hall, rack or store would let a rack be called safe while it serves disks. */
+  void stores(List<Store> stores, List<Vm> vms) {
+    atMost(places.setting("stores"), "stores", stores, MOST_STORES);
+    Set<String> names = new LinkedHashSet<>();
+    for (int i = 0; i < stores.size(); i++) {
+      Store store = stores.get(i);
+      Place place = Places.of(places.stores, "stores", i);
+      unique(place, "store", store.name(), names);
+      if (name(place, "hall", store.hall()) && !halls.contains(store.hall())) {
+        problems.unknown(place, "hall (no link joins it)", store.hall(), halls);
+      }
+      // A store may have a rack to itself, so its racks need not be those of any host.
+      for (String rack : store.racks()) {
+        name(place, "rack", rack);
+        spelledOnce(place, "rack", rack, "rack in " + store.hall());
+      }
+      fromZero(place, "read_mb_s", store.bytesPerS() / MB, MOST);
+    }
+    for (int i = 0; i < stores.size(); i++) {
+      Store store = stores.get(i);
+      Place place = Places.of(places.stores, "stores", i);
+      if (store.movesTo().equals(store.name())) {
+        problems.add(place, "moves_to must name another store");
+      } else if (!store.movesTo().isEmpty() && !names.contains(store.movesTo())) {
+        problems.unknown(place, "store", store.movesTo(), names);
+      }
+    }
+    for (int i = 0; i < vms.size(); i++) {
+      String store = vms.get(i).store();
+      if (!store.isEmpty() && !names.contains(store)) {
+        problems.unknown(Places.of(places.vms, "vms", i), "store", store, names);
       }
     }
   }

@@ -50,7 +50,9 @@ public final class SiteReader {
               "spread_by",
               "not_before",
               "not_after",
-              "soft_spread_group"));
+              "soft_spread_group",
+              "uuid",
+              "store"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -105,6 +107,9 @@ public final class SiteReader {
             });
     vms = vms.map(SiteReader::spreadAlike);
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
+    if (settings.isPresent() && vms.isPresent()) {
+      check.stores(settings.get().stores(), vms.get());
+    }
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
     check.traffic(traffic, false);
 
@@ -119,7 +124,8 @@ public final class SiteReader {
             read.evacuation(),
             hosts.orElseThrow(),
             vms.orElseThrow(),
-            betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)));
+            betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)),
+            read.stores());
     return read.namesCompression() ? site : compressingOnly(askCompression, site);
   }
 
@@ -271,7 +277,9 @@ public final class SiteReader {
             row.parsed("spread_by", SiteReader::byRack, false),
             row.text("soft_spread_group"),
             moment(row, "not_before"),
-            moment(row, "not_after")));
+            moment(row, "not_after")),
+        row.text("uuid").toLowerCase(Locale.ROOT),
+        row.text("store"));
   }
 
   private static List<String> words(Row row, String column) {

@@ -18,7 +18,7 @@ public final class SiteWriter {
 
   public static void write(Site site, Path folder) throws IOException {
     Files.createDirectories(folder);
-    new Settings(site.links(), site.limits(), site.evacuation(), true)
+    new Settings(site.links(), site.stores(), site.limits(), site.evacuation(), true)
         .write(folder.resolve("site.yaml"));
     SiteReader.HOSTS.write(
         folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));
@@ -64,6 +64,8 @@ public final class SiteWriter {
         vm.rules().spreadByRack() ? "rack" : "",
         Objects.toString(vm.rules().notBefore(), ""),
         Objects.toString(vm.rules().notAfter(), ""),
-        vm.rules().softSpreadGroup());
+        vm.rules().softSpreadGroup(),
+        vm.uuid(),
+        vm.store());
   }
 }

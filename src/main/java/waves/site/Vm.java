@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A virtual machine, with the site's default limits filled in. An absent label is empty.
  *
+ * @param name what its hypervisor and the operator call it, which a later VM may take again
  * @param maxThrottle from 0 to 1
  * @param dirtyBytesPerS the operator's guess
  * @param hotBytes the operator's guess
  * @param coldMoveReason why it cannot be moved while it runs, if the operator knows that it cannot
+ * @param uuid what tells it from any other VM that ever has its name, in lower case, or empty
+ * @param store the shared storage that holds its disks, or empty where the site does not say
  */
 public record Vm(
     String name,
@@ -28,7 +31,9 @@ public record Vm(
     List<String> ips,
     @Nullable String coldMoveReason,
     CompressionPolicy compression,
-    VmRules rules) {
+    VmRules rules,
+    String uuid,
+    String store) {
 
   /** One with no rules of its own, that may be compressed and is not known to need a cold move. */
   public Vm(
@@ -59,7 +64,9 @@ public record Vm(
         ips,
         null,
         CompressionPolicy.UNSTATED,
-        VmRules.NONE);
+        VmRules.NONE,
+        "",
+        "");
   }
 
   public Vm {
@@ -83,11 +90,11 @@ public record Vm(
   }
 
   public Vm withColdMoveReason(@Nullable String reason) {
-    return with(reason, compression, rules);
+    return with(reason, compression, rules, uuid, store);
   }
 
   public Vm withCompression(CompressionPolicy stated) {
-    return with(coldMoveReason, stated, rules);
+    return with(coldMoveReason, stated, rules, uuid, store);
   }
 
   /** The same VM, whose needs do not keep it off these hosts. */
@@ -117,11 +124,21 @@ public record Vm(
         ips,
         coldMoveReason,
         compression,
-        rules.withPlacement(List.of(), false, ""));
+        rules.withPlacement(List.of(), false, ""),
+        uuid,
+        store);
   }
 
   public Vm withRules(VmRules own) {
-    return with(coldMoveReason, compression, own);
+    return with(coldMoveReason, compression, own, uuid, store);
+  }
+
+  public Vm withUuid(String own) {
+    return with(coldMoveReason, compression, rules, own, store);
+  }
+
+  public Vm withStore(String own) {
+    return with(coldMoveReason, compression, rules, uuid, own);
   }
 
   private Vm with(
@@ -146,10 +163,17 @@ public record Vm(
         ips,
         coldMoveReason,
         compression,
-        rules);
+        rules,
+        uuid,
+        store);
   }
 
-  private Vm with(@Nullable String reason, CompressionPolicy stated, VmRules own) {
+  private Vm with(
+      @Nullable String reason,
+      CompressionPolicy stated,
+      VmRules own,
+      String ownUuid,
+      String ownStore) {
     return new Vm(
         name,
         host,
@@ -165,6 +189,8 @@ public record Vm(
         ips,
         reason,
         stated,
-        own);
+        own,
+        ownUuid,
+        ownStore);
   }
 }

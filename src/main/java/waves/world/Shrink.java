@@ -40,7 +40,8 @@ record Shrink(int factor, long nowMs) {
         of(site.evacuation()),
         site.hosts().stream().map(this::of).toList(),
         site.vms().stream().map(this::of).toList(),
-        site.traffic());
+        site.traffic(),
+        site.stores());
   }
 
   /** A date becomes the time left until it, which is what can be divided. */

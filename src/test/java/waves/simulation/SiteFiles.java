@@ -110,7 +110,9 @@ final class SiteFiles {
         vm.ips(),
         vm.coldMoveReason(),
         vm.compression(),
-        vm.rules());
+        vm.rules(),
+        vm.uuid(),
+        vm.store());
   }
 
   void swapHalls() {

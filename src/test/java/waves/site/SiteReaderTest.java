@@ -23,6 +23,13 @@ import waves.control.ledger.Inventories;
 class SiteReaderTest {
   private static final String HEADER = "vm,host,memory_gib,vcpus\n";
 
+  private static final String STORES =
+      """
+      stores:
+        - {name: ceph, hall: hall-b, read_mb_s: 8000}
+        - {name: nfs, hall: hall-a, racks: [rack-1], moves_to: ceph}
+      """;
+
   @TempDir Path folder;
 
   @BeforeEach
@@ -235,6 +242,39 @@ class SiteReaderTest {
         .isEqualTo(Instant.parse("2030-01-31T05:00:00Z").toEpochMilli());
     SiteWriter.write(site, folder);
     assertThat(SiteReader.read(folder)).isEqualTo(site);
+  }
+
+  @Test
+  void storesAndUuidsAreReadAndWrittenBack() throws IOException {
+    edit("site.yaml", "evacuate:", STORES + "evacuate:");
+    Site site = vms("vm,host,memory_gib,vcpus,UUID,store\nweb,a-1,1,1,0A-1B,nfs\ndb,a-1,1,1,,\n");
+    assertThat(site.stores())
+        .containsExactly(
+            new Store("ceph", "hall-b", List.of(), 8e9, ""),
+            new Store("nfs", "hall-a", List.of("rack-1"), 0, "ceph"));
+    assertThat(site.vms())
+        .map(vm -> vm.uuid() + "/" + vm.store())
+        .containsExactly("0a-1b/nfs", "/");
+    SiteWriter.write(site, folder);
+    assertThat(SiteReader.read(folder)).isEqualTo(site);
+  }
+
+  @Test
+  void mistypedStoresAndRepeatedUuidsAreRefused() throws IOException {
+    String mistyped =
+        STORES
+            .replace("hall-b", "hall-x")
+            .replace("rack-1", "Rack-1")
+            .replace("to: ceph", "to: cef");
+    edit("site.yaml", "evacuate:", mistyped + "evacuate:");
+    assertThatThrownBy(
+            () -> vms("vm,host,memory_gib,vcpus,uuid,store\na,a-1,1,1,f,nsf\nb,a-1,1,1,F,\n"))
+        .hasMessageContainingAll(
+            "\"hall-x\"",
+            "\"Rack-1\" differs",
+            "unknown store \"cef\"",
+            "vms.csv:2: unknown store \"nsf\"",
+            "vms.csv:3: uuid \"f\" is listed twice");
   }
 
   @Test

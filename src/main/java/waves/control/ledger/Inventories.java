@@ -11,6 +11,7 @@ import waves.control.proto.Inventory;
 import waves.control.proto.LimitsSpec;
 import waves.control.proto.LinkSpec;
 import waves.control.proto.MomentSpec;
+import waves.control.proto.StoreSpec;
 import waves.control.proto.VmSpec;
 import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
@@ -20,6 +21,7 @@ import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Vm;
 import waves.site.VmRules;
 
@@ -41,6 +43,7 @@ public final class Inventories {
     }
     site.links().forEach(link -> out.addLinks(encode(link)));
     site.hosts().forEach(host -> out.addHosts(encode(host)));
+    site.stores().forEach(store -> out.addStores(encode(store)));
     Map<String, Integer> places = new HashMap<>();
     for (Vm vm : site.vms()) {
       places.put(vm.name(), out.getVmsCount());
@@ -79,6 +82,15 @@ public final class Inventories {
         .setMtu(link.mtu());
   }
 
+  private static StoreSpec.Builder encode(Store store) {
+    return StoreSpec.newBuilder()
+        .setName(store.name())
+        .setHall(store.hall())
+        .addAllRacks(store.racks())
+        .setBytesPerS(store.bytesPerS())
+        .setMovesTo(store.movesTo());
+  }
+
   private static HostSpec.Builder encode(Host host) {
     return HostSpec.newBuilder()
         .setName(host.name())
@@ -107,7 +119,9 @@ public final class Inventories {
             .setNoCompression(!vm.compression().allowed())
             .addAllNeeds(vm.rules().needs())
             .setSpreadByRack(vm.rules().spreadByRack())
-            .setSoftSpreadGroup(vm.rules().softSpreadGroup());
+            .setSoftSpreadGroup(vm.rules().softSpreadGroup())
+            .setUuid(vm.uuid())
+            .setStore(vm.store());
     if (vm.dirtyBytesPerS() != null) {
       out.setDirtyBytesPerS(vm.dirtyBytesPerS());
     }
@@ -152,7 +166,8 @@ public final class Inventories {
             in.hasByEpochMs() ? in.getByEpochMs() : null),
         in.getHostsList().stream().map(host -> decode(host, limits)).toList(),
         vms,
-        traffic);
+        traffic,
+        in.getStoresList().stream().map(Inventories::decode).toList());
   }
 
   private static Limits decode(LimitsSpec in) {
@@ -171,6 +186,15 @@ public final class Inventories {
 
   private static Link decode(LinkSpec in) {
     return new Link(in.getName(), in.getHallA(), in.getHallB(), in.getBytesPerS(), in.getMtu());
+  }
+
+  private static Store decode(StoreSpec in) {
+    return new Store(
+        in.getName(),
+        in.getHall(),
+        List.copyOf(in.getRacksList()),
+        in.getBytesPerS(),
+        in.getMovesTo());
   }
 
   private static Host decode(HostSpec in, Limits defaults) {
@@ -206,7 +230,9 @@ public final class Inventories {
             in.getSpreadByRack(),
             in.getSoftSpreadGroup(),
             decode(in.getNotBefore()),
-            decode(in.getNotAfter())));
+            decode(in.getNotAfter())),
+        in.getUuid(),
+        in.getStore());
   }
 
   private static @Nullable Moment decode(MomentSpec in) {

@@ -248,7 +248,7 @@ public final class Preview {
         files.traffic().stream()
             .filter(flow -> !gone.contains(flow.from()) && !gone.contains(flow.to()))
             .toList();
-    return new Site(files.links(), files.limits(), files.evacuation(), files.hosts(), vms, traffic);
+    return files.withVms(vms).withTraffic(traffic);
   }
 
   private static Terms terms(VmStatus vm) {

@@ -99,6 +99,8 @@ public record Terms(
         List.of(),
         null,
         compression.withoutRow(),
-        rules);
+        rules,
+        "",
+        "");
   }
 }
