@@ -102,7 +102,7 @@ class StoredNightIT {
    * The hosts are stand-ins whose agents have restarted, with each guest where the night had it.
    */
   @ParameterizedTest
-  @CsvSource({"2427b3e, 3", "d6cb82d, 1"})
+  @CsvSource({"2427b3e, 3", "d6cb82d, 1", "f16facc3, 1"})
   void aNightOfAnEarlierReleaseIsFinished(String release, int shrink) throws Exception {
     Night then = unpack(Path.of("src/test/stored", release));
     Map<String, VmStatus> rows = Maps.uniqueIndex(then.vms(), VmStatus::vm);
