@@ -18,6 +18,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.control.proto.Revert;
+import waves.control.proto.Ruling;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
 import waves.planner.Controls;
@@ -335,6 +336,12 @@ final class Commands {
   }
 
   private void resolve(String vm, Revert doubted, String user) throws Refusal {
+    if (ledger.attempts().find(doubted.getAttempt()) instanceof Attempt aborted
+        && aborted.getDoubted()
+        && aborted.getOutcome() == Outcome.ABORTED) {
+      moves.rule(Ruling.newBuilder().setAttempt(aborted.getId()).build());
+      return;
+    }
     Attempt attempt =
         ledger.attempts().ofVm(vm).stream()
             .filter(candidate -> candidate.getOutcome() == Outcome.COMMITTED)

@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventState;
 
 /**
- * The latest events, numbered from 1 without gaps, and the blocks and safe racks that they have
- * announced. It is part of the ledger, so an index means the same on every replica and after any
- * snapshot.
+ * The latest events, numbered from 1 with a gap only before each era, and the blocks and safe racks
+ * that they have announced. It is part of the ledger, so an index means the same on every replica
+ * and after any snapshot.
  */
 public final class EventHistory {
   /** A night has four events for each VM, and a few more for its aborts. */
@@ -27,24 +29,51 @@ public final class EventHistory {
 
   private final Map<String, EventRecord> blocks = new TreeMap<>();
   private final Map<String, EventRecord> safeRacks = new TreeMap<>();
+
+  /** As in {@link EventState}. */
+  private final NavigableMap<Long, Long> offsets = new TreeMap<>();
+
   private int dropped;
-  private long lastIndex;
+  private long count;
   private boolean begun;
 
   public long lastIndex() {
-    return lastIndex;
+    return indexOf(count);
   }
 
   /**
-   * At most so many of the events that follow this index, or null if the next is no longer kept.
+   * At most so many of the events that follow this index, each with its own. It is null if the next
+   * is no longer kept, or the index is one that an era has skipped.
    */
   public @Nullable List<EventRecord> after(long index, int most) {
-    long newer = Math.max(0, lastIndex - index);
-    if (newer > events.size() - dropped) {
+    long before = countUpTo(index);
+    long newer = Math.max(0, count - before);
+    if (newer > events.size() - dropped || indexOf(before) != index) {
       return null;
     }
     int from = events.size() - (int) newer;
-    return List.copyOf(events.subList(from, from + (int) Math.min(newer, most)));
+    return IntStream.range(0, (int) Math.min(newer, most))
+        .mapToObj(i -> events.get(from + i).toBuilder().setIndex(indexOf(before + i + 1)).build())
+        .toList();
+  }
+
+  private long indexOf(long place) {
+    Map.Entry<Long, Long> era = offsets.lowerEntry(place);
+    return era == null ? place : place + era.getValue();
+  }
+
+  /** The place that the index has, if it is one of this history's. */
+  private long countUpTo(long index) {
+    return offsets.descendingMap().entrySet().stream()
+        .filter(era -> index > era.getKey() + era.getValue())
+        .mapToLong(era -> index - era.getValue())
+        .findFirst()
+        .orElse(index);
+  }
+
+  /** The next event's index follows this one. */
+  void skipTo(long index) {
+    offsets.put(count, index - count);
   }
 
   /** The VMs whose block has been announced and has not ended. */
@@ -74,7 +103,7 @@ public final class EventHistory {
 
   void add(EventRecord event, int vms) {
     events.add(event);
-    lastIndex++;
+    count++;
     note(event);
     int kept = Math.min(MOST_KEPT, LEAST_KEPT + KEPT_A_VM * vms);
     dropped = Math.max(dropped, events.size() - kept);
@@ -97,7 +126,8 @@ public final class EventHistory {
   EventState save() {
     return EventState.newBuilder()
         .setBegun(begun)
-        .setLastIndex(lastIndex)
+        .setLastIndex(count)
+        .putAllOffsets(offsets)
         .addAllLatest(events.subList(dropped, events.size()))
         .addAllStanding(standing())
         .build();
@@ -105,7 +135,8 @@ public final class EventHistory {
 
   void restore(EventState saved) {
     begun = saved.getBegun();
-    lastIndex = saved.getLastIndex();
+    count = saved.getLastIndex();
+    offsets.putAll(saved.getOffsetsMap());
     events.addAll(saved.getLatestList());
     saved.getStandingList().forEach(this::note);
   }

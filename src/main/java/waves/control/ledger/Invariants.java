@@ -77,7 +77,7 @@ public final class Invariants {
     return null;
   }
 
-  private static boolean isLive(Attempt attempt) {
+  static boolean isLive(Attempt attempt) {
     return MoveRecords.undecided(attempt) || attempt.getOutcome() == Outcome.COMMITTED;
   }
 

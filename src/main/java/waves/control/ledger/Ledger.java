@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
+import waves.control.proto.Era;
 import waves.control.proto.Reply;
 import waves.control.proto.Settings;
 import waves.planner.Backlog;
@@ -47,6 +48,7 @@ public final class Ledger {
   private @Nullable Checkpoint checkpoint;
   private boolean beforeFormat3;
   private Settings settings = Settings.getDefaultInstance();
+  private Era era = Era.getDefaultInstance();
   private Controls controls = Controls.NONE;
   private Format format = Format.CURRENT;
   private long revision;
@@ -147,6 +149,7 @@ public final class Ledger {
     withdrawn = other.withdrawn;
     fleet = other.fleet;
     settings = other.settings;
+    era = other.era;
     controls = other.controls;
     assumingMtu = other.assumingMtu;
     revise();
@@ -167,6 +170,7 @@ public final class Ledger {
     if (entry.hasCommand()
         || entry.hasReconcile()
         || entry.hasRevert()
+        || entry.hasRuling()
         || entry.hasRetreat()
         || entry.hasAdvance()) {
       told.review();
@@ -198,6 +202,8 @@ public final class Ledger {
       case ABORT -> moves.abort(entry.getAbort());
       case SETTLE -> moves.settle(entry.getSettle());
       case REVERT -> moves.revert(entry.getRevert());
+      case DISKS -> Eras.apply(this, entry.getDisks(), moves, entry.getEpochMs());
+      case RULING -> moves.rule(entry.getRuling());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
       case ADVANCE -> moves.advance(entry.getAdvance());
@@ -240,6 +246,14 @@ public final class Ledger {
 
   public EventHistory events() {
     return events;
+  }
+
+  public Era era() {
+    return era;
+  }
+
+  void setEra(Era next) {
+    era = next;
   }
 
   public Archive archive() {

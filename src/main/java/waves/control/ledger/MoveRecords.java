@@ -17,6 +17,7 @@ import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Outcome;
 import waves.control.proto.Revert;
+import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
 import waves.site.Host;
 
@@ -24,6 +25,9 @@ import waves.site.Host;
 final class MoveRecords {
   /** A reason may quote a hypervisor, and every VM keeps one. */
   private static final int MOST_REASON_CHARS = 1_000;
+
+  private static final String MAY_BE_RESTORED =
+      "most schedulers were rebooted or restored while it was moving";
 
   private final Ledger ledger;
   private final Attempts attempts;
@@ -136,31 +140,66 @@ final class MoveRecords {
       Attempt attempt = named.get(i);
       put(noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
       charge(attempt, commit.getAttempts(i));
-      boolean leaves =
-          fleet.isBeingEmptied(attempt.getSource())
-              && !fleet.isRetreating(fleet.get(attempt.getVm()).group());
-      fleet.update(
-          attempt.getVm(),
-          state -> {
-            if (ledger.format().atLeast(Format.V3) && state.getSwitchedEpochMs() == 0) {
-              state.setFirstHost(state.getHome());
-            }
-            state.setEarlierSwitchedEpochMs(state.getSwitchedEpochMs());
-            state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
-            if (ledger.format().atLeast(Format.V2)) {
-              state.setLeftHost(attempt.getSource());
-            }
-            if (ledger.format().atLeast(Format.V3) && leaves) {
-              state.setHome(attempt.getSource());
-            }
-            if (commit.hasFinalCopyS()) {
-              state.setFinalCopyS(commit.getFinalCopyS());
-            }
-          });
-      told.ofMove(Kind.SWITCHOVER, attempt, "");
+      switchOver(attempt, commit);
       groups.add(fleet.get(attempt.getVm()).group());
     }
     groups.forEach(group -> review(group, named.getFirst()));
+  }
+
+  /** Gives the VM to the attempt's destination. */
+  private void switchOver(Attempt attempt, Commit commit) {
+    Fleet fleet = ledger.fleet();
+    boolean leaves =
+        fleet.isBeingEmptied(attempt.getSource())
+            && !fleet.isRetreating(fleet.get(attempt.getVm()).group());
+    fleet.update(
+        attempt.getVm(),
+        state -> {
+          if (ledger.format().atLeast(Format.V3) && state.getSwitchedEpochMs() == 0) {
+            state.setFirstHost(state.getHome());
+          }
+          state.setEarlierSwitchedEpochMs(state.getSwitchedEpochMs());
+          state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
+          if (ledger.format().atLeast(Format.V2)) {
+            state.setLeftHost(attempt.getSource());
+          }
+          if (ledger.format().atLeast(Format.V3) && leaves) {
+            state.setHome(attempt.getSource());
+          }
+          if (commit.hasFinalCopyS()) {
+            state.setFinalCopyS(commit.getFinalCopyS());
+          }
+        });
+    told.ofMove(Kind.SWITCHOVER, attempt, "");
+  }
+
+  /** At the start of an era. Only an outcome that could still change can have been lost. */
+  void doubt(Attempt attempt) {
+    if (undecided(attempt)) {
+      abort(attempt.toBuilder().setUncharged(true).setDoubted(true), MAY_BE_RESTORED);
+    } else if (attempt.getOutcome() == Outcome.COMMITTED) {
+      put(attempt.toBuilder().setDoubted(true));
+    }
+  }
+
+  void rule(Ruling ruling) {
+    Attempt attempt = attempts.find(ruling.getAttempt());
+    if (attempt == null || !attempt.getDoubted()) {
+      return;
+    }
+    boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
+    if (committed == ruling.getAtDestination()) {
+      put(attempt.toBuilder().clearDoubted());
+    } else if (committed) {
+      revert(attempt, "it was found running at its source after a restore");
+    } else if (attempts.ofVm(attempt.getVm()).stream().noneMatch(Invariants::isLive)) {
+      put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.COMMITTED));
+      Fleet fleet = ledger.fleet();
+      fleet.update(attempt.getVm(), state -> state.clearGone().clearLastFailure());
+      switchOver(attempt, Commit.getDefaultInstance());
+      review(fleet.get(attempt.getVm()).group(), attempt);
+      ledger.revise();
+    }
   }
 
   /** Why the guests may not switch over now, though they could when they were stopped, or null. */
@@ -268,6 +307,7 @@ final class MoveRecords {
       AgentState agent = ledger.agent(host);
       if (attempt == null
           || undecided(attempt)
+          || attempt.getDoubted()
           || !Attempts.awaits(attempt, host)
           || agent.getIncarnation() != settle.getIncarnation()) {
         continue;
@@ -333,7 +373,7 @@ final class MoveRecords {
 
   private void revert(Attempt attempt, String host, boolean gone, String reason) {
     Fleet fleet = ledger.fleet();
-    put(attempt.toBuilder().setOutcome(Outcome.REVERTED));
+    put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.REVERTED));
     if (gone && ledger.format().atLeast(Format.V3)) {
       fleet.awaitReturn(attempt.getVm());
     }

@@ -28,6 +28,9 @@ public final class Snapshots {
             .putAllExcessBytes(ledger.excessBytes())
             .addAllWithdrawn(ledger.withdrawn().all())
             .setEvents(ledger.events().save());
+    if (ledger.era().getFoundedEpochMs() != 0) {
+      out.setEra(ledger.era());
+    }
     if (ledger.hasInventory()) {
       Fleet fleet = ledger.fleet();
       out.setInventory(fleet.inventory())
@@ -49,6 +52,7 @@ public final class Snapshots {
     in.getActionsList().forEach(ledger.history()::add);
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
+    ledger.setEra(in.getEra());
     in.getPastList().forEach(ledger.archive()::add);
     in.getExcessBytesMap().forEach(ledger::setExcessBytes);
     in.getWithdrawnList().forEach(ledger.withdrawn()::add);
