@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Progress;
@@ -29,11 +30,6 @@ final class DummyHypervisor implements Hypervisor {
   @Override
   public List<Guest> guests() {
     return List.of(new Guest(VM, Guest.State.RECEIVED, 0, 0));
-  }
-
-  @Override
-  public long sampleDirtyBytes(String vm, double windowS) {
-    return 0;
   }
 
   @Override
@@ -85,6 +81,17 @@ final class DummyHypervisor implements Hypervisor {
 
   @Override
   public void destroy(String vm, long attempt) {}
+
+  @Override
+  public Optional<Guest> guest(String vm) {
+    return guests().stream().filter(guest -> guest.vm().equals(vm)).findAny();
+  }
+
+  @Override
+  public void expectThrottle(String vm) {}
+
+  @Override
+  public void settle(String vm, long attempt, Ending ending) {}
 
   @Override
   public void close() {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Monitoring;
 
 /**
  * Tells the loop of guests that start or end, so that status need not wait for a routine listing.
@@ -28,9 +29,9 @@ final class GuestWatch {
 
   private static void watch(Machinery host) throws InterruptedException {
     Set<String> known = Set.of();
-    while (true) {
+    while (host.monitoring() instanceof Monitoring monitoring) {
       try {
-        Set<String> now = host.hypervisor().awaitGuestsOtherThan(known);
+        Set<String> now = monitoring.awaitGuestsOtherThan(known);
         known = now;
         host.loop().post((core, nowS) -> core.glanced(now, nowS));
       } catch (IOException e) {

@@ -7,12 +7,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
@@ -30,6 +33,7 @@ final class Guests {
 
   private final Machinery machinery;
   private final Hypervisor hypervisor;
+  private final @Nullable Recovery recovery;
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
@@ -38,6 +42,7 @@ final class Guests {
     this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
+    this.recovery = hypervisor.capability(Recovery.class).orElse(null);
     this.commands = machinery.commands();
     this.loop = machinery.loop();
   }
@@ -58,8 +63,9 @@ final class Guests {
   private Guest withAddresses(waves.agent.hypervisor.Guest guest) {
     Guest.Builder listed = toWire(guest).toBuilder();
     try {
-      if (listed.getState() == GuestState.RUNNING) {
-        hypervisor.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
+      if (listed.getState() == GuestState.RUNNING
+          && machinery.monitoring() instanceof Monitoring monitoring) {
+        monitoring.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
       }
     } catch (IOException e) {
       LOG.debug("no addresses vm={}", guest.vm(), e);
@@ -68,9 +74,12 @@ final class Guests {
   }
 
   void sample(String vm, double windowS) {
+    if (!(machinery.monitoring() instanceof Monitoring monitoring)) {
+      return;
+    }
     commands.aside(
         () -> {
-          long dirtyBytes = hypervisor.sampleDirtyBytes(vm, windowS);
+          long dirtyBytes = monitoring.sampleDirtyBytes(vm, windowS);
           loop.post((core, nowS) -> core.sampled(vm, windowS, dirtyBytes, nowS));
         },
         failure -> LOG.debug("sample failed vm={}", vm, failure));
@@ -106,7 +115,7 @@ final class Guests {
   }
 
   private void passOnProof(Attempt attempt) throws IOException {
-    if (hypervisor.neverResumed(attempt.getVm(), attempt.getId())) {
+    if (recovery != null && recovery.neverResumed(attempt.getVm(), attempt.getId())) {
       loop.post((core, _) -> core.neverResumed(attempt.getId()));
     }
   }
@@ -194,7 +203,7 @@ final class Guests {
   void settleEarlierArrivals() {
     commands.aside(
         () -> {
-          Map<String, Long> arrivals = hypervisor.unsettledArrivals();
+          Map<String, Long> arrivals = recovery == null ? Map.of() : recovery.unsettledArrivals();
           loop.post((core, _) ->
               arrivals.forEach((vm, attempt) -> {
                 if (core.hasLanded(vm, attempt)) {
@@ -210,7 +219,7 @@ final class Guests {
   private void adoptOwedAutostarts() {
     commands.aside(
         () -> {
-          Map<String, Long> owed = hypervisor.owedAutostarts();
+          Map<String, Long> owed = autostarts.owed();
           loop.post((core, _) ->
               owed.forEach((vm, attempt) -> {
                 if (!core.takesPartIn(attempt)) {
@@ -224,10 +233,7 @@ final class Guests {
   private void withholdAutostart(String vm, long attempt) {
     commands.inOrder(
         vm,
-        () -> {
-          hypervisor.withholdAutostart(vm, attempt);
-          var _ = autostarts.follow(vm);
-        },
+        () -> autostarts.withhold(vm, attempt),
         _ -> later(() -> withholdAutostart(vm, attempt)));
   }
 
@@ -271,6 +277,7 @@ final class Guests {
   private static Guest toWire(waves.agent.hypervisor.Guest guest) {
     return Guest.newBuilder()
         .setVm(guest.vm())
+        .setUuid(guest.uuid())
         .setMemoryBytes(guest.memoryBytes())
         .setPluggedBytes(guest.pluggedBytes())
         .setVcpus(guest.vcpus())

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Monitoring;
 
 /** What every effect works with: it queues calls to the hypervisor, and answers on the loop. */
 record Machinery(
@@ -13,6 +15,10 @@ record Machinery(
     Loop loop,
     Uplink schedulers,
     PauseTimes pauses) {
+  @Nullable Monitoring monitoring() {
+    return hypervisor.capability(Monitoring.class).orElse(null);
+  }
+
   /**
    * Runs a stop or a resume, and tells the loop and the caller when within that call it took
    * effect.

@@ -6,7 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.LoggerFactory;
 import waves.agent.compression.CompressionStage;
-import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Codecs;
+import waves.agent.hypervisor.Monitoring;
 
 /** Finds how guests' pages compress. A sample takes megabytes, so the guests take turns. */
 final class PageSampler {
@@ -28,23 +29,22 @@ final class PageSampler {
 
   /** A request for a guest that already waits is answered with the earlier one. */
   void sample(String vm) {
-    if (asked.add(vm)) {
+    if (machinery.monitoring() instanceof Monitoring monitoring && asked.add(vm)) {
       machinery
           .commands()
           .aside(
-              () -> inTurn(vm),
+              () -> inTurn(monitoring, vm),
               failure ->
                   LoggerFactory.getLogger(PageSampler.class).debug("no sample vm={}", vm, failure));
     }
   }
 
-  private void inTurn(String vm) throws IOException {
+  private void inTurn(Monitoring monitoring, String vm) throws IOException {
     turns.acquireUninterruptibly();
     try {
-      Hypervisor hypervisor = machinery.hypervisor();
-      byte[] pages = hypervisor.samplePages(vm, stage.sampleBytes()).orElse(new byte[0]);
+      byte[] pages = monitoring.samplePages(vm, stage.sampleBytes());
       if (pages.length > 0) {
-        CompressionStage.Sample sample = stage.sample(pages, hypervisor.codecs(vm));
+        CompressionStage.Sample sample = stage.sample(pages, Codecs.of(machinery.hypervisor(), vm));
         machinery
             .loop()
             .post((core, _) -> {

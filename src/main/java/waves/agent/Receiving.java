@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.stream.IncomingStream;
 import waves.agent.stream.StreamServer;
@@ -45,7 +46,7 @@ final class Receiving extends Transfer {
   }
 
   private void prepare() throws IOException {
-    Optional<Handshake> handshake = host.hypervisor().handshake();
+    Optional<Handshake> handshake = host.hypervisor().capability(Handshake.class);
     if (handshake.isPresent()) {
       exchange.offer(handshake.get().prepare(id.vm(), id.attempt(), exchange.await()));
     }
@@ -54,7 +55,7 @@ final class Receiving extends Transfer {
         host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);
     IncomingStream open =
         streams.expect(
-            id, attempt.getSource(), channel, host.hypervisor().codecs(id.vm()), this::failed);
+            id, attempt.getSource(), channel, Codecs.of(host.hypervisor(), id.vm()), this::failed);
     stream = open;
     if (isClosed()) {
       open.close();

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.Lease;
@@ -79,7 +80,8 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     if (exchange.received(letter) && !described) {
       described = true;
       inOrder(() -> {
-        Handshake handshake = host.hypervisor().handshake().orElseThrow(this::otherKind);
+        Handshake handshake =
+            host.hypervisor().capability(Handshake.class).orElseThrow(this::otherKind);
         exchange.offer(handshake.describe(id.vm()));
       });
     }
@@ -90,13 +92,13 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     boolean asked = described;
     inOrder(() -> {
       Hypervisor hypervisor = host.hypervisor();
-      Optional<Handshake> handshake = hypervisor.handshake();
+      Optional<Handshake> handshake = hypervisor.capability(Handshake.class);
       if (handshake.isPresent() && !asked) {
         throw otherKind();
       } else if (handshake.isPresent()) {
         handshake.get().accept(id.vm(), exchange.await());
       }
-      stream.start(hypervisor.startSending(id.vm(), id.attempt()), hypervisor.codecs(id.vm()));
+      stream.start(hypervisor.startSending(id.vm(), id.attempt()), Codecs.of(hypervisor, id.vm()));
       LOG.info("sending {} destination={}", id, destination);
     });
   }
@@ -122,7 +124,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
               .setSentBytes(copied.sentBytes())
               .setRemainingBytes(copied.remainingBytes() + stream.status().bufferedBytes())
               .setEmptyBytes(copied.emptyBytes())
-              .setSweepS(host.hypervisor().sweepS(id.vm()))
+              .setSweepS(copied.sweepS())
               .setThrottle(copied.throttlePercent() / 100.0)
               .setRound(copied.round())
               .setDirtyBytesPerS(copied.dirtyBytesPerS()));

@@ -3,6 +3,7 @@ package waves.agent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -10,13 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Belongs;
 
 /**
- * Reports the guests whose {@linkplain Hypervisor#withholdsAutostart autostart is withheld}, and
+ * Reports the guests whose {@linkplain Autostarts#withholdsAutostart autostart is withheld}, and
  * gets the leader's word on each that somebody has started here.
  */
 final class WithheldAutostarts {
@@ -27,6 +30,10 @@ final class WithheldAutostarts {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Hypervisor hypervisor;
+
+  /** Null if the host starts no guest by itself. */
+  private final @Nullable Autostarts driver;
+
   private final Consumer<Belongs> leader;
   private final Consumer<Set<String>> report;
   private final Set<String> vms = ConcurrentHashMap.newKeySet();
@@ -36,6 +43,7 @@ final class WithheldAutostarts {
       Hypervisor hypervisor, Consumer<Belongs> leader, Consumer<Set<String>> report) {
     this.report = report;
     this.hypervisor = hypervisor;
+    this.driver = hypervisor.capability(Autostarts.class).orElse(null);
     this.leader = leader;
   }
 
@@ -57,9 +65,20 @@ final class WithheldAutostarts {
     });
   }
 
+  /** See {@link Autostarts#owedAutostarts}. */
+  Map<String, Long> owed() throws IOException {
+    return driver == null ? Map.of() : driver.owedAutostarts();
+  }
+
+  /** See {@link Autostarts#withholdAutostart}. */
+  void withhold(String vm, long attempt) throws IOException {
+    Objects.requireNonNull(driver).withholdAutostart(vm, attempt);
+    var _ = follow(vm);
+  }
+
   /** Notes whether the VM is withheld, and returns that. It never waits for the leader. */
   boolean follow(String vm) throws IOException {
-    boolean withheld = hypervisor.withholdsAutostart(vm);
+    boolean withheld = driver != null && driver.withholdsAutostart(vm);
     if (withheld ? vms.add(vm) : vms.remove(vm)) {
       report();
     }
@@ -68,8 +87,8 @@ final class WithheldAutostarts {
 
   /** For a withheld VM that has a copy here, it throws if the leader does not say. */
   void review(String vm) throws IOException {
-    if (follow(vm) && hypervisor.guest(vm).isPresent()) {
-      hypervisor.reviewAutostart(vm, belongsHere(vm));
+    if (driver != null && follow(vm) && hypervisor.guest(vm).isPresent()) {
+      driver.reviewAutostart(vm, belongsHere(vm));
       var _ = follow(vm);
     }
   }
@@ -86,7 +105,7 @@ final class WithheldAutostarts {
 
   private boolean findEarlier() {
     try {
-      vms.addAll(hypervisor.withheldAutostarts());
+      vms.addAll(driver == null ? Set.of() : driver.withheldAutostarts());
       return true;
     } catch (IOException e) {
       LOG.debug("cannot list the withheld autostarts", e);

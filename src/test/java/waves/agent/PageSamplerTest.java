@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import waves.agent.compression.CompressionStage;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Monitoring;
 import waves.net.ProcessClock;
 
 class PageSamplerTest {
@@ -19,17 +20,17 @@ class PageSamplerTest {
   void aHostOfManyGuestsSamplesEachOnceAndTwoAtATime() {
     List<Object> sampled = new CopyOnWriteArrayList<>();
     var gate = new Semaphore(0);
-    Hypervisor hypervisor =
+    Monitoring monitoring =
         Reflection.newProxy(
-            Hypervisor.class,
+            Monitoring.class,
             (_, _, arguments) -> {
               sampled.add(arguments[0]);
               gate.acquire();
-              return Optional.empty();
+              return new byte[0];
             });
     var machinery =
         new Machinery(
-            hypervisor,
+            Reflection.newProxy(Hypervisor.class, (_, _, _) -> Optional.of(monitoring)),
             new CommandQueues(),
             new Loop(ProcessClock.machine()),
             Reflection.newProxy(Uplink.class, (_, _, _) -> null),

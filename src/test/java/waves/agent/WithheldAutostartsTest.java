@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.control.proto.Belongs;
@@ -21,15 +22,21 @@ final class WithheldAutostartsTest {
   private static final String WITHHELD = "db";
 
   private final List<Object> words = new ArrayList<>();
+  private final Autostarts driver =
+      Reflection.newProxy(
+          Autostarts.class,
+          (_, method, arguments) ->
+              method.getName().equals("withholdsAutostart")
+                  ? arguments[0].equals(WITHHELD)
+                  : words.add(arguments[1]));
   private final Hypervisor hypervisor =
       Reflection.newProxy(
           Hypervisor.class,
-          (_, method, arguments) ->
-              switch (method.getName()) {
-                case "withholdsAutostart" -> arguments[0].equals(WITHHELD);
-                case "guest" -> Optional.of(new Guest(WITHHELD, Guest.State.RUNNING, 1, 1));
-                default -> words.add(arguments[1]);
-              });
+          (_, method, _) ->
+              Optional.of(
+                  method.getName().equals("guest")
+                      ? new Guest(WITHHELD, Guest.State.RUNNING, 1, 1)
+                      : driver));
   private final List<Set<String>> reports = new ArrayList<>();
   private UnaryOperator<Belongs.Builder> leader = UnaryOperator.identity();
   private final WithheldAutostarts autostarts =

@@ -30,7 +30,13 @@ final class Facts {
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
         state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp));
+        obstacle(qmp),
+        uuid(qmp));
+  }
+
+  /** A QEMU that was given none answers with zeros. */
+  private static String uuid(Qmp qmp) throws IOException {
+    return qmp.call("query-uuid").path("UUID").asText().replaceFirst("^[-0]+$", "");
   }
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */

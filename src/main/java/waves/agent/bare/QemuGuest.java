@@ -163,9 +163,7 @@ final class QemuGuest implements DrivenGuest {
   private Optional<Sighting> unreachable(String why) {
     Sighting last = lastSeen;
     Guest was = last == null ? new Guest(vm, State.UNDRIVEN, 0, 0) : last.guest();
-    var guest =
-        new Guest(vm, State.UNDRIVEN, was.memoryBytes(), was.pluggedBytes(), was.vcpus(), why);
-    return Optional.of(new Sighting(guest, last == null ? 0 : last.thread()));
+    return Optional.of(new Sighting(was.undriven(why), last == null ? 0 : last.thread()));
   }
 
   /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */

@@ -155,11 +155,6 @@ final class QemuHost extends DrivenHost {
   }
 
   @Override
-  public double sweepS(String vm) throws IOException {
-    return of(vm).outgoing().sweepS();
-  }
-
-  @Override
   public void throttle(String vm, double percent) throws IOException {
     of(vm).throttle(percent);
   }
@@ -181,6 +176,12 @@ final class QemuHost extends DrivenHost {
   @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     return of(vm).neverResumed(attempt);
+  }
+
+  /** A QEMU keeps nothing that an arrival would have to settle. */
+  @Override
+  public Map<String, Long> unsettledArrivals() {
+    return Map.of();
   }
 
   @Override

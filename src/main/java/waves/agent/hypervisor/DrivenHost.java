@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A hypervisor that keeps an object for each VM, and passes that VM's calls on to it. */
-public abstract class DrivenHost implements Hypervisor {
+public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery {
   /** There is one even for a VM that has no copy here. */
   protected abstract DrivenGuest of(String vm);
 
@@ -22,8 +22,8 @@ public abstract class DrivenHost implements Hypervisor {
   }
 
   @Override
-  public final Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
-    return Optional.of(of(vm).samplePages(mostBytes));
+  public final byte[] samplePages(String vm, int mostBytes) throws IOException {
+    return of(vm).samplePages(mostBytes);
   }
 
   @Override

@@ -6,12 +6,38 @@ package waves.agent.hypervisor;
  * @param pluggedBytes the part of its memory that devices such as DIMMs add
  * @param vcpus may be 0 for a copy that does not run
  * @param obstacle the hypervisor's own words for why it would not move it live, or empty
+ * @param uuid what the hypervisor knows it by besides its name, or empty
  */
 public record Guest(
-    String vm, State state, long memoryBytes, long pluggedBytes, double vcpus, String obstacle) {
+    String vm,
+    State state,
+    long memoryBytes,
+    long pluggedBytes,
+    double vcpus,
+    String obstacle,
+    String uuid) {
+  /** One that is known by its name alone. */
+  public Guest(
+      String vm, State state, long memoryBytes, long pluggedBytes, double vcpus, String obstacle) {
+    this(vm, state, memoryBytes, pluggedBytes, vcpus, obstacle, "");
+  }
+
   /** One with no plugged memory, and nothing known against it. */
   public Guest(String vm, State state, long memoryBytes, double vcpus) {
     this(vm, state, memoryBytes, 0, vcpus, "");
+  }
+
+  public Guest withUuid(String known) {
+    return new Guest(vm, state, memoryBytes, pluggedBytes, vcpus, obstacle, known);
+  }
+
+  public Guest withObstacle(String why) {
+    return new Guest(vm, state, memoryBytes, pluggedBytes, vcpus, why, uuid);
+  }
+
+  /** The same guest, once it is out of the agent's reach. */
+  public Guest undriven(String why) {
+    return new Guest(vm, State.UNDRIVEN, memoryBytes, pluggedBytes, vcpus, why, uuid);
   }
 
   /** What the copy holds, and whether it runs. */

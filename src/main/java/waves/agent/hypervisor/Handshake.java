@@ -6,7 +6,7 @@ import java.io.IOException;
  * What two hypervisors must tell each other before a copy, in this order. The agents carry the
  * bytes, and do not read them.
  */
-public interface Handshake {
+public interface Handshake extends Capability {
   /** At the source. It changes nothing there. */
   byte[] describe(String vm) throws IOException;
 

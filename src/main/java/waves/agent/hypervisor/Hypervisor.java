@@ -8,18 +8,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import waves.agent.compression.Codec;
-import waves.agent.compression.ZstdCodec;
 
 /**
- * One host's hypervisor. It fences nothing: told to, it runs two copies of a VM.
+ * One host's hypervisor, as far as every move needs it. All else is a {@link Capability}. It fences
+ * nothing: told to, it runs two copies of a VM.
  *
  * <p>Every call blocks until it has taken effect. Calls come from many threads. The commands for
- * one VM come one at a time, but {@link #sampleDirtyBytes} and {@link #awaitFullState} run beside
- * them and must hold up nothing. An {@link IOException} means that the call was refused or its
- * outcome is unknown; the agent then asks for {@link #guests} again.
+ * one VM come one at a time, but {@link #awaitFullState} runs beside them and must hold up nothing.
+ * An {@link IOException} means that the call was refused or its outcome is unknown; the agent then
+ * asks for {@link #guests} again.
  *
  * <p>An order may be days old, and a name is no proof of a copy. So what takes an attempt's number
  * acts only on a copy that the attempt {@linkplain #owns owns}, and checks that itself.
@@ -31,44 +28,8 @@ public interface Hypervisor extends Closeable {
   /** Every copy of a VM on this host. */
   List<Guest> guests() throws IOException;
 
-  /**
-   * Waits until a guest has started or ended, and returns the names of all. It is only a hint that
-   * they should be listed, and runs all the time, so it must cost little.
-   */
-  default Set<String> awaitGuestsOtherThan(Set<String> known) throws IOException {
-    return Glances.untilOtherThan(known, () -> known);
-  }
-
   /** One VM's copy. A switchover waits for this, so it should wait for no other guest. */
-  default Optional<Guest> guest(String vm) throws IOException {
-    return guests().stream().filter(guest -> guest.vm().equals(vm)).findAny();
-  }
-
-  /**
-   * A running guest's MAC addresses, and its IP addresses if they are known, to match flow samples
-   * to it. It is asked at each listing.
-   */
-  default List<String> addresses(String vm) throws IOException {
-    return List.of();
-  }
-
-  /** Watches a running guest for a while, and returns how many distinct bytes it wrote. */
-  long sampleDirtyBytes(String vm, double windowS) throws IOException;
-
-  /**
-   * Some of a running guest's memory, to judge how far it compresses: runs of pages drawn evenly
-   * over all of it, less the empty ones. It runs beside other commands, and never stops the guest.
-   *
-   * @return nothing, from a driver that cannot read a guest's memory
-   */
-  default Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
-    return Optional.empty();
-  }
-
-  /** Makes what compresses the VM's stream. Only a stand-in has a reason to change it. */
-  default Supplier<Codec> codecs(String vm) {
-    return ZstdCodec::new;
-  }
+  Optional<Guest> guest(String vm) throws IOException;
 
   /**
    * The running guests, by what each needs of a destination, such as a CPU, in the driver's terms.
@@ -82,19 +43,14 @@ public interface Hypervisor extends Closeable {
     return Optional.empty();
   }
 
-  /** Present if every copy must begin with one. */
-  default Optional<Handshake> handshake() {
-    return Optional.empty();
-  }
-
   /**
    * Says that an attempt has begun, whose destination may now open the VM's disks. A driver with no
-   * {@link #handshake} learns only so from when they must stay as they are.
+   * {@link Handshake} learns only so from when they must stay as they are.
    */
   default void expectSending(String vm, long attempt) throws IOException {}
 
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */
-  default void expectThrottle(String vm) {}
+  void expectThrottle(String vm);
 
   /**
    * Starts pre-copy. It is held: rounds go on, as fast as the stream is read, until {@link
@@ -107,14 +63,6 @@ public interface Hypervisor extends Closeable {
 
   /** How far the VM's sending has come. */
   Progress progress(String vm) throws IOException;
-
-  /**
-   * Once it could send what it knows of in this time, the VM's sending keeps looking for dirty
-   * pages. It is 0 for one that looks only between rounds.
-   */
-  default double sweepS(String vm) throws IOException {
-    return 0;
-  }
 
   /**
    * Slows a guest that is being sent, until this is called with 0 or the sending ends. A driver may
@@ -170,19 +118,8 @@ public interface Hypervisor extends Closeable {
    */
   void pause(String vm, long attempt) throws IOException;
 
-  /**
-   * Whether it can prove that the copy which it received in that attempt has never run, and that no
-   * order to run it is under way, from any agent. A hypervisor that drops such copies by itself
-   * must keep this proof.
-   */
-  default boolean neverResumed(String vm, long attempt) throws IOException {
-    return false;
-  }
-
   /** When a guest last stopped or resumed here, if the hypervisor times that itself. */
-  default Optional<Instant> turnedAt(String vm) {
-    return Optional.empty();
-  }
+  Optional<Instant> turnedAt(String vm);
 
   /**
    * Discards the attempt's copy. With no copy of the VM here, it succeeds.
@@ -197,42 +134,12 @@ public interface Hypervisor extends Closeable {
    * repeated until it succeeds. It may come again after that, or for an attempt that never began
    * here.
    */
-  default void settle(String vm, long attempt, Ending ending) throws IOException {}
+  void settle(String vm, long attempt, Ending ending) throws IOException;
 
-  /**
-   * By VM, the attempts that it has received and not been told to {@link #settle}. The log is done
-   * with a destination just before it can be told {@link Ending#ARRIVED}, so a new agent asks.
-   */
-  default Map<String, Long> unsettledArrivals() throws IOException {
-    return Map.of();
+  /** Empty if this hypervisor cannot do that. */
+  default <T extends Capability> Optional<T> capability(Class<T> kind) {
+    return Optional.of(this).filter(kind::isInstance).map(kind::cast);
   }
-
-  /**
-   * Whether it still keeps this host from starting the VM by itself. {@link #settle} leaves it so
-   * if the attempt's own copy is gone, since the guest may have been booted elsewhere.
-   */
-  default boolean withholdsAutostart(String vm) throws IOException {
-    return false;
-  }
-
-  /** By VM, the attempts that have turned off the autostart of a guest that is still here. */
-  default Map<String, Long> owedAutostarts() throws IOException {
-    return Map.of();
-  }
-
-  /** For one of those that the log does not know, and so will never {@link #settle}. */
-  default void withholdAutostart(String vm, long attempt) throws IOException {}
-
-  /** All VMs whose autostart is withheld, those of earlier agents and earlier boots included. */
-  default Set<String> withheldAutostarts() throws IOException {
-    return Set.of();
-  }
-
-  /**
-   * Takes the leader's present word on such a VM. One that runs here and belongs here has its
-   * autostart back. It never starts a guest.
-   */
-  default void reviewAutostart(String vm, boolean belongsHere) throws IOException {}
 
   /** Detaches. Guests stay as they are. */
   @Override

@@ -8,6 +8,8 @@ package waves.agent.hypervisor;
  * @param dirtyBytesPerS distinct bytes dirtied in the last whole round over its length, or 0
  * @param emptyBytes memory that round one has found empty, and so sent for almost nothing
  * @param throttlePercent the one in force, where that may differ from the one asked for; else 0
+ * @param sweepS once it could send what it knows of in this time, the sending keeps looking for
+ *     dirty pages. It is 0 for one that looks only between rounds
  */
 public record Progress(
     long sentBytes,
@@ -15,15 +17,21 @@ public record Progress(
     int round,
     double dirtyBytesPerS,
     long emptyBytes,
-    int throttlePercent) {
+    int throttlePercent,
+    double sweepS) {
   /** From a hypervisor that applies the throttle that it is given. */
   public Progress(
       long sentBytes, long remainingBytes, int round, double dirtyBytesPerS, long emptyBytes) {
-    this(sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, 0);
+    this(sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, 0, 0);
   }
 
   /** From one that also sends every page in full. */
   public Progress(long sentBytes, long remainingBytes, int round, double dirtyBytesPerS) {
     this(sentBytes, remainingBytes, round, dirtyBytesPerS, 0);
+  }
+
+  public Progress withSweep(double timeS) {
+    return new Progress(
+        sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, throttlePercent, timeS);
   }
 }

@@ -69,7 +69,9 @@ final class LibvirtGuest implements DrivenGuest {
       return Optional.empty();
     }
     int vcpus = state == State.RUNNING ? size.vcpus() : 0;
-    return Optional.of(new Guest(vm, classify(domain, state), size.memoryBytes(), vcpus));
+    return Optional.of(
+        new Guest(vm, classify(domain, state), size.memoryBytes(), vcpus)
+            .withUuid(domain.uuid().toString()));
   }
 
   private Guest.State classify(Domain domain, State state) throws IOException {
@@ -94,18 +96,10 @@ final class LibvirtGuest implements DrivenGuest {
     if (departure == null
         && active() instanceof Domain domain
         && client().unansweredFor(domain).compareTo(HUNG_AFTER) > 0) {
-      return Optional.of(
-          new Guest(
-              vm,
-              Guest.State.UNDRIVEN,
-              guest.memoryBytes(),
-              0,
-              guest.vcpus(),
-              "its QEMU does not answer"));
+      return Optional.of(guest.undriven("its QEMU does not answer"));
     }
     String obstacle = hostObjection.isPresent() ? "it is under " + hostObjection.get() : dryRun();
-    return Optional.of(
-        new Guest(vm, guest.state(), guest.memoryBytes(), 0, guest.vcpus(), obstacle));
+    return Optional.of(guest.withObstacle(obstacle));
   }
 
   private String dryRun() throws IOException {

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
@@ -29,7 +30,7 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
-final class LibvirtHost extends DrivenHost implements Handshake {
+final class LibvirtHost extends DrivenHost implements Handshake, Autostarts {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
@@ -131,11 +132,6 @@ final class LibvirtHost extends DrivenHost implements Handshake {
   }
 
   @Override
-  public Optional<Handshake> handshake() {
-    return Optional.of(this);
-  }
-
-  @Override
   public byte[] describe(String vm) throws IOException {
     return Json.MAPPER.writeValueAsBytes(of(vm).describe());
   }
@@ -159,11 +155,6 @@ final class LibvirtHost extends DrivenHost implements Handshake {
   @Override
   public Progress progress(String vm) throws IOException {
     return of(vm).departure().progress();
-  }
-
-  @Override
-  public double sweepS(String vm) throws IOException {
-    return of(vm).departure().copy.sweepS();
   }
 
   @Override

@@ -165,7 +165,7 @@ public final class Outgoing implements ReadableByteChannel {
   public Progress progress() throws IOException {
     requireOpen();
     if (stopping) {
-      return rounds.afterStop(readBytes.get());
+      return rounds.afterStop(readBytes.get()).withSweep(sweepS());
     }
     JsonNode migration = qmp.call("query-migrate");
     String status = migration.path("status").asText();
@@ -181,7 +181,7 @@ public final class Outgoing implements ReadableByteChannel {
         throttlePct > 1
             && migration.path("cpu-throttle-percentage").asInt() == throttlePct
             && nowS() - rounds.lookedAtS() < LOOK_EVERY_S);
-    return progress;
+    return progress.withSweep(sweepS());
   }
 
   /**
@@ -212,7 +212,7 @@ public final class Outgoing implements ReadableByteChannel {
   }
 
   /** A throttled copy is spared most of its looks. */
-  public double sweepS() {
+  private double sweepS() {
     return canThrottle() ? 0 : NEAR_MS / 1000.0;
   }
 

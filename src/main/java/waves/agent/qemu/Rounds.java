@@ -81,7 +81,8 @@ final class Rounds {
             pastRoundOne ? (int) Math.min(Integer.MAX_VALUE, 2 + looks - looksInRoundOne) : 1,
             pastRoundOne ? dirty.trustedBytesPerS() : 0,
             emptyBytes,
-            migration.path("cpu-throttle-percentage").asInt());
+            migration.path("cpu-throttle-percentage").asInt(),
+            0);
     return latest;
   }
 

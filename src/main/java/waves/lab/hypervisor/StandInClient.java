@@ -19,14 +19,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import waves.agent.compression.Codec;
+import waves.agent.hypervisor.Codecs;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Progress;
 import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
-final class StandInClient implements Hypervisor {
+final class StandInClient implements Hypervisor, Monitoring, Codecs {
   private record Opened(Wire wire, Reply reply) {}
 
   private final UnixDomainSocketAddress address;
@@ -75,7 +78,7 @@ final class StandInClient implements Hypervisor {
 
   /** Pages are made as they are needed, so only how they compress has to cross the socket. */
   @Override
-  public Optional<byte[]> samplePages(String vm, int mostBytes) throws IOException {
+  public byte[] samplePages(String vm, int mostBytes) throws IOException {
     Reply memory = call(Request.Verb.MEMORY, vm, 0);
     int pageBytes = (int) Math.min(memory.whole(2), mostBytes);
     var pages = ByteBuffer.allocate(mostBytes / pageBytes * pageBytes);
@@ -83,7 +86,7 @@ final class StandInClient implements Hypervisor {
     for (int at = 0; at < pages.capacity(); at += pageBytes) {
       maker.fill(pages, at, pageBytes, memory.numbers().get(1));
     }
-    return Optional.of(pages.array());
+    return pages.array();
   }
 
   @Override
@@ -154,6 +157,17 @@ final class StandInClient implements Hypervisor {
     call(Request.Verb.DESTROY, vm, attempt, 0);
     turnedAt.remove(vm);
   }
+
+  @Override
+  public Optional<Guest> guest(String vm) throws IOException {
+    return guests().stream().filter(guest -> guest.vm().equals(vm)).findAny();
+  }
+
+  @Override
+  public void expectThrottle(String vm) {}
+
+  @Override
+  public void settle(String vm, long attempt, Ending ending) {}
 
   @Override
   public void close() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static waves.agent.hypervisor.Capable.monitoring;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
@@ -76,7 +77,8 @@ class QemuDriverTest {
     try (var _ = pretend("web", QemuFolder.MONITOR, 10, 0);
         var _ = pretend("web", QemuFolder.FENCE, 10, 0);
         Hypervisor host = attach("true")) {
-      assertThat(host.sampleDirtyBytes("web", 0.5)).isEqualTo(Math.round(20.5 * 0.5 * (1 << 20)));
+      assertThat(monitoring(host).sampleDirtyBytes("web", 0.5))
+          .isEqualTo(Math.round(20.5 * 0.5 * (1 << 20)));
     }
   }
 

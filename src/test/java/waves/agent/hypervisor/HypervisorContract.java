@@ -3,6 +3,9 @@ package waves.agent.hypervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.handshake;
+import static waves.agent.hypervisor.Capable.monitoring;
+import static waves.agent.hypervisor.Capable.recovery;
 
 import java.io.IOException;
 import java.net.URI;
@@ -45,6 +48,11 @@ public abstract class HypervisorContract {
 
   protected abstract long memoryBytes();
 
+  /** Empty for a guest that was given none. */
+  protected String uuid() throws IOException {
+    return "";
+  }
+
   /** False for a hypervisor that kills a received copy when its agent goes away. */
   protected boolean keepsReceivedCopies() {
     return true;
@@ -67,7 +75,7 @@ public abstract class HypervisorContract {
   @Test
   final void listsItsOwnGuests() throws Exception {
     assertThat(source.guests())
-        .containsExactly(new Guest(VM, Guest.State.RUNNING, memoryBytes(), 1));
+        .containsExactly(new Guest(VM, Guest.State.RUNNING, memoryBytes(), 1).withUuid(uuid()));
     assertThat(destination.guests()).isEmpty();
     assertThat(source.guest(VM)).contains(source.guests().getFirst());
     assertThat(destination.guest(VM)).isEmpty();
@@ -76,16 +84,16 @@ public abstract class HypervisorContract {
   @Test
   final void noticesGuestsThatComeAndGo() throws Exception {
     assertThat(source.guests()).hasSize(1);
-    assertThat(source.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+    assertThat(monitoring(source).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
     move(source, destination);
-    assertThat(source.awaitGuestsOtherThan(Set.of(VM))).isEmpty();
-    assertThat(destination.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+    assertThat(monitoring(source).awaitGuestsOtherThan(Set.of(VM))).isEmpty();
+    assertThat(monitoring(destination).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
   }
 
   @Test
   final void samplesWrites() throws Exception {
-    assertThat(source.sampleDirtyBytes(VM, 0.2)).isBetween(1L, memoryBytes());
-    assertThatIOException().isThrownBy(() -> destination.sampleDirtyBytes(VM, 0.2));
+    assertThat(monitoring(source).sampleDirtyBytes(VM, 0.2)).isBetween(1L, memoryBytes());
+    assertThatIOException().isThrownBy(() -> monitoring(destination).sampleDirtyBytes(VM, 0.2));
   }
 
   @Test
@@ -241,22 +249,24 @@ public abstract class HypervisorContract {
       destination.resume(VM, 1);
     } else {
       await().until(() -> destination.guests().isEmpty());
-      assertThat(destination.neverResumed(VM, 1)).isTrue();
-      assertThat(destination.neverResumed(VM, 2)).isFalse();
+      assertThat(recovery(destination).neverResumed(VM, 1)).isTrue();
+      assertThat(recovery(destination).neverResumed(VM, 2)).isFalse();
       source.cancel(VM);
       source.resume(VM, 1);
       move(source, destination);
     }
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
-    assertThat(destination.neverResumed(VM, 1)).isFalse();
+    if (destination.capability(Recovery.class).isPresent()) {
+      assertThat(recovery(destination).neverResumed(VM, 1)).isFalse();
+    }
     assertThat(sourceLost).isFalse();
   }
 
   /** Does nothing for a driver that has no handshake. */
   protected static void shakeHands(Hypervisor from, Hypervisor to) throws IOException {
-    if (from.handshake().isPresent()) {
-      Handshake sender = from.handshake().get();
-      sender.accept(VM, to.handshake().orElseThrow().prepare(VM, 1, sender.describe(VM)));
+    if (from.capability(Handshake.class).isPresent()) {
+      Handshake sender = handshake(from);
+      sender.accept(VM, handshake(to).prepare(VM, 1, sender.describe(VM)));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.monitoring;
 
 import java.io.IOException;
 import java.net.URI;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.compression.CompressionStage;
+import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.agent.hypervisor.ResumeRefusedException;
@@ -158,18 +160,18 @@ class StandInTest extends HypervisorContract {
   private CompressionStage.Sample sample() throws IOException {
     var stage = new CompressionStage((int) SCALE);
     return stage.sample(
-        source.samplePages(VM, stage.sampleBytes()).orElseThrow(), source.codecs(VM));
+        monitoring(source).samplePages(VM, stage.sampleBytes()), Codecs.of(source, VM));
   }
 
   @Test
   void aBrokenStreamEndsTheThrottleAndNoStopFollows() throws IOException {
     try (ReadableByteChannel _ = source.startSending(VM, 1)) {
       source.throttle(VM, 100);
-      assertThat(source.sampleDirtyBytes(VM, 0.02)).isZero();
+      assertThat(monitoring(source).sampleDirtyBytes(VM, 0.02)).isZero();
     }
     await().until(() -> events(Event.Throttled.class).getLast().throttle() == 0);
     assertThatIOException().isThrownBy(() -> source.stopAndFinish(VM));
-    assertThat(source.sampleDirtyBytes(VM, 0.02)).isPositive();
+    assertThat(monitoring(source).sampleDirtyBytes(VM, 0.02)).isPositive();
   }
 
   @Test

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static waves.agent.hypervisor.Capable.autostarts;
+import static waves.agent.hypervisor.Capable.handshake;
+import static waves.agent.hypervisor.Capable.monitoring;
+import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -99,6 +103,11 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Override
   protected long memoryBytes() {
     return MEMORY_BYTES;
+  }
+
+  @Override
+  protected String uuid() throws IOException {
+    return xml(SOURCE, 0).replaceFirst("(?s).*<uuid>(.*)</uuid>.*", "$1");
   }
 
   @Override
@@ -195,7 +204,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertFails(resume);
     assertThat(destinationLost).isTrue();
     await().atMost(LIMIT).until(() -> destination.guests().isEmpty());
-    assertThat(destination.neverResumed(VM, 1)).isTrue();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isTrue();
 
     turnBack();
     assertThat(definition(SOURCE)).isEqualTo("autostart");
@@ -215,7 +224,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     trapped.take();
     destination = restartLibvirt(DESTINATION);
     assertFails(resume);
-    assertThat(destination.neverResumed(VM, 1)).isFalse();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isFalse();
     source = restartLibvirt(SOURCE);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
 
@@ -270,9 +279,9 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Test
   @Execution(CONCURRENT)
   void aGuestThatWasChangedSinceItsDescriptionIsNotSent() throws IOException {
-    Handshake sender = source.handshake().orElseThrow();
+    Handshake sender = handshake(source);
     byte[] earlier = new String(sender.describe(VM), UTF_8).replace("<acpi/>", "").getBytes(UTF_8);
-    sender.accept(VM, destination.handshake().orElseThrow().prepare(VM, 1, earlier));
+    sender.accept(VM, handshake(destination).prepare(VM, 1, earlier));
     assertThatIOException()
         .isThrownBy(() -> source.startSending(VM, 1))
         .withMessageContaining("was changed");
@@ -298,7 +307,8 @@ final class LibvirtDriverIT extends HypervisorContract {
           .satisfiesExactly(
               none -> assertThat(none).isEmpty(),
               why -> assertThat(why).contains("without shared storage"));
-      assertThat(source.addresses("with-local-disk")).containsExactly("52:54:00:00:00:0a");
+      assertThat(monitoring(source).addresses("with-local-disk"))
+          .containsExactly("52:54:00:00:00:0a");
     } finally {
       Files.delete(disk);
     }
@@ -314,10 +324,10 @@ final class LibvirtDriverIT extends HypervisorContract {
       assertThat(destination.cpuObjection(cpu)).isEmpty();
       assertThat(destination.cpuObjection(needingAvx512(cpu)).orElseThrow()).contains("avx512f");
     }
-    String description = new String(source.handshake().orElseThrow().describe(VM), UTF_8);
+    String description = new String(handshake(source).describe(VM), UTF_8);
     byte[] greedy = needingAvx512(description).getBytes(UTF_8);
     assertThatIOException()
-        .isThrownBy(() -> destination.handshake().orElseThrow().prepare(VM, 1, greedy))
+        .isThrownBy(() -> handshake(destination).prepare(VM, 1, greedy))
         .withMessageContainingAll("cannot give vm-1 its CPU", "avx512f");
   }
 
@@ -374,14 +384,14 @@ final class LibvirtDriverIT extends HypervisorContract {
     source.settle(VM, 1, Ending.STAYED);
     assertThat(states(source)).as("the guests, on the outcome alone").isEmpty();
     assertThat(definition(SOURCE)).isEqualTo("manual");
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(states(source)).as("the guests, on the leader's word").isEmpty();
-    assertThat(source.withheldAutostarts()).containsExactly(VM);
+    assertThat(autostarts(source).withheldAutostarts()).containsExactly(VM);
     administer(SOURCE, Libvirt::start);
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
-    assertThat(source.withheldAutostarts()).isEmpty();
+    assertThat(autostarts(source).withheldAutostarts()).isEmpty();
   }
 
   @Test
@@ -390,21 +400,21 @@ final class LibvirtDriverIT extends HypervisorContract {
     copyWhole(source, destination);
     administer(SOURCE, Libvirt::destroy);
     source.settle(VM, 1, Ending.STAYED);
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("manual");
     assertThat(states(source)).isEmpty();
 
     source = loseNotes(SOURCE);
-    assertThat(source.withheldAutostarts()).containsExactly(VM);
-    source.reviewAutostart(VM, true);
+    assertThat(autostarts(source).withheldAutostarts()).containsExactly(VM);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(states(source)).as("the guests, after a later boot").isEmpty();
 
     administer(SOURCE, Libvirt::startPaused);
-    source.reviewAutostart(VM, false);
+    autostarts(source).reviewAutostart(VM, false);
     assertThat(definition(SOURCE)).isEqualTo("manual");
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
-    assertThat(source.withholdsAutostart(VM)).isFalse();
+    assertThat(autostarts(source).withholdsAutostart(VM)).isFalse();
   }
 
   @Test
@@ -414,17 +424,17 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination.resume(VM, 1);
     source = reboot(SOURCE);
     destination = reboot(DESTINATION);
-    assertThat(destination.unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
+    assertThat(recovery(destination).unsettledArrivals()).containsExactly(Map.entry(VM, 1L));
     land();
     assertThat(states(destination)).as("the guests, on the outcome alone").isEmpty();
-    destination.reviewAutostart(VM, true);
+    autostarts(destination).reviewAutostart(VM, true);
     assertThat(states(destination)).as("the guests, on the leader's word").isEmpty();
     administer(DESTINATION, Libvirt::start);
-    destination.reviewAutostart(VM, true);
+    autostarts(destination).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("none");
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
-    assertThat(destination.unsettledArrivals()).isEmpty();
+    assertThat(recovery(destination).unsettledArrivals()).isEmpty();
   }
 
   @Test
@@ -438,7 +448,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination = reboot(DESTINATION);
     destination.settle(VM, 1, Ending.TURNED_BACK);
     source.settle(VM, 1, Ending.STAYED);
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(states(source)).as("the guests after the power cut").isNotEmpty();
   }
 
@@ -521,8 +531,8 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Test
   @Execution(CONCURRENT)
   void aDefinitionThatTheDestinationWillNotTakeIsRefusedBeforeTheCopy() throws IOException {
-    Handshake receiver = destination.handshake().orElseThrow();
-    String description = new String(source.handshake().orElseThrow().describe(VM), UTF_8);
+    Handshake receiver = handshake(destination);
+    String description = new String(handshake(source).describe(VM), UTF_8);
     int stored = description.indexOf("\"definition\"");
     String unknown =
         description.substring(0, stored)
@@ -557,9 +567,8 @@ final class LibvirtDriverIT extends HypervisorContract {
             .formatted(Files.write(root.resolve("disk"), new byte[1 << 20]));
     bootAnother(name, "</devices>", ordinary);
     assertThat(source.guests()).extracting(Guest::obstacle).containsExactly("", "");
-    Handshake sender = source.handshake().orElseThrow();
-    sender.accept(
-        name, destination.handshake().orElseThrow().prepare(name, 1, sender.describe(name)));
+    Handshake sender = handshake(source);
+    sender.accept(name, handshake(destination).prepare(name, 1, sender.describe(name)));
     var in = destination.startReceiving(name, 1, MEMORY_BYTES);
     ReadableByteChannel out = source.startSending(name, 1);
     source.stopAndFinish(name);
@@ -643,7 +652,7 @@ final class LibvirtDriverIT extends HypervisorContract {
         "</name>",
         "</name><metadata><waves:autostart xmlns:waves='urn:waves:move'/></metadata>");
     source.settle(VM, 7, Ending.STAYED);
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
 
     destination.close();
@@ -651,7 +660,7 @@ final class LibvirtDriverIT extends HypervisorContract {
         hosts.daemon(DESTINATION).home.resolve("notes/vm-1.unrun"),
         "7 " + Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
     destination = attach(DESTINATION, () -> {});
-    assertThat(destination.neverResumed(VM, 7)).isTrue();
+    assertThat(recovery(destination).neverResumed(VM, 7)).isTrue();
   }
 
   @Test
@@ -702,13 +711,13 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Execution(CONCURRENT)
   void anAutostartThatNoLogWillSettleComesBackOnceTheGuestBelongsHere() throws IOException {
     copyWhole(source, destination);
-    assertThat(destination.owedAutostarts()).isEmpty();
-    assertThat(source.owedAutostarts()).isEqualTo(Map.of(VM, 1L));
-    source.withholdAutostart(VM, 1);
-    source.reviewAutostart(VM, false);
+    assertThat(autostarts(destination).owedAutostarts()).isEmpty();
+    assertThat(autostarts(source).owedAutostarts()).isEqualTo(Map.of(VM, 1L));
+    autostarts(source).withholdAutostart(VM, 1);
+    autostarts(source).reviewAutostart(VM, false);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
     assertThat(definition(SOURCE)).isEqualTo("manual");
-    source.reviewAutostart(VM, true);
+    autostarts(source).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
   }
 
@@ -889,7 +898,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertRefusesForItsDisk(destination);
     QemuHazardsIT.flip(image);
     assertRefusesForItsDisk(destination);
-    assertThat(destination.neverResumed(WITH_IMAGE, 1)).isTrue();
+    assertThat(recovery(destination).neverResumed(WITH_IMAGE, 1)).isTrue();
     destination.destroy(WITH_IMAGE, 1);
     source.resume(WITH_IMAGE, 1);
     assertThat(source.guest(WITH_IMAGE).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
@@ -986,7 +995,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     for (int boot = 0; boot < 3; boot++) {
       administer(SOURCE, Libvirt::destroy);
       Future<?> started = beside(() -> administer(SOURCE, Libvirt::start));
-      assertThat(source.awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+      assertThat(monitoring(source).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
       assertThat(source.guest(VM).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
       assertThat(started).succeedsWithin(LIMIT);
     }
@@ -999,8 +1008,8 @@ final class LibvirtDriverIT extends HypervisorContract {
         "<disk type='file'><source file='%s'/><target dev='vda'/><readonly/></disk></devices>";
     bootAnother(
         "other", "</devices>", disk.formatted(Files.write(local.resolve("d"), new byte[512])));
-    byte[] description = source.handshake().orElseThrow().describe("other");
-    assertThatThrownBy(() -> destination.handshake().orElseThrow().prepare("other", 1, description))
+    byte[] description = handshake(source).describe("other");
+    assertThatThrownBy(() -> handshake(destination).prepare("other", 1, description))
         .hasMessageContaining("libvirt-allowed");
     var heard = new StringBuilder();
     source.guests().forEach(guest -> heard.append(guest.obstacle()));
@@ -1031,8 +1040,8 @@ final class LibvirtDriverIT extends HypervisorContract {
         <target dev='vda'/></disk>
         """;
     bootAnother(WITH_IMAGE, "</devices>", disk.formatted(options, image) + "</devices>");
-    Handshake sender = source.handshake().orElseThrow();
-    Handshake receiver = destination.handshake().orElseThrow();
+    Handshake sender = handshake(source);
+    Handshake receiver = handshake(destination);
     sender.accept(WITH_IMAGE, receiver.prepare(WITH_IMAGE, 1, sender.describe(WITH_IMAGE)));
     return image;
   }

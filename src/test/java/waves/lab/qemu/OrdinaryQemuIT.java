@@ -3,6 +3,7 @@ package waves.lab.qemu;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.monitoring;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,7 +149,16 @@ final class OrdinaryQemuIT extends OrdinaryQemus {
         mac = "52:54:00:00:00:0b"
         """,
         64 * MIB);
-    assertThat(source.addresses(VM)).containsExactly("52:54:00:00:00:0a", "52:54:00:00:00:0b");
+    assertThat(monitoring(source).addresses(VM))
+        .containsExactly("52:54:00:00:00:0a", "52:54:00:00:00:0b");
+  }
+
+  @Test
+  void aGuestIsListedWithItsUuid() throws IOException {
+    String uuid = "0b5e1c52-7c0d-4a52-9d6e-000000000001";
+    Files.writeString(root.resolve("a.late"), "-uuid " + uuid);
+    boot(PLAIN, 64 * MIB);
+    assertThat(source.guests()).extracting(Guest::uuid).containsExactly(uuid);
   }
 
   @Test

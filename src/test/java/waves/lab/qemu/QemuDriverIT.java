@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.monitoring;
 
 import java.io.IOException;
 import java.net.URI;
@@ -70,7 +71,7 @@ final class QemuDriverIT extends HypervisorContract {
   void theGuestFindsItsMemoryIntactAndEmptyPagesAreCounted() throws IOException {
     copyAndHold(source, destination);
     assertThat(source.progress(VM).emptyBytes()).isBetween(16L << 20, 17L << 20);
-    assertThat(source.sweepS(VM)).isEqualTo(1);
+    assertThat(source.progress(VM).sweepS()).isEqualTo(1);
     source.stopAndFinish(VM);
     destination.awaitFullState(VM);
     destination.resume(VM, 1);
@@ -86,7 +87,7 @@ final class QemuDriverIT extends HypervisorContract {
 
   /** Every word of a filled page but its first holds the page's address. */
   static void assertSamplesPages(Hypervisor host) throws IOException {
-    var sample = ByteBuffer.wrap(host.samplePages(VM, 2 << 20).orElseThrow());
+    var sample = ByteBuffer.wrap(monitoring(host).samplePages(VM, 2 << 20));
     assertThat(sample.capacity()).isBetween(1 << 20, 2 << 20);
     List<Integer> addresses =
         IntStream.range(0, sample.capacity() / 4096)

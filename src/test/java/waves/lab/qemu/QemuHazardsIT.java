@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -70,7 +71,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRefusesToResume(destination, "dropped a disk");
     destination = reattach("b");
     assertRefusesToResume(destination, "dropped a disk");
-    assertThat(destination.neverResumed(VM, 1)).isTrue();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isTrue();
     assertThat(runState("b")).isEqualTo("paused");
 
     destination.destroy(VM, 1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -95,13 +96,13 @@ final class QemuOwnershipIT extends OrdinaryQemus {
   void anArrivedGuestThatItsOwnerPausesStaysPaused() throws IOException {
     boot(PLAIN, 64 * MIB);
     copy(64 * MIB);
-    assertThat(destination.neverResumed(VM, 1)).isTrue();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isTrue();
     destination.resume(VM, 1);
     monitor("b", "stop", Map.of());
     destination = reattach("b");
     destination.resume(VM, 1);
     assertThat(runState("b")).isEqualTo("paused");
-    assertThat(destination.neverResumed(VM, 1)).isFalse();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isFalse();
   }
 
   @Test
@@ -138,7 +139,7 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     }
     source = reattach("a");
     destination = reattach("b");
-    assertThat(destination.neverResumed(VM, 1)).isFalse();
+    assertThat(recovery(destination).neverResumed(VM, 1)).isFalse();
     destination.resume(VM, 1);
     source.destroy(VM, 1);
     assertThat(states(source)).isEmpty();

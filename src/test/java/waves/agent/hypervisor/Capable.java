@@ -1,0 +1,22 @@
+package waves.agent.hypervisor;
+
+/** The capabilities of a driver that a test knows to have them. */
+public final class Capable {
+  private Capable() {}
+
+  public static Handshake handshake(Hypervisor host) {
+    return host.capability(Handshake.class).orElseThrow();
+  }
+
+  public static Monitoring monitoring(Hypervisor host) {
+    return host.capability(Monitoring.class).orElseThrow();
+  }
+
+  public static Recovery recovery(Hypervisor host) {
+    return host.capability(Recovery.class).orElseThrow();
+  }
+
+  public static Autostarts autostarts(Hypervisor host) {
+    return host.capability(Autostarts.class).orElseThrow();
+  }
+}
