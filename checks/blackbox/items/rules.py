@@ -3,7 +3,7 @@ from .. import hall
 from ..history import Unknown
 from ..item import item, unless
 from ..scenarios.published import LATE
-from .guests import EARLY_S, forge
+from .guests import EARLY_S, forge, may_split
 
 RULED, PUBLISHED = ["ruled"], ["published"]
 
@@ -38,7 +38,9 @@ def since_start(seconds):
 
 @item("windows", jump("shop-3", "b-2", since_start(24.9)), jump("plain-2", "b-1", since_start(30.1)), only=RULED)
 def windows(h):
-    """The stop is inside the group's tightest window. So is the resume, unless a fault held the guest."""
+    """The stop is inside the group's tightest window. So is the resume, unless a fault held the guest.
+
+    A member of a group that is rightly split may cross after the window's end."""
     def inside(pause, now):
         opens, closes = now["windows"].get(pause.vm, (None, None))
         if opens is None:
@@ -46,7 +48,9 @@ def windows(h):
         began, ended = (at - now["acknowledged"] / 1000 for at in (pause.began, pause.ended))
         held = ended - began > hall.PAUSE_LIMIT_S and h.faults_between(pause.began, pause.ended,
                                                                        (pause.source, pause.host))
-        return opens <= began <= closes and (ended <= closes or held)
+        joins = any(split.first.ended < pause.began and may_split(h, split)
+                    for split in h.splits_between(pause.vm, pause.began, pause.began))
+        return opens <= began and (joins or began <= closes and (ended <= closes or held))
 
     for pause in h.switchovers:
         states = h.settings_between(pause.began, pause.ended)

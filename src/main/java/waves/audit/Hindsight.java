@@ -62,7 +62,8 @@ final class Hindsight {
     return answers.computeIfAbsent(
         unit.getFirst().vm().name(),
         _ ->
-            WindowsCheck.isOpen(night, unit, sinceS, night.endS + WINDOW_S)
+            WindowsCheck.hasOpened(night, unit, sinceS)
+                && !WindowsCheck.hasClosed(night, unit, night.endS + WINDOW_S)
                 && judge(unit.stream().filter(guest -> night.behind(guest.host())).toList()));
   }
 

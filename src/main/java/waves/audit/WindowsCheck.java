@@ -10,7 +10,7 @@ import waves.site.Moment;
 /**
  * Every switchover, from the stop to the resume, lies within the window of each VM of its group
  * that was alive at the stop. A guest that was stopped in time may resume late only if a fault held
- * it for longer than a failover.
+ * it for longer than a failover. Only a member of a split group may cross after the window's end.
  */
 final class WindowsCheck {
   private WindowsCheck() {}
@@ -28,7 +28,9 @@ final class WindowsCheck {
             move.lengthS() > Night.FAILOVER_S
                 && night.heldUpS(guest, move.from(), move.stopS(), move.resumeS()) > 0;
         if (move.moved()
-            && !isOpen(night, alive, move.stopS(), held ? move.stopS() : move.resumeS())) {
+            && (!hasOpened(night, alive, move.stopS())
+                || (hasClosed(night, alive, held ? move.stopS() : move.resumeS())
+                    && !joinsItsGroup(night, guest, move)))) {
           findings.breach(
               "%s switched over from %.3f to %.3f s, outside its window",
               guest.vm().name(), night.since(move.stopS()), night.since(move.resumeS()));
@@ -44,17 +46,25 @@ final class WindowsCheck {
         && guest.stays.stream().noneMatch(stay -> stay.lost && stay.fromS <= atS && atS < stay.toS);
   }
 
-  /** Whether all these VMs' windows may have been open from the one time to the other. */
-  static boolean isOpen(Night night, List<GuestHistory> unit, double fromS, double toS) {
-    for (GuestHistory guest : unit) {
-      if ((guest.vm().rules().notBefore() instanceof Moment opens
-              && fromS < atS(opens, earliestZeroS(night)))
-          || (guest.vm().rules().notAfter() instanceof Moment closes
-              && toS > atS(closes, latestZeroS(night, toS)))) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean joinsItsGroup(Night night, GuestHistory guest, Pause move) {
+    return night.behind(move.from()) != night.behind(move.to())
+        && Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
+  }
+
+  /** Whether all these VMs' windows may have opened by then. */
+  static boolean hasOpened(Night night, List<GuestHistory> unit, double byS) {
+    return unit.stream()
+        .noneMatch(guest ->
+            guest.vm().rules().notBefore() instanceof Moment opens
+                && byS < atS(opens, earliestZeroS(night)));
+  }
+
+  /** Whether the window of one of these VMs had surely closed by then. */
+  static boolean hasClosed(Night night, List<GuestHistory> unit, double byS) {
+    return unit.stream()
+        .anyMatch(guest ->
+            guest.vm().rules().notAfter() instanceof Moment closes
+                && byS > atS(closes, latestZeroS(night, byS)));
   }
 
   private static double atS(Moment moment, double zeroS) {

@@ -14,6 +14,8 @@ import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Scope;
 import waves.audit.evidence.Event.Standing;
+import waves.site.Moment;
+import waves.site.VmRules;
 
 class AuditTest {
   private static void holds(History history) {
@@ -509,6 +511,34 @@ class AuditTest {
           .move("solo", "a1", "b1", 10, 0.05)
           .move("web", "a1", "b1", 20, 0.05)
           .move("db", "a2", "b2", 20 + splitS, 0.05);
+    }
+  }
+
+  @Nested
+  class Windows {
+    @Test
+    void onlyAMemberOfASplitGroupMayCrossAfterItsWindow() {
+      holds(staged().rules("db", closingAt(30)));
+      breaks("windows", staged().rules("db", closingAt(15)));
+      breaks("windows", staged().rules("solo", closingAt(5)));
+      breaks("windows", History.clean().rules("db", closingAt(15)));
+    }
+
+    @Test
+    void noSplitLetsAMemberCrossBeforeItsWindow() {
+      History night = staged().rules("db", VmRules.NONE.withWindow(Moment.after(100), null));
+      assertThat(night.judge().findings().get("windows")).anyMatch(one -> one.startsWith("db "));
+    }
+
+    private VmRules closingAt(double afterS) {
+      return VmRules.NONE.withWindow(null, Moment.after(afterS));
+    }
+
+    private History staged() {
+      return new History()
+          .move("solo", "a1", "b1", 10, 0.05)
+          .move("web", "a1", "b1", 20, 0.05)
+          .move("db", "a2", "b2", 60, 0.05);
     }
   }
 

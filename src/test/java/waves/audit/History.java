@@ -2,6 +2,7 @@ package waves.audit;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,6 +19,7 @@ import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 import waves.world.World;
 
 /**
@@ -28,6 +30,7 @@ final class History {
   static final double MB = 1e6;
 
   private final List<Event> events = new ArrayList<>();
+  private final Map<String, VmRules> rules = new HashMap<>();
   private double soloWrites;
   private List<Flow> traffic = List.of();
 
@@ -58,6 +61,11 @@ final class History {
 
   History without(Predicate<Event> dropped) {
     events.removeIf(dropped);
+    return this;
+  }
+
+  History rules(String vm, VmRules own) {
+    rules.put(vm, own);
     return this;
   }
 
@@ -163,7 +171,8 @@ final class History {
     return new Host(name, name.substring(0, 1), name, 4_000_000_000L, 8, 1000 * MB);
   }
 
-  private static Vm vm(String name, String host, String group, double writes) {
-    return new Vm(name, host, 1_000_000_000, 1, "", group, "", 0.3, 0.5, writes, null, List.of());
+  private Vm vm(String name, String host, String group, double writes) {
+    return new Vm(name, host, 1_000_000_000, 1, "", group, "", 0.3, 0.5, writes, null, List.of())
+        .withRules(rules.getOrDefault(name, VmRules.NONE));
   }
 }
