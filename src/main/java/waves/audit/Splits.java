@@ -7,8 +7,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
@@ -49,33 +47,47 @@ final class Splits {
 
   private record Change(double atS, boolean byTheSystem, Runnable apply) {}
 
+  /** How a split is told from the evidence. */
+  private enum Reading {
+    /** Each change counts when it surely happened. */
+    TRUE,
+    /** A death counts once the cluster must know of it, and so does the next life's boot. */
+    DEATHS_LATE,
+    /** The same, but a boot counts at once. */
+    BOOTS_EARLY,
+    /** As the truth, but a VM is in a group from the files' sending, and until their answer. */
+    FILES_EARLY;
+
+    double endS(Night night, Run run) {
+      double endS = requireNonNull(run.end).atS();
+      return this == DEATHS_LATE || this == BOOTS_EARLY
+          ? night.faults.heardByS(run.start.host(), endS, Night.REACTION_S)
+          : endS;
+    }
+  }
+
   private Splits() {}
 
   /** One that the night found counts from its start. */
   static List<Split> of(Night night, String group) {
-    return of(night, group, Splits::endS, true).stream()
+    return of(night, group, Reading.TRUE).stream()
         .map(split -> split.inherited ? split.notBefore(night.startS) : split)
         .filter(split -> split.lengthS() >= 0)
         .toList();
   }
 
-  private static double endS(Run run) {
-    return requireNonNull(run.end).atS();
-  }
-
-  /** With {@code bootsWait}, a member's boot counts only once its earlier life has ended. */
-  private static List<Split> of(
-      Night night, String group, ToDoubleFunction<Run> endsAtS, boolean bootsWait) {
+  private static List<Split> of(Night night, String group, Reading reading) {
     List<Member> members = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (GuestHistory guest : night.members(group)) {
       var member = new Member();
       member.host = guest.vm().host();
       members.add(member);
-      addMoves(guest, member, endsAtS, bootsWait, changes);
+      addMoves(night, guest, member, reading, changes);
       for (Groups.Grouping grouping : night.groups.groupings) {
         boolean in = group.equals(grouping.byVm().get(guest.vm().name()));
-        double atS = in ? grouping.answeredS() : grouping.sentS();
+        double atS =
+            in != (reading == Reading.FILES_EARLY) ? grouping.answeredS() : grouping.sentS();
         changes.add(new Change(atS, false, () -> member.declared = in));
       }
     }
@@ -107,42 +119,19 @@ final class Splits {
    * has ended, for as long as the cluster need not know of that.
    */
   static Stream<Split> around(Night night, GuestHistory guest, double fromS, double toS) {
-    return during(
-        night,
-        guest,
-        fromS,
-        toS,
-        group ->
-            Stream.concat(
-                of(night, group, Splits::endS, true).stream(),
-                of(night, group, run -> noticedS(night, run), true).stream()));
+    return during(night, guest, fromS, toS, List.of(Reading.TRUE, Reading.DEATHS_LATE));
   }
 
-  /** The same, and those that the cluster sees if it hears of a boot before a mate's death. */
+  /** Those that the cluster may have seen then, in whatever order it heard of the changes. */
   static Stream<Split> perhapsKnown(Night night, GuestHistory guest, double fromS, double toS) {
-    return Stream.concat(
-        around(night, guest, fromS, toS),
-        during(
-            night,
-            guest,
-            fromS,
-            toS,
-            group -> of(night, group, run -> noticedS(night, run), false).stream()));
+    return during(night, guest, fromS, toS, List.of(Reading.values()));
   }
 
   private static Stream<Split> during(
-      Night night,
-      GuestHistory guest,
-      double fromS,
-      double toS,
-      Function<String, Stream<Split>> ofGroup) {
+      Night night, GuestHistory guest, double fromS, double toS, List<Reading> readings) {
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
-        .flatMap(ofGroup)
+        .flatMap(group -> readings.stream().flatMap(one -> of(night, group, one).stream()))
         .filter(split -> split.fromS <= toS && fromS <= split.toS);
-  }
-
-  private static double noticedS(Night night, Run run) {
-    return night.faults.heardByS(run.start.host(), endS(run), Night.REACTION_S);
   }
 
   private static Split split(Change began, double crossingFromS, double toS, boolean open) {
@@ -160,11 +149,7 @@ final class Splits {
   }
 
   private static void addMoves(
-      GuestHistory guest,
-      Member member,
-      ToDoubleFunction<Run> endsAtS,
-      boolean bootsWait,
-      List<Change> changes) {
+      Night night, GuestHistory guest, Member member, Reading reading, List<Change> changes) {
     for (Pause pause : guest.pauses) {
       changes.add(
           new Change(
@@ -174,7 +159,7 @@ final class Splits {
       Run run = guest.runs.get(i);
       Run next = i + 1 < guest.runs.size() ? guest.runs.get(i + 1) : null;
       if (run.end != null && (next == null ? run.crashed : next.life > run.life)) {
-        double endS = endsAtS.applyAsDouble(run);
+        double endS = reading.endS(night, run);
         if (next == null || endS <= next.start.atS()) {
           changes.add(new Change(endS, false, () -> member.put(null, false)));
         }
@@ -185,7 +170,11 @@ final class Splits {
                   .filter(stopS -> stopS > next.start.atS())
                   .findFirst()
                   .orElse(Double.POSITIVE_INFINITY);
-          double bootS = Math.clamp(endS, next.start.atS(), bootsWait ? movedS : next.start.atS());
+          double bootS =
+              Math.clamp(
+                  endS,
+                  next.start.atS(),
+                  reading == Reading.BOOTS_EARLY ? next.start.atS() : movedS);
           changes.add(new Change(bootS, false, () -> member.put(next.start.host(), false)));
         }
       }

@@ -405,6 +405,24 @@ class AuditTest {
           "durable", dbStays().ask(2, Action.CANCEL, 0, "db").ask(3, Action.REGROUP, 0, "", "db"));
     }
 
+    @Test
+    void filesMaySplitAGroupFromTheirSendingAndNoSooner() {
+      holds(joinedInAPause(29.9));
+      breaks("durable", joinedInAPause(30.1));
+    }
+
+    /**
+     * Solo sets out at 30 s, in a pause. Files that put it in the moved group are answered at 31 s.
+     */
+    private History joinedInAPause(double sentS) {
+      return History.withGroupMoved()
+          .ask(25, Action.PAUSE, 0)
+          .add(
+              new Event.Request(
+                  sentS, 31, Action.REGROUP, List.of("shop", "solo"), 0, Outcome.ACKNOWLEDGED))
+          .move("solo", "a1", "b1", 35, 0.05);
+    }
+
     private History dbStays() {
       return new History()
           .move("solo", "a1", "b1", 10, 0.05)
