@@ -43,7 +43,12 @@ final class ProgressCheck {
       }
       String vm = guest.vm().name();
       StatusRead last = guest.lastRead();
-      if (last == null) {
+      double bootedS =
+          guest.boots.isEmpty() ? Double.NEGATIVE_INFINITY : guest.boots.getLast().atS();
+      if (last == null || last.atS() < bootedS) {
+        if (night.closed && night.endS - bootedS < GuestHistory.FOUND_WITHIN_S) {
+          continue; // The halls were changed before the cluster had to find it.
+        }
         findings.doubt("%s has not moved, and no client read why", vm);
         continue;
       }

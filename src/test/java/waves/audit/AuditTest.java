@@ -488,6 +488,25 @@ class AuditTest {
       holds(left(30, Standing.UNREQUESTED).ask(2, Action.CANCEL, 0, "solo"));
     }
 
+    @Test
+    void aReadOfAnEarlierLifeSaysNothingOfTheNext() {
+      assertThat(rebootedBehind().failures()).containsEntry("progress", UNKNOWN);
+      assertThat(rebootedBehind().read(80, "solo", "a1", Standing.UNREQUESTED).failures())
+          .containsEntry("progress", BROKEN);
+      assertThat(rebootedBehind().ask(45, Action.HALLS, 0, "b", "a").failures())
+          .doesNotContainKey("progress");
+      assertThat(rebootedBehind().racks(79).ask(80, Action.HALLS, 0, "b", "a").failures())
+          .containsEntry("progress", UNKNOWN);
+    }
+
+    /** Solo has moved, dies, and is booted at 40 s in the hall that it left. */
+    private History rebootedBehind() {
+      return History.clean()
+          .add(new Event.Crashed(35, "solo", "b1"))
+          .add(new Event.Created(40, "solo", "a1", 1, 1, 0))
+          .add(new Event.Running(40, "solo", "a1", 0, 0));
+    }
+
     private History left(double untilS, Standing standing) {
       return History.withGroupMoved().read(untilS, "solo", "a1", standing);
     }
