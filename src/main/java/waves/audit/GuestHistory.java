@@ -192,6 +192,12 @@ public final class GuestHistory {
     return stays.stream().anyMatch(stay -> stay.fromS <= byS && hosts.contains(stay.host));
   }
 
+  /** Whether it had run on that host before then, in any life. */
+  boolean ranOn(String host, double beforeS) {
+    return runs.stream()
+        .anyMatch(run -> run.start.atS() < beforeS && run.start.host().equals(host));
+  }
+
   /** What an earlier evacuation left of a dead guest's last move is dated at its death. */
   boolean diedAt(double atS) {
     return runs.stream().anyMatch(run -> run.crashed && run.end != null && run.end.atS() == atS);

@@ -2,9 +2,7 @@ package waves.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import waves.audit.GuestHistory.Pause;
 import waves.site.Host;
 import waves.site.Vm;
@@ -25,12 +23,10 @@ final class PlacementCheck {
     for (GuestHistory guest : night.guests()) {
       Vm vm = guest.vm();
       String left = "";
-      Set<String> ranOn = new HashSet<>();
       for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
         Host to = night.host(move.to());
-        ranOn.add(move.from());
         String wrong =
-            to.labels().containsAll(vm.rules().needs()) || ranOn.contains(to.name())
+            to.labels().containsAll(vm.rules().needs()) || guest.ranOn(to.name(), move.stopS())
                 ? neighbour(night, guest, to, move.resumeS(), spread.get(vm.spreadGroup()))
                 : "lacks some of " + vm.rules().needs();
         if (!wrong.isEmpty() && !(move.to().equals(left) && isSplit(night, guest, move))) {

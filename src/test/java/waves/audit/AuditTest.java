@@ -552,6 +552,25 @@ class AuditTest {
   }
 
   @Nested
+  class Placement {
+    @Test
+    void needsKeepAVmOffEveryHostButThoseThatItHasRunOn() {
+      holds(bootedOnB1AndMovedTo("b1"));
+      breaks("placement", bootedOnB1AndMovedTo("b2"));
+    }
+
+    private History bootedOnB1AndMovedTo(String host) {
+      return History.withGroupMoved()
+          .rules("solo", VmRules.NONE.withPlacement(List.of("gpu"), false, ""))
+          .add(new Event.Crashed(2, "solo", "a1"))
+          .add(new Event.Running(3, "solo", "b1", 0, 0))
+          .add(new Event.Crashed(4, "solo", "b1"))
+          .add(new Event.Running(5, "solo", "a1", 0, 0))
+          .move("solo", "a1", host, 40, 0.05);
+    }
+  }
+
+  @Nested
   class Windows {
     @Test
     void onlyAMemberOfASplitGroupMayCrossAfterItsWindow() {
