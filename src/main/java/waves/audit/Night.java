@@ -94,7 +94,9 @@ public final class Night {
     gaps = run == null ? new Gaps(records, runs, began, unwitnessed) : run.gaps;
     faults = new Faults(began, only(Event.FaultEnded.class, events), hosts.keySet());
     groups = run == null ? new Groups(site, requests, gaps) : run.groups;
-    steering = new Steering(site, guests, groups, faults, requests, unwitnessed);
+    steering =
+        new Steering(
+            site, guests, run == null ? guests : run.guests, groups, faults, requests, unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
     spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();

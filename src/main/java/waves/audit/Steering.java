@@ -35,6 +35,7 @@ final class Steering {
 
   private final Site site;
   private final Map<String, GuestHistory> guests;
+  private final Map<String, GuestHistory> throughTheRun;
   private final Groups groups;
   private final Faults faults;
   private final Set<String> behind;
@@ -45,15 +46,18 @@ final class Steering {
   /** For each VM, those that named it or a mate that it had then. */
   private final ListMultimap<String, Request> byMember = ArrayListMultimap.create();
 
+  /** The {@code guests} are those of one evacuation, and {@code throughTheRun} of them all. */
   Steering(
       Site site,
       Map<String, GuestHistory> guests,
+      Map<String, GuestHistory> throughTheRun,
       Groups groups,
       Faults faults,
       List<Request> requests,
       List<Event.Unwitnessed> unwitnessed) {
     this.site = site;
     this.guests = guests;
+    this.throughTheRun = throughTheRun;
     this.groups = groups;
     this.faults = faults;
     behind =
@@ -188,10 +192,19 @@ final class Steering {
    * hall from these hosts is followed by a mate that turns up.
    */
   private boolean mayBindAnyway(Request request, Set<String> hosts, GuestHistory guest) {
-    return guest.wasOn(hosts, request.atS())
-        && (mayKnowOnlyAnEarlierLife(guest, request)
-            || (request.action() == Action.EVACUATE_HOSTS
-                && guest.firstOnS(behind, request.sentS()) > request.sentS()));
+    return diedUnheardOn(hosts, guest, request)
+        || (guest.wasOn(hosts, request.atS())
+            && (mayKnowOnlyAnEarlierLife(guest, request)
+                || (request.action() == Action.EVACUATE_HOSTS
+                    && guest.firstOnS(behind, request.sentS()) > request.sentS())));
+  }
+
+  /** Whether one of these hosts has been silent since the guest died there, in any evacuation. */
+  private boolean diedUnheardOn(Set<String> hosts, GuestHistory guest, Request request) {
+    return throughTheRun.getOrDefault(guest.vm().name(), guest).stays.stream()
+        .filter(stay -> stay.lost && stay.toS <= request.atS() && hosts.contains(stay.host))
+        .anyMatch(
+            stay -> request.sentS() <= faults.heardByS(stay.host, stay.toS, Night.REACTION_S));
   }
 
   /** Until each host that it has been on can have told of a boot, or if it has died since. */

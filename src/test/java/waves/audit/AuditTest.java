@@ -149,6 +149,27 @@ class AuditTest {
     }
 
     @Test
+    void emptyingASilentHostMayAskForAGuestThatDiedThereBeforeTheHallsChanged() {
+      assertThat(askedForByItsOldHost(100).failures()).doesNotContainValue(BROKEN);
+      assertThat(askedForByItsOldHost(10).failures()).containsEntry("durable", BROKEN);
+    }
+
+    private History askedForByItsOldHost(double silentUntilS) {
+      return new History()
+          .fault(2, silentUntilS, Scope.HYPERVISORS, "a1")
+          .add(new Event.Crashed(2, "solo", "a1"))
+          .add(new Event.Crashed(2, "web", "a1"))
+          .add(new Event.Deleted(2, "db", "a2"))
+          .add(new Event.Created(3, "solo", "a2", 1, 1, 0))
+          .add(new Event.Running(3, "solo", "a2", 0, 0))
+          .ask(4, Action.CANCEL, 0)
+          .ask(5, Action.HALLS, 0, "b", "a")
+          .ask(6, Action.HALLS, 0, "a", "b")
+          .ask(50, Action.EVACUATE_HOSTS, 0, "a1")
+          .move("solo", "a2", "b1", 60, 0.05);
+    }
+
+    @Test
     void aMoveBeforeTheStartTimeIsCaught() {
       breaks("durable", History.clean().ask(2, Action.START, 1000));
     }
