@@ -91,7 +91,7 @@ final class EventFollower {
 
   /** Where it differs from the hypervisors and from status, once the night is over. */
   List<String> errors() {
-    simulation.pass(ANNOUNCED_WITHIN_S);
+    StatusSnapshot now = steadyStatus();
     simulation.log.replicas.forEach(_ -> poll());
     Map<String, String> truth = new HashMap<>();
     simulation.halls.hosts.forEach((name, host) ->
@@ -99,7 +99,6 @@ final class EventFollower {
             .filter(guest -> guest.getState() == GuestState.RUNNING)
             .forEach(guest -> truth.put(guest.getVm(), name)));
     compare("hosts", hosts, truth);
-    StatusSnapshot now = status();
     compare(
         "blocks",
         blocked,
@@ -111,6 +110,21 @@ final class EventFollower {
         new TreeSet<>(
             now.status().racks().safe().stream().map(rack -> hall + "/" + rack).toList()));
     return wrong;
+  }
+
+  /**
+   * A status whose safe racks have had time to be announced. The wait for a lost member may end
+   * after the night has, and make a rack safe at any moment.
+   */
+  private StatusSnapshot steadyStatus() {
+    StatusSnapshot before;
+    StatusSnapshot now = status();
+    do {
+      before = now;
+      simulation.pass(ANNOUNCED_WITHIN_S);
+      now = status();
+    } while (now.status().racks().safe().size() > before.status().racks().safe().size());
+    return now;
   }
 
   private StatusSnapshot status() {
