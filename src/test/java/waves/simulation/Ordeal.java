@@ -152,6 +152,16 @@ final class Ordeal {
    * else is left over.
    */
   private void seeRetriesOut() {
+    double endS = simulation.scene.nowS() + RETRY_S;
+    while (simulation.scene.nowS() < endS
+        && !leftovers(simulation).isEmpty()
+        && leftovers(simulation, youngRetries()).isEmpty()) {
+      simulation.pass(1);
+    }
+  }
+
+  /** The attempts that began in the last minute, for VMs that were then blocked. */
+  private Predicate<Attempt> youngRetries() {
     Set<String> blocked = new HashSet<>();
     Map<String, Double> untilS = new HashMap<>();
     for (Event event : simulation.evidence()) {
@@ -165,11 +175,7 @@ final class Ordeal {
         untilS.put(start.vm(), start.atS() + RETRY_S);
       }
     }
-    Predicate<Attempt> isRetried =
-        open -> simulation.scene.nowS() < untilS.getOrDefault(open.getVm(), 0.0);
-    while (!leftovers(simulation).isEmpty() && leftovers(simulation, isRetried).isEmpty()) {
-      simulation.pass(1);
-    }
+    return open -> simulation.scene.nowS() < untilS.getOrDefault(open.getVm(), 0.0);
   }
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */
