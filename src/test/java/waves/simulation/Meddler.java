@@ -270,8 +270,8 @@ final class Meddler {
 
   private boolean isAnyGroupCrossing() {
     return simulation.ledger() instanceof Ledger ledger
-        && ledger.fleet().splits().stream()
-            .anyMatch(split -> ledger.fleet().isCrossing(split.getGroup()));
+        && simulation.operator.files.vms().stream()
+            .anyMatch(vm -> ledger.fleet().isCrossing(vm.affinityGroup()));
   }
 
   private long inS(double spanS) {
