@@ -13,10 +13,15 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No scheduler leads, so nothing moves. See `waves replicas`."}
       - alert: WavesDeadlineAtRisk
-        expr: max(waves_late) == 1 unless max(waves_state{state=~"DONE|IDLE"}) == 1
+        expr: max(waves_late) == 1 and max(waves_verdict{outcome="OPEN"}) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The hall will not be empty in time. See `waves status`."}
+      - alert: WavesHallInDoubt
+        expr: max(waves_verdict{outcome="IN_DOUBT"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Nothing is left to move, but the night is not done. See `waves status`."}
       - alert: WavesGroupSplit
         expr: max(waves_longest_split_seconds) > 300
         labels: {severity: page}

@@ -13,7 +13,8 @@ tests:
       - {series: 'waves_hosts_silent{instance="b"}', values: _x4 1x5 0x24}
       - {series: 'waves_late{instance="a"}', values: 0 0 0 1 stale}
       - {series: 'waves_late{instance="b"}', values: _x4 1x30}
-      - {series: 'waves_state{instance="b",state="DONE"}', values: _x4 0x5 1x24}
+      - {series: 'waves_verdict{instance="a",outcome="OPEN"}', values: 1x3 stale}
+      - {series: 'waves_verdict{instance="b",outcome="OPEN"}', values: _x4 1x5 0x24}
       - {series: 'waves_link_counters_age_seconds{instance="a",link="north"}', values: 0 30 60 90 stale}
       - {series: 'waves_link_counters_age_seconds{instance="b",link="north"}', values: _x4 120+30x5 0x24}
       - {series: 'waves_longest_split_seconds{instance="b"}', values: _x4 250+30x5 0x24}
@@ -53,6 +54,16 @@ tests:
     promql_expr_test:
       - {eval_time: 1m, expr: *firing, exp_samples: []}
       - {eval_time: 3m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsUnknown"}'}]}
+      - {eval_time: 8m, expr: *firing, exp_samples: []}
+
+  - name: a night that ends in doubt, until that is cleared up
+    interval: 30s
+    input_series:
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1x20}
+      - {series: 'waves_verdict{instance="a",outcome="IN_DOUBT"}', values: 1x10 0x9}
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: []}
+      - {eval_time: 3m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesHallInDoubt"}'}]}
       - {eval_time: 8m, expr: *firing, exp_samples: []}
 
   - name: a guest that cannot move is known before the night, and a destination fails during it

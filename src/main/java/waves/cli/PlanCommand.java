@@ -24,6 +24,7 @@ import waves.report.PlanReport;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Preview;
+import waves.scheduler.api.Verdict;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -86,7 +87,13 @@ final class PlanCommand implements Callable<Integer> {
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
             : preview.ofHall(request.build());
-    List<String> doubts = known == null ? List.of() : known.get().status().hallDoubts();
+    List<String> doubts =
+        known == null
+            ? List.of()
+            : known.get().status().verdict().caveats().stream()
+                .filter(caveat -> caveat.kind().escapesPlans())
+                .map(Verdict.Caveat::words)
+                .toList();
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.pretty(plan));

@@ -62,25 +62,24 @@ final class StatusCommand extends ClientCommand {
   }
 
   static Watch.Frame frame(Status status) {
-    // Where VMs stay, nobody has asked for an empty hall.
-    boolean strays = status.vms().staying() == 0 && status.hosts().straysInHall() > 0;
-    boolean whole =
-        !status.late() && status.givenUp() == 0 && status.vms().unknown() == 0 && !strays;
+    Watch.Ending ending =
+        switch (status.verdict().outcome()) {
+          case OPEN -> Watch.Ending.NOT_YET;
+          case DONE -> Watch.Ending.WELL;
+          case IN_DOUBT -> Watch.Ending.IN_DOUBT;
+          case MISSED -> Watch.Ending.BADLY;
+        };
     return new Watch.Frame(
-        status,
-        out -> StatusText.print(status, out),
-        StatusText.headline(status),
-        status.state() == Status.State.DONE || (status.vms().due() == 0 && status.givenUp() > 0),
-        whole ? Exit.OK : Exit.DOES_NOT_FIT);
+        status, out -> StatusText.print(status, out), StatusText.headline(status), ending);
   }
 
   private static Watch.Frame frame(VmStatus vm) {
     boolean asAsked = vm.state() == VmStatus.State.MOVED || vm.state() == VmStatus.State.STAYING;
+    Watch.Ending ended = asAsked ? Watch.Ending.WELL : Watch.Ending.BADLY;
     return new Watch.Frame(
         vm,
         out -> VmText.print(vm, out),
         VmText.line(vm),
-        !vm.state().underWay(),
-        asAsked ? Exit.OK : Exit.DOES_NOT_FIT);
+        vm.state().underWay() ? Watch.Ending.NOT_YET : ended);
   }
 }

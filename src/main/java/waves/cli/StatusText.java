@@ -7,9 +7,9 @@ import static waves.site.Units.GIB;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 
 /** The evacuation in words, with what needs a person first. */
@@ -36,6 +36,11 @@ final class StatusText {
       return;
     }
     printProgress(status, out);
+    for (Verdict.Caveat caveat : status.verdict().caveats()) {
+      if (caveat.doubt() && !caveat.details().isEmpty()) {
+        out.printf("  DOUBT     %s: %s%n", caveat.words(), names(caveat.details()));
+      }
+    }
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));
     printLinks(status.links(), out);
     printVms(status, out);
@@ -47,46 +52,35 @@ final class StatusText {
   static String headline(Status status) {
     Status.Counts vms = status.vms();
     String moved = "%,d of %,d VMs moved".formatted(vms.moved(), vms.due());
+    Verdict verdict = status.verdict();
+    String caveats = verdict.caveatWords();
+    String judged = "%s: %s%s.".formatted(verdict.headline(), moved, caveats);
     String state =
-        switch (status.state()) {
-          case NO_INVENTORY -> "No inventory yet. Run: waves survey SITE, or waves evacuate SITE";
-          case IDLE ->
-              "Idle: no VM is due to move%s. To begin, run: waves evacuate SITE"
-                  .formatted(some(status.givenUp(), "CANCELLED"));
-          case SCHEDULED -> "Scheduled: %s.".formatted(moved);
-          case PAUSED -> "PAUSED: %s.".formatted(moved);
-          case MOVING ->
-              "Moving: %s%s%s%s."
-                  .formatted(
-                      moved,
-                      some(vms.blocked(), "blocked"),
-                      some(vms.unheard(), "held up by SILENT agents"),
-                      doubts(status));
-          case BLOCKED -> "BLOCKED: %s, and the rest cannot move.".formatted(moved);
-          case DONE ->
-              "Done: %s%s%s."
-                  .formatted(
-                      moved,
-                      doubts(status),
-                      vms.staying() + status.hosts().straysInHall() > 0
-                          ? ", but %s is NOT EMPTY".formatted(status.fromHall())
-                          : "");
-        };
+        verdict.outcome() != Verdict.Outcome.OPEN
+            ? judged
+            : switch (status.state()) {
+              case NO_INVENTORY ->
+                  "No inventory yet. Run: waves survey SITE, or waves evacuate SITE";
+              case IDLE ->
+                  "Idle: no VM is due to move%s. To begin, run: waves evacuate SITE"
+                      .formatted(caveats);
+              case SCHEDULED -> "Scheduled: %s%s.".formatted(moved, caveats);
+              case PAUSED -> "PAUSED: %s%s.".formatted(moved, caveats);
+              case MOVING ->
+                  "Moving: %s%s%s%s."
+                      .formatted(
+                          moved,
+                          some(vms.blocked(), "blocked"),
+                          some(vms.unheard(), "held up by SILENT agents"),
+                          caveats);
+              case BLOCKED -> "BLOCKED: %s, and the rest cannot move%s.".formatted(moved, caveats);
+              case DONE -> judged;
+            };
     Long deadline = status.deadlineEpochMs();
     if (!status.late() || deadline == null) {
       return state;
     }
     return (deadline < status.epochMs() ? "DEADLINE MISSED. " : "DEADLINE AT RISK. ") + state;
-  }
-
-  /** The VMs that were given up or are not known to run, and the guests that nothing will move. */
-  private static String doubts(Status status) {
-    Status.Counts vms = status.vms();
-    return some(status.givenUp(), "CANCELLED")
-        + some(vms.unknown(), "UNKNOWN")
-        + some(vms.gone(), "GONE")
-        + some(vms.unheard() == 0 ? vms.onSilentHosts() : 0, "on SILENT hosts")
-        + status.hallDoubts().stream().map(", "::concat).collect(Collectors.joining());
   }
 
   private static String some(int vms, String what) {

@@ -212,8 +212,7 @@ final class SurveyCommand extends SteeringCommand {
   private static List<String> problems(Site files, List<HostStatus> all, Knowledge known) {
     Set<String> listed = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
     Measurements measured = known.measurements();
-    List<HostStatus> hosts =
-        all.stream().filter(host -> host.state() != HostStatus.State.OFF).toList();
+    List<HostStatus> hosts = all.stream().filter(host -> !host.off()).toList();
     List<String> problems = new ArrayList<>();
     add(
         problems,

@@ -13,15 +13,23 @@ import waves.site.Json;
  */
 final class Watch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** Long enough for an agent that is restarting to be heard again. */
+  private static final int MOST_FRAMES_IN_DOUBT = 10;
+
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
-  /**
-   * What to show.
-   *
-   * @param exitStatus counts only if it is over
-   */
-  record Frame(
-      Object value, Consumer<PrintWriter> words, String line, boolean over, int exitStatus) {}
+  /** Whether what is watched is over. */
+  enum Ending {
+    NOT_YET,
+    WELL,
+    BADLY,
+    /** Badly, unless it clears up soon. */
+    IN_DOUBT
+  }
+
+  /** What to show. */
+  record Frame(Object value, Consumer<PrintWriter> words, String line, Ending ending) {}
 
   @FunctionalInterface
   interface Source {
@@ -32,6 +40,7 @@ final class Watch {
   private final boolean json;
   private final boolean terminal = Progress.onTerminal();
   private String lastLine = "";
+  private int framesInDoubt;
 
   Watch(PrintWriter out, boolean json) {
     this.out = out;
@@ -42,7 +51,7 @@ final class Watch {
     Frame frame = source.next();
     show(frame);
     // A closed pipe shows as an error on the writer.
-    while (!frame.over() && !out.checkError()) {
+    while (!isOver(frame) && !out.checkError()) {
       Thread.sleep(PERIOD);
       try {
         frame = source.next();
@@ -53,13 +62,23 @@ final class Watch {
         System.err.println("OUT OF DATE, still trying. " + e.getMessage());
       }
     }
-    return frame.over() ? frame.exitStatus() : Exit.FAILED;
+    if (!isOver(frame)) {
+      return Exit.FAILED;
+    }
+    return frame.ending() == Ending.WELL ? Exit.OK : Exit.DOES_NOT_FIT;
+  }
+
+  private boolean isOver(Frame frame) {
+    return frame.ending() == Ending.IN_DOUBT
+        ? framesInDoubt >= MOST_FRAMES_IN_DOUBT
+        : frame.ending() != Ending.NOT_YET;
   }
 
   private void show(Frame frame) throws IOException {
+    framesInDoubt = frame.ending() == Ending.IN_DOUBT ? framesInDoubt + 1 : 0;
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(frame.value()));
-    } else if (terminal || frame.over() || lastLine.isEmpty()) {
+    } else if (terminal || isOver(frame) || lastLine.isEmpty()) {
       out.print((terminal ? CLEAR_SCREEN : "") + Output.text(frame.words()));
     } else if (!frame.line().equals(lastLine)) {
       long now = System.currentTimeMillis();

@@ -28,6 +28,7 @@ import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.site.Evacuation;
+import waves.site.Host;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -366,6 +367,31 @@ class OperatorIT {
     assertThat(Path.of("packaging/prometheus/alerts.yml"))
         .content()
         .contains("max(waves_cold_move_due_vms) > 0");
+  }
+
+  @Test
+  @Timeout(120)
+  void theWatchTheMetricsAndTheReportShareOneVerdict() throws Exception {
+    String empty = written("empty", site.withVms(List.of()).withTraffic(List.of()));
+    ok("evacuate", empty, "--anyway");
+    for (Host host : site.hosts()) {
+      connect(host.name(), List.of());
+    }
+    assertThat(ok("status", "--watch")).startsWith("Done: ");
+    assertThat(json("report").at("/heading/tone").asText()).isEqualTo("GOOD");
+    assertThat(metrics())
+        .contains(
+            "waves_verdict{outcome=\"DONE\"} 1", "waves_verdict_green 1", "waves_racks_safe 2");
+
+    // Only a scrape that asks for listings of its own can notice this.
+    agents.getFirst().hang();
+    assertThat(metrics())
+        .contains(
+            "waves_verdict{outcome=\"IN_DOUBT\"} 1", "waves_verdict_green 0", "waves_racks_safe 1");
+    assertThat(json("report").at("/heading/tone").asText()).isEqualTo("WARNING");
+    Run watched = run("status", "--watch");
+    assertThat(watched.exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(watched.text()).contains("1 host of the hall silent: a-1").doesNotContain("Done");
   }
 
   @Test

@@ -144,7 +144,7 @@ class LabIT {
     }
     await().atMost(Duration.ofMinutes(2)).until(() -> steer("racks").contains("safe to power off"));
     assertThat(steer("status", "late")).contains("on b in new: moved", "3 vCPUs");
-    assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved, 2 GONE.");
+    assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved; 2 VMs gone.");
     assertThat(succeed("lab", "down", out(), "--json")).containsPattern("\"stopped\" : [1-9]");
     assertThat(survivors()).isEmpty();
 

@@ -200,8 +200,9 @@ class PageIT {
     String night =
         """
         {"status": {"state": "DONE", "epoch_ms": 30000, "from_hall": "a", "to_hall": "b",
-          "vms": {"due": 1, "moved": 1, "staying": 1}, "links": [], "racks": {"reserved": []},
-          "hosts": {"cordoned": [], "unlisted": ["a-3"], "silent_guests": [], "strays": [],
+          "vms": {"due": 1, "moved": 1, "staying": 1}, "links": [],
+          "racks": {"reserved": [], "safe_on_word": []},
+          "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
             "failing": [], "slow": []},
           "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
           "waiting": []},
@@ -216,7 +217,6 @@ class PageIT {
     try (var browser = new Browser()) {
       browser.open(ReportFiles.write(report, folder).toUri().toString());
       var softly = new SoftAssertions();
-      softly.assertThat(browser.texts("h1").getFirst()).contains("1 host not in the inventory");
       for (String command : List.of("#notices code", "#vms code")) {
         browser.find(command).click();
         softly.assertThat(browser.selection()).isEqualTo(fix).contains("SQL  Server");

@@ -181,7 +181,7 @@ class SafeRacksTest {
     assertThat(status.unknown())
         .extracting(VmStatus::fix)
         .containsExactly("waves resolve --gone hidden");
-    assertThat(report(drill).heading().verdict()).isEqualTo("Done; 1 VM unknown");
+    assertThat(report(drill).heading().verdict()).isEqualTo("Not confirmed; 1 VM unknown");
 
     drill.ask(Command.newBuilder().setResolveGone("hidden"));
     assertThat(status(drill).racks().safe()).contains("r2");

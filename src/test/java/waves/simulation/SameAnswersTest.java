@@ -79,7 +79,8 @@ class SameAnswersTest {
     drill.until(() -> !drill.ledger().fleet().get(moved).due()).pass(1);
     Report report = report(drill);
     assertThat(report.heading().tone()).isEqualTo(Tone.WARNING);
-    assertThat(report.heading().verdict()).isEqualTo("On time; 3 VMs to stay in the hall");
+    assertThat(report.heading().verdict())
+        .isEqualTo("On time; 1 VM cancelled; 2 VMs to stay in the hall");
     assertThat(report.notices())
         .extracting(Notice::label)
         .containsExactlyInAnyOrder("excluded", "cancelled", "returned");

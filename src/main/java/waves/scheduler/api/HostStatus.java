@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connected its agent has joined and is connected to the leader
  * @param awaited its listing is not yet overdue: the leader is new, or a move has just ended
+ * @param off an operator has said that it is off, whatever its state
  * @param vms how many it owns, by the log
  * @param guests how many its hypervisor holds, stopped copies included; null if it has not said
  * @param unreachableLinks the links for which its agent gave no address
@@ -20,6 +21,7 @@ public record HostStatus(
     State state,
     boolean connected,
     boolean awaited,
+    boolean off,
     boolean cordoned,
     int vms,
     @Nullable Integer guests,
@@ -28,7 +30,7 @@ public record HostStatus(
 
   /** Whether its agent or its hypervisor has let the time for an answer pass. */
   public boolean overdue() {
-    return state != State.OFF && !awaited && guests == null;
+    return !off && !awaited && guests == null;
   }
 
   /** What a host or a rack holds. */

@@ -1,6 +1,5 @@
 package waves.scheduler.api;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import waves.site.Units;
  * The evacuation at one moment, after everything that was committed before it was asked for. Lists
  * of VMs and hosts hold the first {@link #MOST_LISTED}; the counts are whole.
  *
+ * @param state how far the moves have come; only the verdict says whether the evacuation is done
  * @param evacuation its number, from 1; an inventory with other halls begins the next
  * @param deadlineGiven the operator set the deadline, in place of the site's
  * @param finishEpochMs when the last VM moved, or is forecast to; null where there is no forecast,
@@ -33,6 +33,7 @@ import waves.site.Units;
  */
 public record Status(
     State state,
+    Verdict verdict,
     long epochMs,
     String leader,
     String fromHall,
@@ -74,26 +75,10 @@ public record Status(
     Racks racks) {
   public static final int MOST_LISTED = 100;
 
-  /** A stored record may be from before chatter was reported. */
+  /** A stored record may be from before the verdict or chatter was reported. */
   public Status {
+    verdict = Objects.requireNonNullElse(verdict, Verdict.NONE);
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
-  }
-
-  /** What may keep guests in the hall, though no count of VMs shows it. */
-  public List<String> hallDoubts() {
-    List<String> doubts = new ArrayList<>();
-    note(doubts, hosts.straysInHall(), "stray guest", "in the hall");
-    note(doubts, hosts.unlisted().size(), "host", "not in the inventory");
-    if (vms.onSilentHosts() == 0) {
-      note(doubts, hosts.unseenInHall(), "host", "of the hall silent");
-    }
-    return doubts;
-  }
-
-  private static void note(List<String> doubts, int count, String noun, String rest) {
-    if (count > 0) {
-      doubts.add("%,d %s%s %s".formatted(count, noun, count == 1 ? "" : "s", rest));
-    }
   }
 
   /** Where the evacuation stands. */
@@ -176,8 +161,8 @@ public record Status(
    *
    * @param connected those whose agent has joined and is connected to the leader
    * @param silent the others, but for those declared off
-   * @param unlisted hosts whose agent is connected and that the inventory lacks. No rack counts
-   *     them
+   * @param unlisted hosts that the inventory lacks, and whose agent is connected or last listed a
+   *     guest. No rack counts them
    * @param silentGuests what the silent hosts hold
    * @param strays the first of them
    * @param straysInHall how many are in the hall that is being emptied

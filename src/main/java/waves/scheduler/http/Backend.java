@@ -35,7 +35,9 @@ public interface Backend {
    */
   CompletableFuture<Reply> command(Command command, Veto veto);
 
-  /** By each host's last listing, so not for an answer that calls a rack safe. */
+  /**
+   * By each host's last listing, so not for an answer that calls a rack safe or gives the verdict.
+   */
   CompletableFuture<Optional<StatusSnapshot>> snapshot();
 
   /** It waits for the hosts of empty racks to list their guests. */

@@ -12,6 +12,11 @@ import waves.scheduler.view.StatusSnapshot;
 final class Monitoring {
   private static final Duration PROBE_WAIT = Duration.ofSeconds(2);
 
+  /**
+   * Enough for a read of the racks to wait for the one before it, and then for its own listings.
+   */
+  private static final Duration SCRAPE_WAIT = Duration.ofSeconds(5);
+
   private final Backend backend;
   private final Supplier<String> processMetrics;
 
@@ -23,9 +28,9 @@ final class Monitoring {
   String metrics() {
     Optional<StatusSnapshot> snapshot =
         backend
-            .snapshot()
+            .snapshotOfRacks()
             .copy()
-            .completeOnTimeout(Optional.empty(), PROBE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+            .completeOnTimeout(Optional.empty(), SCRAPE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
             .join();
     return processMetrics.get() + snapshot.map(p -> StatusMetrics.scrape(p.status())).orElse("");
   }

@@ -4,7 +4,9 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import org.jspecify.annotations.Nullable;
+import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 
 /** A status as Prometheus gauges. They exist only for one scrape, so a deposed leader has none. */
 final class StatusMetrics {
@@ -15,6 +17,7 @@ final class StatusMetrics {
 
   static String scrape(Status status) {
     var metrics = new StatusMetrics();
+    metrics.verdict(status.verdict());
     metrics.progress(status);
     metrics.trouble(status);
     status.links().forEach(metrics::link);
@@ -25,11 +28,27 @@ final class StatusMetrics {
     }
   }
 
+  private void verdict(Verdict verdict) {
+    for (Verdict.Outcome outcome : Verdict.Outcome.values()) {
+      int value = verdict.outcome() == outcome ? 1 : 0;
+      gauge("verdict", "1 for the evacuation's outcome", value, "outcome", outcome.name());
+    }
+    gauge("verdict.green", "1 while the page is green", verdict.tone() == Tone.GOOD ? 1 : 0);
+    for (Verdict.Caveat caveat : verdict.caveats()) {
+      gauge(
+          "caveats",
+          "What keeps it from being green",
+          caveat.count(),
+          "kind",
+          caveat.kind().name());
+    }
+  }
+
   private void progress(Status status) {
     for (Status.State state : Status.State.values()) {
       gauge(
           "state",
-          "1 for the evacuation's state",
+          "1 for how far the moves have come",
           status.state() == state ? 1 : 0,
           "state",
           state.name());
@@ -62,6 +81,10 @@ final class StatusMetrics {
         "chatter.bytes.per.second", chatter, status.chatter().measuredBytesPerS(), "by", "samples");
     gauge("late", "1 if the deadline is or will be missed", status.late() ? 1 : 0);
     gauge("racks.safe", "Racks that are safe to power off", status.racks().safe().size());
+    gauge(
+        "racks.safe.on.word",
+        "Those of them that rest on the word that a host is off",
+        status.racks().safeOnWord().size());
   }
 
   private void trouble(Status status) {

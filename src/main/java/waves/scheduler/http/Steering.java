@@ -139,7 +139,7 @@ final class Steering {
                 wanted.contains(host.host())
                     && (!host.connected() || host.overdue())
                     && !host.cordoned()
-                    && host.state() != HostStatus.State.OFF)
+                    && !host.off())
             .map(HostStatus::host)
             .toList();
     if (!silent.isEmpty()) {

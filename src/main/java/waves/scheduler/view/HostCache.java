@@ -1,6 +1,7 @@
 package waves.scheduler.view;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,9 +14,11 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
+import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.control.proto.Reconcile;
 import waves.scheduler.api.Status;
 import waves.site.Host;
 
@@ -72,7 +75,7 @@ final class HostCache {
     return silent;
   }
 
-  /** The first of the hosts whose agent is connected though the inventory lacks them. */
+  /** The first of the hosts that the inventory lacks, and that answer or last held a guest. */
   List<String> unlisted() {
     return unlisted.stream().limit(Status.MOST_LISTED).toList();
   }
@@ -98,8 +101,7 @@ final class HostCache {
     changed.retainAll(places.keySet());
     for (String name : watched) {
       HostFacts known = facts.get(requireNonNull(places.get(name)));
-      if (!strays(view, name).equals(known.strays())
-          || !view.ledger().agent(name).equals(known.agent())) {
+      if (!read(view, known.host()).equals(known)) {
         changed.add(name);
       }
     }
@@ -125,7 +127,9 @@ final class HostCache {
   }
 
   private void noteIfUnlisted(LeaderView view, String host) {
-    if (!places.containsKey(host) && view.reachable(host)) {
+    AgentState agent = view.ledger().agent(host);
+    if (!places.containsKey(host)
+        && (view.reachable(host) || (agent.getOccupiedOutsider() && !agent.getOff()))) {
       unlisted.add(host);
     } else {
       unlisted.remove(host);
@@ -134,20 +138,38 @@ final class HostCache {
 
   private static HostFacts read(LeaderView view, Host host) {
     String name = host.name();
+    Ledger ledger = view.ledger();
+    Listing listing = view.listing(name);
+    List<Status.Stray> strays = List.of();
+    Set<String> found = Set.of();
+    if (listing != null && view.reachable(name)) {
+      List<Guest> unexplained = Census.unexplained(ledger, name, listing);
+      found = unexplained.isEmpty() ? found : found(ledger, name, listing);
+      strays = strays(ledger, name, unexplained, found);
+    }
     return new HostFacts(
         host,
-        view.ledger().agent(name),
+        ledger.agent(name),
         view.reachable(name),
         view.awaits(name),
-        view.listing(name),
-        strays(view, name),
+        listing,
+        strays,
+        found.size(),
         null);
+  }
+
+  /** The guests that the leader is about to log as VMs of this host. */
+  private static Set<String> found(Ledger ledger, String host, Listing listing) {
+    return Census.compare(ledger, host, listing) instanceof Reconcile record
+        ? record.getFoundList().stream().map(Guest::getVm).collect(toSet())
+        : Set.of();
   }
 
   private void watchIfNeeded(HostFacts host) {
     Listing listing = host.listing();
     if (host.agent().getOff()
         || !host.strays().isEmpty()
+        || host.found() > 0
         || (listing != null
             && listing.getGuestsList().stream()
                 .map(Guest::getState)
@@ -158,13 +180,11 @@ final class HostCache {
     }
   }
 
-  private static List<Status.Stray> strays(LeaderView view, String host) {
-    Listing listing = view.listing(host);
-    if (listing == null || !view.reachable(host)) {
-      return List.of();
-    }
-    return Census.unexplained(view.ledger(), host, listing).stream()
-        .map(guest -> new Status.Stray(guest.getVm(), host, whyStray(view.ledger(), guest)))
+  private static List<Status.Stray> strays(
+      Ledger ledger, String host, List<Guest> unexplained, Set<String> found) {
+    return unexplained.stream()
+        .filter(guest -> !found.contains(guest.getVm()))
+        .map(guest -> new Status.Stray(guest.getVm(), host, whyStray(ledger, guest)))
         .toList();
   }
 

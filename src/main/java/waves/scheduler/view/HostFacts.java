@@ -15,7 +15,8 @@ import waves.site.Link;
  * What the log and the leader know of a host.
  *
  * @param listing what its hypervisor holds, unless a move has outdated that
- * @param strays the guests in that listing that the log does not have on this host
+ * @param strays the guests in that listing that the log does not have on this host, and will not
+ * @param found how many more it does not have yet, but is about to take in
  * @param doubt why its rack is not safe, though the log and that listing may have it empty
  */
 record HostFacts(
@@ -25,13 +26,14 @@ record HostFacts(
     boolean awaited,
     @Nullable Listing listing,
     List<Stray> strays,
+    int found,
     @Nullable String doubt) {
   HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
-    this(host, agent, connected, false, listing, List.of(), null);
+    this(host, agent, connected, false, listing, List.of(), 0, null);
   }
 
   HostFacts withDoubt(String why) {
-    return new HostFacts(host, agent, connected, awaited, listing, strays, why);
+    return new HostFacts(host, agent, connected, awaited, listing, strays, found, why);
   }
 
   PowerOff.Sight sight() {

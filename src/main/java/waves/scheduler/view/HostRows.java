@@ -131,6 +131,7 @@ final class HostRows {
         HostStatus.State.valueOf(verdict.state().name()),
         facts.connected(),
         facts.awaited(),
+        sight.off(),
         rule.cordoned().contains(host.name()),
         vms,
         sight.guests(),

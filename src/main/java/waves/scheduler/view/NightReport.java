@@ -28,6 +28,7 @@ import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.site.Units;
 
@@ -115,13 +116,13 @@ public final class NightReport {
   }
 
   private Heading heading(List<VmRow> vms) {
-    Headline verdict = Headline.of(status);
+    Verdict verdict = status.verdict();
     return new Heading(
         Source.CLUSTER,
         status.fromHall(),
         status.toHall(),
         verdict.tone(),
-        verdict.words(),
+        verdict.headline() + verdict.caveatWords(),
         status.epochMs(),
         zeroEpochMs,
         underWay ? since(status.epochMs()) : null,
@@ -253,10 +254,7 @@ public final class NightReport {
         hosts.stream()
             .mapToInt(host -> Math.max(host.vms(), requireNonNullElse(host.guests(), 0)))
             .sum(),
-        hosts.stream()
-            .filter(host -> host.state() == HostStatus.State.UNKNOWN && host.guests() == null)
-            .map(HostStatus::host)
-            .toList(),
+        hosts.stream().filter(HostStatus::overdue).map(HostStatus::host).toList(),
         rack.hostsTakenOnWord().isEmpty()
             ? rack.reasons()
             : List.of(PowerOff.onWord(rack.hostsTakenOnWord())));

@@ -11,6 +11,7 @@ import waves.planner.Obstacle;
 import waves.report.Notice;
 import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.site.Shell;
 import waves.site.Times;
@@ -32,16 +33,11 @@ final class StatusNotices {
     attention.vms(vms, VmStatus.State.UNKNOWN);
     attention.vms(vms, VmStatus.State.GONE);
     attention.leftBehind(status, vms);
-    attention.racks(status.racks());
+    attention.racks(status);
     attention.hosts(status.hosts());
     attention.queues(status);
     attention.notices.sort(Comparator.comparing(Notice::tone).reversed());
     return attention.notices;
-  }
-
-  /** The VMs that wait for a person. */
-  static List<Status.Waiting> held(Status status) {
-    return status.waiting().stream().filter(some -> !some.routine()).toList();
   }
 
   private void guests(Status status) {
@@ -113,7 +109,19 @@ final class StatusNotices {
     notices.addAll(Notice.about("cold move", cases.stream()));
   }
 
-  private void racks(Status.Racks racks) {
+  private void racks(Status status) {
+    Status.Racks racks = status.racks();
+    for (Verdict.Caveat caveat : status.verdict().caveats()) {
+      if (caveat.kind() == Verdict.Kind.UNSAFE_RACKS) {
+        warn("not safe", "", Notice.names(caveat.details()) + ".", null);
+      }
+    }
+    if (!racks.safeOnWord().isEmpty()) {
+      String text =
+          "Safe to power off only on your word that a host is off, which no listing bears out.";
+      notices.add(
+          new Notice(Tone.PLAIN, "on your word", Notice.names(racks.safeOnWord()), text, null));
+    }
     if (!racks.reserved().isEmpty()) {
       String text =
           "Empty, but not safe to power off: %s. To free a rack now, cancel any such move, or cordon its hosts."
@@ -123,8 +131,14 @@ final class StatusNotices {
   }
 
   private void queues(Status status) {
-    for (Status.Waiting some : held(status)) {
-      warn("waiting", Notice.names(List.of(some.example()), some.vms()), some.reason(), some.fix());
+    for (Status.Waiting some : status.waiting()) {
+      if (!some.routine()) {
+        warn(
+            "waiting",
+            Notice.names(List.of(some.example()), some.vms()),
+            some.reason(),
+            some.fix());
+      }
     }
     if (status.state() == Status.State.NO_INVENTORY) {
       warn("no inventory", "", "The cluster has not been told of any hall.", "waves survey SITE");
@@ -152,7 +166,7 @@ final class StatusNotices {
           null);
     }
     if (!hosts.unlisted().isEmpty()) {
-      String text = "Their agents answer, but no rack counts them. Add them to hosts.csv.";
+      String text = "No rack counts these hosts, and they may hold guests. Add them to hosts.csv.";
       warn("not in the inventory", Notice.names(hosts.unlisted()), text, "waves survey SITE");
     }
     for (Status.Stray stray : hosts.strays()) {

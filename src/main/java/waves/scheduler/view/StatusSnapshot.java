@@ -156,8 +156,27 @@ public final class StatusSnapshot {
     Errand errand = Errand.of(settings, facts.vms(), rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
+    Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;
+    boolean late = late(errand, earliest);
+    List<VmStatus> stopped = tally.stopped();
+    List<Status.Waiting> waiting = tally.waiting();
+    List<Status.Split> splits =
+        rows.splits().values().stream()
+            .map(split -> ApiRecords.split(split, rows.epochMs(), maxSplitS))
+            .toList();
+    var judge =
+        new Judge(
+            state,
+            counts,
+            late,
+            finish != null && settings.getDeadlineEpochMs() != 0,
+            errand.givenUp(),
+            stopped.size(),
+            waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
+            new Caveats(facts, hosts.get(), state, counts).list(errand.givenUp(), splits));
     return new Status(
         state,
+        judge.verdict(),
         rows.epochMs(),
         facts.leader(),
         rows.fromHall(),
@@ -167,9 +186,9 @@ public final class StatusSnapshot {
         orNull(settings.getStartEpochMs()),
         orNull(settings.getDeadlineEpochMs()),
         settings.getDeadlineGiven(),
-        state != State.DONE && needsSilentAgent(counts) ? null : earliest,
+        finish,
         earliest,
-        late(errand, earliest),
+        late,
         errand.givenUp(),
         errand.coldMoves(),
         facts.outlook().wave(),
@@ -181,16 +200,14 @@ public final class StatusSnapshot {
         facts.links(),
         facts.outlook().chatter(),
         facts.assumesMtu(),
-        tally.stopped(),
+        stopped,
         tally.moving(),
         tally.blocked,
         tally.coldMoves,
         tally.gone,
         tally.unknown,
-        tally.waiting(),
-        rows.splits().values().stream()
-            .map(split -> ApiRecords.split(split, rows.epochMs(), maxSplitS))
-            .toList(),
+        waiting,
+        splits,
         List.copyOf(settings.getStagingGroupsList()),
         settings.getStagingAll(),
         settings.getStagingAhead(),
@@ -213,7 +230,7 @@ public final class StatusSnapshot {
     Settings settings = facts.settings();
     boolean asked =
         counts.due() > 0 || settings.getWholeHall() || settings.getEmptyingHostsCount() > 0;
-    if (asked && counts.moved() == counts.due()) {
+    if (asked && counts.moved() == counts.due() && !isFindingGuests()) {
       return State.DONE;
     } else if (settings.getPaused()) {
       return State.PAUSED;
@@ -222,7 +239,15 @@ public final class StatusSnapshot {
     } else if (settings.getStartEpochMs() > facts.rows().epochMs()) {
       return State.SCHEDULED;
     }
-    return counts.moving() + counts.waiting() == 0 ? State.BLOCKED : State.MOVING;
+    return counts.blocked() > 0 && counts.moving() + counts.waiting() == 0
+        ? State.BLOCKED
+        : State.MOVING;
+  }
+
+  /** Whether the hall has guests that the log is about to take in, and may then ask for. */
+  private boolean isFindingGuests() {
+    return facts.hosts().stream()
+        .anyMatch(host -> host.found() > 0 && host.host().hall().equals(facts.rows().fromHall()));
   }
 
   /** For a paused evacuation, as if it were resumed now. */

@@ -3,11 +3,9 @@ package waves.scheduler.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.report.Report;
 import waves.report.Report.Remainder;
-import waves.report.Report.Tone;
 import waves.report.VmRow;
 import waves.report.Wave;
 import waves.scheduler.api.Night;
@@ -20,11 +18,11 @@ class NightReportTest {
       {"status": {"state": "MOVING", "epoch_ms": 1030000, "from_hall": "a", "to_hall": "b",
         "acknowledged_epoch_ms": 1000000, "deadline_epoch_ms": 2000000, "finish_epoch_ms": 1060000,
         "vms": {"due": 2, "moved": 1, "waiting": 1}, "links": [],
-        "racks": {"reserved": []},
+        "racks": {"reserved": [], "safe_on_word": []},
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
         "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
-        "waiting": [{"vms": 1, "example": "wiki", "reason": "why", "routine": %s}]},
+        "waiting": [{"vms": 1, "example": "wiki", "reason": "why", "routine": true}]},
        "vms": [
         {"vm": "trial", "state": "MOVED", "hall": "a", "home": "a-1", "host": "a-1",
          "started_epoch_ms": 5000, "switched_epoch_ms": 9000},
@@ -36,17 +34,11 @@ class NightReportTest {
 
   @Test
   void aTrialMoveDoesNotStretchTheNight() throws IOException {
-    Report report = report(true);
+    Report report = NightReport.of(Json.MAPPER.readValue(NIGHT, Night.class));
 
     assertThat(report.heading().nowS()).isEqualTo(30);
     assertThat(report.waves()).extracting(Wave::startS).containsExactly(2.0);
     assertThat(report.vms()).extracting(VmRow::state).containsExactly("returned", "moved");
-  }
-
-  @Test
-  void theVerdictIsGoodOnlyWhileVmsWaitForNoPerson() throws IOException {
-    assertThat(report(true).heading().tone()).isEqualTo(Tone.GOOD);
-    assertThat(report(false).heading().verdict()).isEqualTo("Moving; 1 VM held up");
   }
 
   @Test
@@ -55,7 +47,7 @@ class NightReportTest {
         """
         {"status": {"state": "MOVING", "epoch_ms": 1030000, "from_hall": "a", "to_hall": "b",
           "acknowledged_epoch_ms": 1000000, "vms": {"due": 3, "moving": 3}, "bytes_left": 700,
-          "links": [], "racks": {"reserved": []},
+          "links": [], "racks": {"reserved": [], "safe_on_word": []},
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
           "failed_programs": [],
@@ -73,23 +65,5 @@ class NightReportTest {
 
     assertThat(NightReport.of(Json.MAPPER.readValue(night, Night.class)).burnDown())
         .containsExactly(new Remainder(28, 1, 200), new Remainder(30, 1, 200));
-  }
-
-  @Test
-  void theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves() throws IOException {
-    for (String hosts :
-        List.of(
-            "\"unlisted\": [\"a-2\"]",
-            "\"unlisted\": [], \"strays_in_hall\": 1",
-            "\"unlisted\": [], \"unseen_in_hall\": 1")) {
-      String night = NIGHT.formatted(true).replace("\"unlisted\": []", hosts);
-      assertThat(NightReport.of(Json.MAPPER.readValue(night, Night.class)).heading().tone())
-          .as(hosts)
-          .isEqualTo(Tone.WARNING);
-    }
-  }
-
-  private static Report report(boolean routine) throws IOException {
-    return NightReport.of(Json.MAPPER.readValue(NIGHT.formatted(routine), Night.class));
   }
 }

@@ -1,0 +1,73 @@
+package waves.scheduler.api;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import waves.report.Report.Tone;
+
+/**
+ * The leader's one judgement of the evacuation. Status, {@code --watch}, the page, the saved report
+ * and the metrics all show this, and none of them judges for itself.
+ *
+ * @param tone {@code GOOD} only if the hall is or will be empty on time, with no caveat
+ * @param headline the outcome or the progress, in a few words
+ * @param caveats what will be amiss even when every VM that is due has moved
+ */
+public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> caveats) {
+  /** Stands in for the verdict of a record that has none. */
+  static final Verdict NONE = new Verdict(Outcome.OPEN, Tone.WARNING, "No verdict", List.of());
+
+  /** How the evacuation has ended. */
+  public enum Outcome {
+    /** It has not begun, VMs have yet to move, or their hosts have yet to say what is left. */
+    OPEN,
+    /** All that was asked for has moved in time, and no caveat is a doubt. */
+    DONE,
+    /** Nothing is left to move, but a doubt stands. */
+    IN_DOUBT,
+    /** It ended after its deadline, or VMs were given up. */
+    MISSED
+  }
+
+  /** What a caveat counts. */
+  public enum Kind {
+    /** VMs that a cancel has left in the hall. */
+    CANCELLED,
+    /** VMs in the hall that are not due to leave it. */
+    STAYING,
+    RETURNING,
+    /** Declared groups that have been in both halls for longer than their limit. */
+    SPLIT_GROUPS,
+    UNKNOWN,
+    GONE,
+    ON_SILENT_HOSTS,
+    /** Guests in the hall that nothing will move. */
+    STRAYS,
+    /** Hosts that the inventory lacks, and that answer or last held a guest. */
+    UNLISTED_HOSTS,
+    /** Hosts of the hall whose agent or hypervisor does not answer. */
+    SILENT_HOSTS,
+    /** Hosts that are about to say what they hold. */
+    UNCHECKED_HOSTS,
+    /** Racks that are not safe to power off, for a reason that no other caveat gives. */
+    UNSAFE_RACKS;
+
+    /** Whether a plan, which counts only VMs, cannot see it. */
+    public boolean escapesPlans() {
+      return this == STRAYS || this == UNLISTED_HOSTS || this == SILENT_HOSTS;
+    }
+  }
+
+  /**
+   * One thing that keeps the verdict from being green.
+   *
+   * @param doubt it also keeps the evacuation from being done. The others are the operator's own
+   *     choice, a tenant's, or outside the hosts that were to be emptied
+   * @param details the first of the names or reasons behind it
+   */
+  public record Caveat(Kind kind, int count, String words, boolean doubt, List<String> details) {}
+
+  /** Each caveat in a few words, to follow a headline. */
+  public String caveatWords() {
+    return caveats.stream().map(one -> "; " + one.words()).collect(Collectors.joining());
+  }
+}

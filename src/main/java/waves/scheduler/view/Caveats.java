@@ -1,0 +1,141 @@
+package waves.scheduler.view;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import waves.control.proto.Settings;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.Status.State;
+import waves.scheduler.api.Verdict.Caveat;
+import waves.scheduler.api.Verdict.Kind;
+
+/**
+ * Finds what will be amiss even when every VM that is due has moved. It reads the rows that say
+ * which racks are safe, so whatever keeps an emptied rack from being safe is a caveat too.
+ */
+final class Caveats {
+  private final StatusSnapshot.Facts facts;
+  private final HostRows.Sheet sheet;
+  private final State state;
+  private final Status.Counts vms;
+  private final List<HostStatus> hall;
+
+  /** The hosts that are to end empty. Where no VM stays, those are all of the hall's. */
+  private final Predicate<String> toEmpty;
+
+  private final List<Caveat> found = new ArrayList<>();
+
+  Caveats(StatusSnapshot.Facts facts, HostRows.Sheet sheet, State state, Status.Counts vms) {
+    this.facts = facts;
+    this.sheet = sheet;
+    this.state = state;
+    this.vms = vms;
+    hall = sheet.hosts().stream().filter(host -> isInHall(host.hall())).toList();
+    Settings settings = facts.settings();
+    toEmpty =
+        settings.getWholeHall() || vms.staying() == 0
+            ? _ -> true
+            : Set.copyOf(settings.getEmptyingHostsList())::contains;
+  }
+
+  /** {@code givenUp} of the VMs that stay were cancelled. */
+  List<Caveat> list(int givenUp, List<Status.Split> splits) {
+    ofVms(givenUp, splits);
+    ofHosts();
+    // The record of an earlier evacuation calls no rack safe, so its racks say nothing.
+    if (!facts.powerOff().closed() && found.stream().noneMatch(Caveat::doubt)) {
+      ofRacks();
+    }
+    return List.copyOf(found);
+  }
+
+  private void ofVms(int givenUp, List<Status.Split> splits) {
+    add(Kind.CANCELLED, givenUp, "VM", "cancelled", false, List.of());
+    if (state != State.IDLE) {
+      String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
+      add(Kind.STAYING, vms.staying() - givenUp, "VM", where, false, List.of());
+    }
+    add(Kind.RETURNING, vms.returning(), "VM", "moving back", false, List.of());
+    List<String> overdue =
+        splits.stream().filter(one -> one.forS() > one.limitS()).map(Status.Split::group).toList();
+    add(Kind.SPLIT_GROUPS, overdue.size(), "group", "split for too long", true, overdue);
+    add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
+    add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
+    add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());
+  }
+
+  private void ofHosts() {
+    List<Status.Stray> strays =
+        facts.hosts().stream()
+            .filter(host -> !host.strays().isEmpty() && isInHall(host.host().hall()))
+            .flatMap(host -> host.strays().stream())
+            .toList();
+    add(
+        Kind.STRAYS,
+        strays.size(),
+        "stray guest",
+        "in the hall",
+        strays.stream().map(Status.Stray::host).anyMatch(toEmpty),
+        strays.stream().map(Status.Stray::guest).toList());
+
+    // Such a host could stand in any rack.
+    List<String> unlisted = facts.unlisted();
+    boolean doubt = hall.stream().map(HostStatus::host).anyMatch(toEmpty);
+    add(Kind.UNLISTED_HOSTS, unlisted.size(), "host", "not in the inventory", doubt, unlisted);
+
+    List<String> silent = hall.stream().filter(HostStatus::overdue).map(HostStatus::host).toList();
+    doubt = silent.stream().anyMatch(toEmpty);
+    add(Kind.SILENT_HOSTS, silent.size(), "host", "of the hall silent", doubt, silent);
+
+    List<String> unchecked =
+        sheet.hosts().stream().filter(this::isUnchecked).map(HostStatus::host).toList();
+    add(Kind.UNCHECKED_HOSTS, unchecked.size(), "host", "yet to report", true, unchecked);
+  }
+
+  /**
+   * A new leader has yet to hear some agents. The last step of a move counts only at the end, since
+   * some host is always taking one during the night.
+   */
+  private boolean isUnchecked(HostStatus host) {
+    if (!host.connected()) {
+      return host.awaited();
+    }
+    return state == State.DONE
+        && isInHall(host.hall())
+        && !host.overdue()
+        && !facts.powerOff().closed()
+        && (host.awaited() || facts.powerOff().settling().contains(host.host()));
+  }
+
+  private void ofRacks() {
+    List<RackStatus> racks = sheet.racks().stream().filter(this::isUnsafeThoughEmptied).toList();
+    List<String> reasons =
+        racks.stream().flatMap(rack -> rack.reasons().stream()).distinct().toList();
+    add(Kind.UNSAFE_RACKS, racks.size(), "rack", "not safe to power off", true, reasons);
+  }
+
+  /** During the night, a rack that is occupied or reserved may only be waiting for a move. */
+  private boolean isUnsafeThoughEmptied(RackStatus rack) {
+    return rack.state() != HostStatus.State.EMPTY
+        && (state == State.DONE || rack.state() == HostStatus.State.UNKNOWN)
+        && rack.hosts().stream().allMatch(host -> host.vms() == 0 && !host.awaited())
+        && rack.hosts().stream().map(HostStatus::host).anyMatch(toEmpty);
+  }
+
+  private boolean isInHall(String name) {
+    return name.equals(facts.rows().fromHall());
+  }
+
+  private void add(
+      Kind kind, int count, String noun, String rest, boolean doubt, Collection<String> details) {
+    if (count > 0) {
+      String words = "%,d %s%s %s".formatted(count, noun, count == 1 ? "" : "s", rest);
+      List<String> first = details.stream().limit(Status.MOST_LISTED).toList();
+      found.add(new Caveat(kind, count, words, doubt, first));
+    }
+  }
+}
