@@ -1,0 +1,41 @@
+# Opening the logs of earlier releases
+
+## The problem
+
+The ledger replayed formats 1 to 3 with one set of classes, and 98 lines in 17 of its files asked which format an entry
+had. [That was chosen](replay.md) when the old rules cost a few lines each. The [three tables](three-tables.md) share no
+state with the old ledger, so the same trick would have meant two ledgers in each class.
+
+A cluster that is killed in mid-night leaves a snapshot and the entries since. In an upgrade of one scheduler at a time,
+a new follower also gets entries from an old leader. Both must keep the meaning that they had.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Convert each old entry to a new one, and apply it by the new rules | Not built. The rules differ on purpose, so a new follower would differ from its old leader in silence. |
+| Convert only snapshots, and have the old release take one before the upgrade | Not built. A killed cluster cannot take one, and released data must open as it is. |
+| Replay old entries by a frozen copy of the old ledger, and convert its state once | Chosen. |
+
+The copy is `control/upgrade`, with its own messages in `released.proto`. All that replay cannot reach was cut by a search
+of the call graph, which took it from 6,746 lines to about 6,200. That is less than I expected: nearly all of the old
+ledger was replay. It is the price of the promise, and it can go only if a release stops reading format 3.
+
+It still uses the records of `site`, such as `Vm` and `Constraint`. To copy those too would have added about 700 lines.
+The recordings guard them: `ReplayTest` compares a digest after each of 12,000 entries of each format with the one that
+the release itself computed. The limits on a name and on the number of VMs are copied, since those will rise.
+
+## When to convert
+
+| option | outcome |
+| --- | --- |
+| After every old entry | Not built. A conversion costs a whole snapshot, and a start replays thousands of entries. |
+| At the first entry of format 4, and on demand before it | Chosen (`StoredLedger`). |
+
+After each entry a follower needs only the open attempts and the index of the last event, so those are served without a
+conversion. A new scheduler that is elected converts at once. It keeps the old state until its first entry has committed,
+since an old scheduler may still win the next term. Its snapshots are of format 3 until then, for the same reason.
+
+The conversion reads nothing but the old snapshot. So a replica that replayed the entries and one that restored a snapshot
+get the same tables. Format 1 had no events, and they begin only at the last conversion: a follower that began them sooner
+would have numbered events that the others never had.
