@@ -1,6 +1,6 @@
 # A group that loses a member late in its window stays split
 
-**Partly fixed.** Found by `bench/faults` once a failed node excused only its own time: four seeds in 1,300.
+**Fixed.** Found by `bench/faults` once a failed node excused only its own time: four seeds in 1,300.
 
 **How it shows.** A group commits, and one destination loses its member, which goes on at its source. The window closes
 before another copy can end. The member is `blocked`, and the others cannot come back either, until the operator gives a
@@ -24,10 +24,17 @@ a seed's faults fall.
 **Cost.** A group that could only have committed in that reserve now misses its window, though no member might have been lost.
 `bench/rules 1 24` left 3 of 4,886 VMs, in one hall with faults, where it had left none.
 
-**What is left.** The reserve is at most a third of the window. Without that limit, no large group could use a short window at all, though its
-copy can begin before the window opens. So a member whose copy takes longer is not covered, and
-`WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` is still expected to fail. Nor can any reserve cover further faults: in 53355
+**What that left.** The reserve is at most a third of the window. Without that limit, no large group could use a short window at all, though its
+copy can begin before the window opens. So a member whose copy takes longer is not covered.
+Nor can any reserve cover further faults: in 53355
 the member was lost twice, and the leader's clock then leapt 22 s. `windows` then forbids both moves that `affinity` asks for.
 
-Seed 112 shows another way in, for which no fix was tried. Files add to a group a VM that crossed earlier, and whose silent host is in fact
+Seed 112 shows another way in. Files add to a group a VM that crossed earlier, and whose silent host is in fact
 dead. The group counts as split, so its members go one by one with no reserve. One crosses, all schedulers fail, and the window closes on the other.
+
+**The ranking.** No margin can serve both promises, so `affinity` now outranks `windows`. A split group's window has no close
+(`SwitchWindow.forRejoining`), in the plan, the dispatcher, the leader and the ledger. The reserve and the turn back stay, since they
+keep both promises where that can be done. Only the close yields: a split that a move made always begins after the opening.
+A plan in which a group that starts split would pass its window does not fit, and says so.
+
+**Test.** `WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` and `aGroupThatStartsSplitIsMadeWholeThoughItsWindowIsTooShort`.

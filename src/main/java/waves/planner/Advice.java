@@ -75,6 +75,11 @@ final class Advice {
           "group %s: it starts split, and stays so for %s, past the max_split_s of %.0f"
               .formatted(unit.name(), Times.words(unit.endS()), site.limits().maxSplitS()));
     }
+    for (Unit unit : wholeAfterWindow()) {
+      binds.add(
+          "group %s: it starts split, and is made whole after its window has closed"
+              .formatted(unit.name()));
+    }
     int stuck = blocked(Cause.CANNOT_MOVE_LIVE).size();
     if (stuck > 0) {
       binds.add("guests: %s cannot move live".formatted(vms(stuck)));
@@ -132,7 +137,9 @@ final class Advice {
     }
     int late =
         blocked(Cause.WINDOW).size()
-            + nearlyLate().stream().mapToInt(unit -> unit.vms().size()).sum();
+            + Stream.concat(nearlyLate().stream(), wholeAfterWindow().stream())
+                .mapToInt(unit -> unit.vms().size())
+                .sum();
     if (late > 0) {
       remedies.add(
           "widen the windows of %s, or those of others that must move in them"
@@ -179,12 +186,23 @@ final class Advice {
         .toList();
   }
 
+  /** The groups that start split, and will pass their windows to be whole. */
+  private List<Unit> wholeAfterWindow() {
+    long zeroEpochMs = plan.backlog().beginsEpochMs();
+    return plan.units().stream()
+        .filter(unit -> unit.split() && unit.endS() > unit.window().closesInS(zeroEpochMs))
+        .filter(unit -> Double.isFinite(forecast.timeS()))
+        .limit(MOST_GUESTS_NAMED)
+        .toList();
+  }
+
   /** Whether only the deadline could keep the hall from fitting. */
   boolean isSound() {
     return Double.isFinite(forecast.timeS())
         && forecast.chokedS() == 0
         && plan.blocked().isEmpty()
         && splitTooLong().isEmpty()
+        && wholeAfterWindow().isEmpty()
         && chancy().isEmpty()
         && nearlyLate().isEmpty();
   }

@@ -9,6 +9,7 @@ import waves.site.Units;
  * A dispatcher's account of the rest of the night.
  *
  * @param remainingS until the last VM that can move has moved; infinite where there is no room
+ * @param requestsS the same for each {@link Goal#request} that the plan knows
  * @param wave the one under way, from 1; 0 before there is a plan
  * @param blocked by VM, why it cannot move and what would free it
  * @param unheard by VM, the silent destination that it waits for, as no other has room
@@ -16,6 +17,7 @@ import waves.site.Units;
  */
 public record Outlook(
     double remainingS,
+    Map<String, Double> requestsS,
     int wave,
     int waves,
     List<LinkOutlook> links,
@@ -24,7 +26,7 @@ public record Outlook(
     List<String> warnings,
     Chatter chatter) {
 
-  /** With nothing known of chatter. */
+  /** With nothing known of requests or chatter. */
   public Outlook(
       double remainingS,
       int wave,
@@ -33,7 +35,12 @@ public record Outlook(
       Map<String, Obstacle> blocked,
       Map<String, String> unheard,
       List<String> warnings) {
-    this(remainingS, wave, waves, links, blocked, unheard, warnings, Chatter.NONE);
+    this(remainingS, Map.of(), wave, waves, links, blocked, unheard, warnings, Chatter.NONE);
+  }
+
+  /** Until the request's last VM that can move has moved. One with no forecast has the night's. */
+  public double remainingS(String request) {
+    return requestsS.getOrDefault(request, remainingS);
   }
 
   /**

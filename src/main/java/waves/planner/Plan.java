@@ -1,5 +1,7 @@
 package waves.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 
@@ -31,5 +33,13 @@ public record Plan(
   /** The planned destinations, for the caller to keep current. */
   public Destinations newDestinations() {
     return new Destinations(backlog, destinations);
+  }
+
+  /** The requests that the unit's moves serve. */
+  public List<String> requests(Unit unit) {
+    return unit.vms().stream()
+        .map(vm -> requireNonNull(backlog.goals().get(vm.name())).request())
+        .distinct()
+        .toList();
   }
 }

@@ -19,6 +19,7 @@ import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.SwitchWindow;
 import waves.site.Vm;
 
 /**
@@ -157,7 +158,9 @@ public final class Planner {
         || Double.isInfinite(rehearse(order).timeS())) {
       return List.of();
     }
-    return order.stream().filter(job -> job.obstacle == null && job.dueS > job.closesS).toList();
+    return order.stream()
+        .filter(job -> job.obstacle == null && !job.split && job.dueS > job.closesS)
+        .toList();
   }
 
   private static void block(Job job, @Nullable Obstacle miss) {
@@ -310,8 +313,8 @@ public final class Planner {
     for (Job job : some) {
       job.fitWindow(backlog);
       double neededS = job.inFlight || job.staged ? 0 : job.timeS;
-      block(
-          job, WindowMisses.hopeless(job.usableWindow(backlog), backlog.beginsEpochMs(), neededS));
+      SwitchWindow window = job.split ? job.window.forRejoining() : job.usableWindow(backlog);
+      block(job, WindowMisses.hopeless(window, backlog.beginsEpochMs(), neededS));
     }
   }
 

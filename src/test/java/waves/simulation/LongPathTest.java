@@ -121,6 +121,21 @@ class LongPathTest {
         .containsExactlyInAnyOrder("vm0", "vm1");
   }
 
+  @Test
+  void aGroupIsGivenUpAsSoonAsTheRoundTripRulesOutAMemberThatHasYetToBegin() {
+    World world =
+        Drill.hall(
+            10,
+            vm ->
+                Drill.inGroup(
+                    vm.name().equals("vm9")
+                        ? vm.withMemory(1L << 30).withLimits(0.06, 0.99)
+                        : vm.withMemory(16L << 30)));
+    Drill drill = apart(world, 50).pass(25);
+    assertThat(drill.simulation.halls.links.carriedBytes()).isLessThan(2 * BUDGET_BYTES_PER_S);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("a round trip of 50 ms");
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 0", "true, 30", "false, 30"})
   void whatASlowHostLeavesGoesToOthersUntilItRecovers(boolean source, double roundTripMs) {

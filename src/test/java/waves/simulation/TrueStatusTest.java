@@ -1,12 +1,12 @@
 package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -150,10 +150,16 @@ class TrueStatusTest {
   }
 
   @Test
-  @KnownBug(value = "other-move-makes-rack-late", failsWith = "the rack is late")
   void aSlowMoveFromAnotherRackDoesNotMakeARackLate() {
     Status status = rackBeside(vm -> vm.withRules(vm.rules().withWindow(Moment.after(7200), null)));
     assertThat(status.late()).as("the rack is late").isFalse();
+  }
+
+  @Test
+  void aRacksForecastIsItsOwnBesideALongerMove() {
+    Status beside = rackBeside(vm -> vm.withMemory(62L << 30));
+    Status alone = rackBeside(vm -> vm.withColdMoveReason("has a GPU"));
+    assertThat(beside.finishEpochMs()).isCloseTo(alone.finishEpochMs(), within(3000L));
   }
 
   /** Status while the rack of vm0 is being emptied, and vm1 was asked to move as well. */
@@ -169,7 +175,7 @@ class TrueStatusTest {
                     .addRacks("r0")));
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
     Status status = status(drill.pass(20));
-    assertThat(status.vms().moving()).isOne();
+    assertThat(drill.ledger().attempts().ofVm("vm0")).hasSize(1);
     return status;
   }
 

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -172,7 +171,6 @@ class WindowsTest {
   }
 
   @Test
-  @KnownBug(value = "lost-member-leaves-group-split-past-window", failsWith = "the longest split")
   void aGroupThatLosesAMemberLateInItsWindowIsWholeInTime() {
     Drill drill =
         new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(48L << 30), null, 80)));
@@ -180,6 +178,23 @@ class WindowsTest {
         Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
     Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
     assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
+  }
+
+  @Test
+  void aGroupThatStartsSplitIsMadeWholeThoughItsWindowIsTooShort() {
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                timed(
+                    Drill.inGroup(vm.name().equals("vm0") ? vm.on("b0") : vm.withMemory(48L << 30)),
+                    null,
+                    10));
+    Assessment plan = plan(world);
+    assertThat(plan.blocked()).isEmpty();
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.binds()).anyMatch(bind -> bind.contains("made whole after its window"));
+    assertThat(new Drill(world).evacuate().finish().moved()).isOne();
   }
 
   @ParameterizedTest

@@ -142,9 +142,10 @@ public final class Admissions {
         SwitchWindow.of(
             unit.stream().map(fleet::get).filter(Tracked::present).map(Tracked::vm).toList(),
             ledger.settings().getAcknowledgedEpochMs());
-    return staged && !fleet.isSplit(vm.affinityGroup())
-        ? window.forSplitting(fleet.site().limits())
-        : window;
+    if (fleet.isSplit(vm.affinityGroup())) {
+      return window.forRejoining();
+    }
+    return staged ? window.forSplitting(fleet.site().limits()) : window;
   }
 
   private static boolean isClear(Ledger ledger, Tracked tracked, String host) {

@@ -302,6 +302,8 @@ public final class Ledger {
     Function<Tracked, @Nullable Goal> goalOf = fleet().goals();
     Site site = lessExcess(assumesMtu() ? fleet().site().withAssumedMtu() : fleet().site());
     Controls controlsNow = controls;
+    Set<String> emptying =
+        settings().getWholeHall() ? Set.of() : Set.copyOf(settings().getEmptyingHostsList());
     Map<String, String> inFlight = new LinkedHashMap<>();
     attempts.all().stream()
         .filter(MoveRecords::undecided)
@@ -317,7 +319,12 @@ public final class Ledger {
           vms.add(turnsBack ? tracked.vm().withoutConstraints() : tracked.vm());
         }
         if (goal != null) {
-          goals.put(tracked.name(), goal);
+          boolean ofEvacuation =
+              tracked.state().getGoalHall().equals(site.evacuation().to())
+                  && (emptying.isEmpty()
+                      || emptying.contains(tracked.host().name())
+                      || emptying.contains(tracked.state().getHome()));
+          goals.put(tracked.name(), ofEvacuation ? goal : goal.forRequest("moves"));
         }
       }
       return new Backlog(site.withVms(vms), goals, inFlight, controlsNow, epochMs);

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
@@ -68,6 +69,8 @@ final class CriticalPath {
     /** For each resource, the bytes that its moves would add by going raw. */
     final Load saved = new Load();
 
+    final RequestEnds requests = new RequestEnds();
+
     @Nullable QueueEntry last;
     double bytes;
     double portS;
@@ -84,7 +87,9 @@ final class CriticalPath {
 
   private @Nullable Count counting;
   private List<QueueEntry> lengthy = List.of();
+  private Map<String, Double> countedRequestsS = Map.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
+  private double requestsAtS;
   private double countedPortS;
   private double countedRawPortS;
   private double rawBytes;
@@ -127,6 +132,13 @@ final class CriticalPath {
     return Double.isInfinite(leftS) ? leftS : Math.max(uncountedS, Math.max(portS, linksS));
   }
 
+  /** The same for one request. */
+  double forecastS(String request) {
+    return Double.isFinite(leftS) && countedRequestsS.get(request) instanceof Double countedS
+        ? Math.min(forecastS(), Math.max(0, countedS - (atS - requestsAtS)))
+        : forecastS();
+  }
+
   /** A new plan may hold far more work than was last counted, and none of it is near the end. */
   void recountSoon(double plannedS) {
     countedLeftS = Math.max(countedLeftS, Double.isFinite(plannedS) ? plannedS / 2 : 0);
@@ -155,6 +167,8 @@ final class CriticalPath {
         lengthy = count.lengthy;
         bytes = count.bytes;
         rawBytes = backlogs.rawBytes(count.load, count.saved, bytes, usableBytesPerS);
+        requestsAtS = nowS;
+        countedRequestsS = count.requests.leftS(usableBytesPerS / (1 + rawBytes / (1 + bytes)));
         countedRawPortS = count.rawPortS;
         countedPortS = count.portS;
         countedHostS = count.hostS;
@@ -178,7 +192,11 @@ final class CriticalPath {
         stirred(migration.vm().name());
         if (migration.to() != null && group.convergence().blocked() == null) {
           migration.reprice();
-          add(count, migration.ports(), migration.toGoBytes());
+          double portsS = add(count, migration.ports(), migration.toGoBytes());
+          if (queue.of(migration.vm().name()) instanceof QueueEntry entry) {
+            count.requests.addUnderWay(
+                entry.requests, migration.toGoBytes(), migration.topBytesPerS(), portsS);
+          }
         }
       }
     }
@@ -193,21 +211,23 @@ final class CriticalPath {
       if (spare-- == 0) {
         return false;
       }
-      count(count, entry, usableBytesPerS);
+      count(count, entry, false, usableBytesPerS);
       count.last = entry;
     }
     queue.aside().stream()
         .filter(entry -> !entry.staging)
-        .forEach(entry -> count(count, entry, usableBytesPerS));
+        .forEach(entry -> count(count, entry, true, usableBytesPerS));
     return true;
   }
 
-  private void count(Count count, QueueEntry entry, double usableBytesPerS) {
+  private void count(Count count, QueueEntry entry, boolean aside, double usableBytesPerS) {
     if (entry.blocked != null) {
       return;
     }
     CostModel costs = bandwidth.costs();
     double longestS = 0;
+    double portsS = 0;
+    double bytesBefore = count.bytes;
     boolean allWait = entry.waitingAt == cluster.revision();
     entry.waitingAt = cluster.revision();
     for (int i = 0; i < entry.ports.size(); i++) {
@@ -224,8 +244,13 @@ final class CriticalPath {
         Copy copy = Copy.of(vm, sampler.of(vm).writes).inFirstRound(filled, MemoryBytes.NONE);
         more = costs.on(path).price(copy, new WireRate(top)).wire().bytes();
       }
-      add(count, path, more);
+      portsS = Math.max(portsS, add(count, path, more));
       longestS = Math.max(longestS, more / top);
+    }
+    if (longestS > 0 && aside) {
+      count.requests.addAside(entry.requests, count.bytes - bytesBefore, longestS);
+    } else if (longestS > 0) {
+      count.requests.addQueued(entry.requests, count.bytes - bytesBefore, longestS, portsS);
     }
     double spellsS = SPELLS_SHARE * sampler.nightS;
     if (entry.strict && Double.isFinite(spellsS) && countedLeftS < 2 * spellsS) {
@@ -266,15 +291,18 @@ final class CriticalPath {
     }
   }
 
-  private static void add(Count count, Needs path, double more) {
+  /** Returns how long its stream or its ports need for it, and for the moves counted before. */
+  private static double add(Count count, Needs path, double more) {
     count.bytes += more;
     count.load.add(path, more);
 
     count.saved.addEach(path, more / path.packed() - more);
     double ownS = Math.min(more / path.topPerS(), more / path.packed() / path.raw().topPerS());
-    count.rawPortS = Math.max(count.rawPortS, Math.max(ownS, count.load.longestS(path.raw())));
+    double rawPortS = Math.max(ownS, count.load.longestS(path.raw()));
+    count.rawPortS = Math.max(count.rawPortS, rawPortS);
     count.portS = Math.max(count.portS, Math.max(more / path.topPerS(), count.load.longestS(path)));
     count.hostS = Math.max(count.hostS, Backlogs.hostS(count.load, path));
+    return rawPortS;
   }
 
   /** The units that would end the night late if they waited for their turn. */

@@ -47,7 +47,8 @@ final class Explainer {
     this.rooms = rooms;
   }
 
-  Outlook outlook(Bandwidth bandwidth, int wave, double leftS, double nowS) {
+  Outlook outlook(
+      Bandwidth bandwidth, int wave, double leftS, Map<String, Double> requestsS, double nowS) {
     Replanner.Current current = replanner.current();
     Map<String, Obstacle> blocked = new LinkedHashMap<>();
     if (replanner.isCurrent()) {
@@ -90,6 +91,7 @@ final class Explainer {
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
         stopped != null ? Double.POSITIVE_INFINITY : leftS,
+        stopped != null ? Map.of() : requestsS,
         Math.min(waves, Math.max(1, wave)),
         waves,
         rooms.outlooks(chatter.bytesPerS(), nowS),

@@ -17,10 +17,12 @@ final class LongPath {
   /** Streams that have run for this long have measured the path. */
   private static final double MEASURED_S = 10;
 
+  private double latestS;
   private double roundTripS;
   private double quietAtS;
 
   void review(double measuredS, Collection<CommitGroup> groups, double nowS) {
+    latestS = measuredS;
     if (measuredS >= roundTripS || groups.stream().noneMatch(CommitGroup::isSending)) {
       quietAtS = nowS;
     }
@@ -30,6 +32,15 @@ final class LongPath {
   /** Whether the path, as it was last measured, is too long for one of these VMs. */
   boolean isTooLongFor(List<Vm> vms) {
     return vms.stream().anyMatch(vm -> !PauseBudget.canKeep(vm.maxDowntimeS(), roundTripS));
+  }
+
+  /** Whether the latest measurement leaves the group no commit, whichever members have begun. */
+  boolean rulesOut(CommitGroup group) {
+    return !group.isLone()
+        && group.members().stream()
+            .map(member -> member.vm().maxDowntimeS())
+            .anyMatch(
+                limitS -> PauseBudget.canKeep(limitS) && !PauseBudget.canKeep(limitS, latestS));
   }
 
   /** Adds the unit's VMs, if the path as it was last measured is too long for one of them. */

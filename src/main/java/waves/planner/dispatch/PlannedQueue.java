@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.planner.Blocked;
@@ -33,6 +35,7 @@ final class PlannedQueue {
   final NavigableSet<QueueEntry> entries = new TreeSet<>(MoveQueue.BY_PLACE);
   final Map<String, QueueEntry> byVm = new HashMap<>();
   final Map<String, Obstacle> homeless = new LinkedHashMap<>();
+  final Set<String> requests = new HashSet<>();
   final Resources resources = new Resources();
 
   PlannedQueue(Plan plan, Cut cut) {
@@ -40,7 +43,8 @@ final class PlannedQueue {
     Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
     double payloadShare = site.payloadShare();
     for (Unit unit : inOrder(plan, cut)) {
-      var entry = new QueueEntry(unit);
+      var entry = new QueueEntry(unit, plan.requests(unit));
+      requests.addAll(entry.requests);
       entry.place = entries.size();
       Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
       entry.urgent = goal != null && goal.priority() > 0;

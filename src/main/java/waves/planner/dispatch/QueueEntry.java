@@ -16,6 +16,9 @@ final class QueueEntry {
   final Unit unit;
   final double memoryBytes;
 
+  /** The requests that its moves serve. */
+  final List<String> requests;
+
   /** Whether some guest of it may be slowed by little, or not at all. */
   final boolean strict;
 
@@ -88,8 +91,9 @@ final class QueueEntry {
     return pressed ? closesEpochMs : Double.POSITIVE_INFINITY;
   }
 
-  QueueEntry(Unit unit) {
+  QueueEntry(Unit unit, List<String> requests) {
     this.unit = unit;
+    this.requests = requests;
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
     memoryBytes = Arrays.stream(memories).sum();
     strict = unit.vms().stream().anyMatch(vm -> vm.maxThrottle() < 0.9);

@@ -211,9 +211,8 @@ final class SplitGuard {
     if (turns > 0 && stalledS > OVERDUE_S) {
       ways.ahead().forEach(vm -> sampler.refresh(sampler.of(vm), FRESH_S, nowS));
     }
-    if (windowS < 0) {
-      return false; // It has closed both ways.
-    } else if (turns == 0
+    // Either way may pass the window, but one that keeps it is better.
+    if (turns == 0
         && backS < windowS
         && windowS < Math.min(leftS, MARGIN * backS + TURNING_S)
         && ((stalledS > OVERDUE_S && isSafer(backS, onS, windowS))

@@ -1,9 +1,11 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +227,9 @@ public final class WaveDispatcher implements Dispatcher {
         abandon(group, "its window closed", false, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);
+      } else if (group.abandoned() == null && !group.isStopping() && path.rulesOut(group)) {
+        putBack(
+            group, "the round trip between the halls is too long for a member's pause limit", nowS);
       } else if (group.abandoned() == null && splits.givesUp(group, nowS)) {
         putBack(group, "its group could no longer cross within max_split_s", nowS);
       } else if (group.abandoned() == null && !group.isStopping() && groups.lacksAMember(group)) {
@@ -362,8 +367,14 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public Outlook outlook(double nowS) {
-    return explainer.outlook(
-        bandwidth, launcher.wave(), Math.max(criticalPath.forecastS(), windows.leftS()), nowS);
+    Map<String, Double> requestsS =
+        Maps.toMap(
+            replanner.current() instanceof Replanner.Current current
+                ? current.draft().requests
+                : Set.of(),
+            request -> Math.max(criticalPath.forecastS(request), windows.leftS(request)));
+    double leftS = requestsS.values().stream().reduce(criticalPath.forecastS(), Math::max);
+    return explainer.outlook(bandwidth, launcher.wave(), leftS, requestsS, nowS);
   }
 
   @Override

@@ -24,8 +24,9 @@ import waves.site.Vm;
 /**
  * Times the copies so that they end within their windows. A unit waits until its window is near,
  * goes to the head of the queue once the night has used up half of the slack that the plan left it,
- * and is blocked when it can no longer be in time. The leader and the ledger see to it that no
- * guest switches over outside a window, whatever happens here.
+ * and is blocked when it can no longer be in time. A split group aims for its window too, but goes
+ * on after the close. The leader and the ledger see to it that no other guest switches over outside
+ * a window, whatever happens here.
  */
 final class Windows {
   /** A unit is given up when its window leaves less than this share of its predicted time. */
@@ -58,8 +59,10 @@ final class Windows {
   /** Units that share a window have only the slack that the plan leaves the last of them. */
   private final Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
 
+  /** By request, the planned end of its last unit that waits for a window, or for such a unit. */
+  private final Map<String, Double> waitingEndsS = new HashMap<>();
+
   private long zeroEpochMs;
-  private double lastEndS;
 
   Windows(ClusterView cluster, MoveQueue queue) {
     this.cluster = cluster;
@@ -81,7 +84,7 @@ final class Windows {
             .collect(toSet());
     pressed.retainAll(revised ? Set.of() : plan.backlog().inFlight().keySet());
     zeroEpochMs = plan.backlog().beginsEpochMs();
-    lastEndS = 0;
+    waitingEndsS.clear();
     calm.clear();
     toStage.clear();
     lastEndsS.clear();
@@ -104,21 +107,23 @@ final class Windows {
         } else {
           calm.add(entry);
         }
-        lastEndS =
-            Math.max(
-                lastEndS, unit.releaseS() > 0 && hopeless(unit, false) == null ? unit.endS() : 0);
+        if (unit.releaseS() > 0 && hopeless(unit, false) == null) {
+          noteEnd(plan, unit);
+        }
         if (queue.ready().contains(entry)) {
           holds(entry, false, nowS);
         }
       }
     }
-    if (lastEndS > 0) {
-      lastEndS =
-          plan.units().stream()
-              .filter(unit -> !unit.follows().isEmpty())
-              .mapToDouble(Unit::endS)
-              .reduce(lastEndS, Math::max);
+    if (!waitingEndsS.isEmpty()) {
+      plan.units().stream()
+          .filter(unit -> !unit.follows().isEmpty())
+          .forEach(unit -> noteEnd(plan, unit));
     }
+  }
+
+  private void noteEnd(Plan plan, Unit unit) {
+    plan.requests(unit).forEach(request -> waitingEndsS.merge(request, unit.endS(), Math::max));
   }
 
   /** On the plan's clock, when the unit can wait no longer for its turn. */
@@ -169,7 +174,15 @@ final class Windows {
 
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
     double neededS = unit.staged() ? 0 : LEAST_TIME_SHARE * unit.timeS();
-    return WindowMisses.hopeless(usable(unit, splitting), cluster.epochMs(), neededS);
+    SwitchWindow window = isSplit(unit) ? unit.window().forRejoining() : usable(unit, splitting);
+    return WindowMisses.hopeless(window, cluster.epochMs(), neededS);
+  }
+
+  /** A group can have been split since its plan. */
+  private boolean isSplit(Unit unit) {
+    return unit.split()
+        || (unit.declared()
+            && cluster.splits().stream().anyMatch(split -> split.group().equals(unit.name())));
   }
 
   private SwitchWindow usable(Unit unit, boolean splitting) {
@@ -199,9 +212,9 @@ final class Windows {
 
   /** Whether it is too late for a group under way to be stopped, by the present plan. */
   boolean hasClosed(CommitGroup group) {
-    return queue.of(group.first().vm().name()) instanceof QueueEntry entry
-        && usable(entry.unit, group.isStaged() && !group.isSplit()).closesInS(cluster.epochMs())
-            < 0;
+    return !group.isSplit()
+        && queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        && usable(entry.unit, group.isStaged()).closesInS(cluster.epochMs()) < 0;
   }
 
   /**
@@ -214,8 +227,10 @@ final class Windows {
         && entry.unit.releaseS() - planS() > Math.max(LEAST_FAR_S, 2 * entry.unit.timeS());
   }
 
-  /** Until the last unit that waits for its window, or for such a unit, is to have moved. */
-  double leftS() {
-    return lastEndS > 0 ? lastEndS - planS() : 0;
+  /**
+   * Until the request's last unit that waits for a window, or for such a unit, is to have moved.
+   */
+  double leftS(String request) {
+    return waitingEndsS.get(request) instanceof Double endS ? endS - planS() : 0;
   }
 }

@@ -39,6 +39,7 @@ record LeaderFacts(
     Outlook live = dispatcher.outlook(nowS);
     return new Outlook(
         live.remainingS(),
+        live.requestsS(),
         live.wave(),
         live.waves(),
         List.copyOf(live.links()),

@@ -15,6 +15,7 @@ import waves.control.ledger.Tracked;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;
+import waves.planner.Goal;
 import waves.planner.Outlook;
 import waves.report.Report;
 import waves.scheduler.api.Action;
@@ -263,7 +264,7 @@ public final class StatusSnapshot {
       return null;
     }
     long beginsMs = Math.max(facts.rows().epochMs(), facts.settings().getStartEpochMs());
-    return Math.round(beginsMs + outlook.remainingS() * 1000);
+    return Math.round(beginsMs + outlook.remainingS(Goal.EVACUATION) * 1000);
   }
 
   /** Nothing says when such an agent will answer, so there is then no forecast. */
