@@ -142,16 +142,24 @@ public final class GuestHistory {
    * infinity.
    */
   double firstOnS(Collection<String> hosts, double atS) {
-    String host = vm.host();
-    double bootedS = Double.POSITIVE_INFINITY;
-    for (Run run : runs) {
-      if (run.start.atS() <= atS) {
-        host = run.start.host();
-      } else if (run.start.run() == 0 && hosts.contains(run.start.host())) {
-        bootedS = Math.min(bootedS, run.start.atS());
-      }
+    if (hosts.contains(hostAt(atS))) {
+      return atS;
     }
-    return hosts.contains(host) ? atS : bootedS;
+    return runs.stream()
+        .map(run -> run.start)
+        .filter(start -> start.atS() > atS && start.run() == 0 && hosts.contains(start.host()))
+        .mapToDouble(Event::atS)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /** Where it had last run by then. */
+  String hostAt(double atS) {
+    String host = vm.host();
+    for (Run run : runs) {
+      host = run.start.atS() <= atS ? run.start.host() : host;
+    }
+    return host;
   }
 
   /** Whether a fault or its tenant ended the copy that held its latest state. */

@@ -157,7 +157,7 @@ final class Steering {
 
   /**
    * What a request names, with hosts standing for their guests where it is about those. It binds a
-   * guest that is booted there later only from then on.
+   * guest that is booted there later only once that boot can be known.
    */
   private Map<String, Request> subjects(Request request, Map<String, GuestHistory> guests) {
     if (request.action() != Action.EVACUATE_HOSTS && request.action() != Action.HOST_OFF) {
@@ -169,8 +169,13 @@ final class Steering {
     }
     Map<String, Request> subjects = new LinkedHashMap<>();
     guests.forEach((name, guest) -> {
-      double boundS = Math.max(request.atS(), guest.firstOnS(hosts, request.sentS()));
-      if (Double.isFinite(boundS)) {
+      double onS = guest.firstOnS(hosts, request.sentS());
+      double knownS =
+          onS > request.sentS() && Double.isFinite(onS)
+              ? faults.heardByS(guest.hostAt(onS), onS, Night.REACTION_S)
+              : onS;
+      double boundS = Math.max(request.atS(), knownS);
+      if (Double.isFinite(onS)) {
         subjects.put(
             name,
             new Request(

@@ -149,6 +149,23 @@ class AuditTest {
     }
 
     @Test
+    void theMatesOfSuchAGuestAreAskedForOnceItsBootCanBeKnown() {
+      History night =
+          new History()
+              .without(event -> event instanceof Event.Request)
+              .add(new Event.Crashed(0.5, "solo", "a1"))
+              .add(new Event.Crashed(0.5, "web", "a1"))
+              .add(new Event.Crashed(0.5, "db", "a2"))
+              .add(new Event.Running(0.6, "db", "a1", 0, 0))
+              .ask(10, Action.EVACUATE_HOSTS, 0, "a2")
+              .add(new Event.Running(40, "web", "a2", 0, 0));
+      assertThat(night.read(42.9, "db", "a1", Standing.UNREQUESTED).failures())
+          .doesNotContainEntry("durable", BROKEN);
+      assertThat(night.read(43.1, "db", "a1", Standing.UNREQUESTED).failures())
+          .containsEntry("durable", BROKEN);
+    }
+
+    @Test
     void emptyingASilentHostMayAskForAGuestThatDiedThereBeforeTheHallsChanged() {
       assertThat(askedForByItsOldHost(100).failures()).doesNotContainValue(BROKEN);
       assertThat(askedForByItsOldHost(10).failures()).containsEntry("durable", BROKEN);
