@@ -10,12 +10,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
 import waves.site.Flow;
 import waves.site.Site;
 import waves.world.GuestLoad;
@@ -171,5 +174,34 @@ class DispatchTest {
     Summary summary = drill.finish();
     assertThat(summary.throttleS()).isZero();
     assertThat(summary.timeS()).isLessThan(1.005 * plainS);
+  }
+
+  @Test
+  void filesMayDropTheHostOfAGuestThatWaitsForAQuietSpellWhileThePlanIsOld() {
+    World world = Drill.hall(300);
+    Drill plain = new Drill(world).evacuate();
+    plain.finish();
+    Event.Sending middle = plain.events(Event.Sending.class).get(150);
+    var spell = List.of(new Change<>(100, load(1500, 4)));
+    var plansHang = new AtomicBoolean();
+    Parts parts =
+        Spoilt.schedulers(_ ->
+            (method, _, passOn) ->
+                method.equals("background") && plansHang.get() ? null : passOn.get());
+    Drill drill =
+        new Drill(with(world, middle.vm(), new Steps<>(load(20, 4), spell)), parts)
+            .evacuate()
+            .pass(250);
+
+    plansHang.set(true);
+    drill.simulation.halls.host(middle.host()).shutDown(middle.vm());
+    Site site = world.site();
+    Site without =
+        site.withHosts(
+                site.hosts().stream().filter(host -> !host.name().equals(middle.host())).toList())
+            .withVms(site.vms().stream().filter(vm -> !vm.name().equals(middle.vm())).toList());
+    drill.pass(1).ask(Command.newBuilder().setSurvey(Inventories.encode(without)));
+
+    assertThat(drill.pass(300).ledger().fleet().vmsLeft()).isZero();
   }
 }

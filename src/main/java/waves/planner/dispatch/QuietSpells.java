@@ -157,7 +157,10 @@ final class QuietSpells {
     List<Member> now = new ArrayList<>();
     List<Member> then = new ArrayList<>();
     for (int i = 0; i < estimators.size(); i++) {
-      Vm vm = entry.unit.vms().get(i);
+      Vm vm = cluster.vm(entry.unit.vms().get(i).name());
+      if (vm == null) {
+        return 0; // The plan is older than the inventory.
+      }
       Host host = cluster.host(vm.host());
       DirtyRateEstimator estimator = estimators.get(i);
       Member member = estimator.member(vm, host, null);
