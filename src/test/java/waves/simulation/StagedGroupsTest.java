@@ -72,6 +72,27 @@ class StagedGroupsTest {
   }
 
   @Test
+  void membersThatCrossInTurnMayAllGoToTheOneHostThatIsFastEnough() {
+    World world =
+        Drill.hall(
+            12, vm -> Drill.inGroup(vm.name().equals("vm0") ? vm.on("b1") : vm).withLimits(0.3, 0));
+    List<Vm> vms = world.site().vms();
+    world = Drill.writing(world, 400, vms.stream().map(Vm::name).toArray(String[]::new));
+    List<Host> hosts =
+        world.site().hosts().stream()
+            .filter(host -> host.name().matches("a.*|b0|b1"))
+            .map(host -> host.slowedTo(Map.of("b0", 1.25e9, "b1", 3e8)))
+            .toList();
+    var drill = new Drill(world.withSite(world.site().withHosts(hosts)));
+
+    drill.fault(Fault.Action.KILL, "b0", 30).evacuate().pass(45);
+
+    assertThat(drill.status()).noneMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    drill.pass(200);
+    assertThat(vms).allMatch(vm -> drill.runs(vm.name()).getLast().startsWith("b"));
+  }
+
+  @Test
   void aPauseLongerThanTheSplitLimitLetsItFinish() {
     Drill drill = split();
     drill.ask(Command.newBuilder().setSetPaused(true));

@@ -79,6 +79,10 @@ final class DestinationPicker {
       if (to == null || !(suits.test(to) || (together && book.isAsPreferred(vm)))) {
         Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, cluster);
         other = other != null ? other : other(vm, suits, book, cluster);
+        if (other == null && !together && to != null && to.migrationBytesPerS() < need) {
+          // Members that cross in turn can share a host that is fast enough for each alone.
+          other = other(vm, host -> host.migrationBytesPerS() >= need, book, cluster);
+        }
         to = other != null ? other : to;
       }
       if (to != null) {
