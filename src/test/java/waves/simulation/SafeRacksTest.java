@@ -319,6 +319,26 @@ class SafeRacksTest {
     assertThat(status(wronglyDeclaredOff()).racks().safe()).doesNotContain("r0");
   }
 
+  @Test
+  void aGuestThatBootsOnAHostThatWasDeclaredOffEndsThatWordWhenItsAgentIsHeard() {
+    Drill drill = emptied();
+    Runnable powerOn = drill.simulation.injector.cutPower("a0");
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a0"));
+    drill.simulation.halls.host(drill.runs("vm0").getLast()).shutDown("vm0");
+
+    powerOn.run();
+    drill.fault(Fault.Action.CUT, "a0", 20).ask(Command.newBuilder().setSetPaused(true));
+    drill
+        .simulation
+        .halls
+        .host("a0")
+        .hypervisor
+        .boot(drill.simulation.scene.world.site().vms().getFirst());
+
+    assertThat(status(drill.pass(10)).racks().safeOnWord()).containsExactly("r0");
+    assertThat(status(drill.pass(13)).racks().safe()).doesNotContain("r0");
+  }
+
   /** Its guest runs on, and its agent is away for a minute. */
   private static Drill wronglyDeclaredOff() {
     Drill drill = new Drill(Drill.hall(2));

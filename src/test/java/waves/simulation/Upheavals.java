@@ -239,8 +239,11 @@ final class Upheavals {
         .forEach(diedUnheard::add);
   }
 
+  /**
+   * The operator's word that a host is off must stay true, so no guest boots there while it stands.
+   */
   private void boot(Ledger ledger, Vm vm, Host host) {
-    if (!off.containsKey(host.name())) {
+    if (!off.containsKey(host.name()) && !ledger.agent(host.name()).getOff()) {
       hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(
