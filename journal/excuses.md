@@ -93,9 +93,8 @@ Three checks were wrong, and were replaced. Seeds are of d55b6fb.
 | 20148 | A second `return` was not to move VMs that a first had left behind, though the manual says that it does. | They must return. | `WayBackTest.aSecondReturnFinishesOneThatWasGivenUp` |
 | 20322 | A split was not seen before an evacuation's first `evacuate`, though `move` works then. | Only its length counts from there. | |
 
-## Seeds that still fail
+## Seeds that failed then
 
-[Later failures](bugs/untraced-seeds.md) are traced in part.
 Seeds here are of de6bdf6, unless another commit is named. Of its 30,001 to 32,000 and 50,001 to 53,500, 11 fail. A thousand take about 175 s on three cores.
 
 | seed | finding | open bug |
@@ -115,3 +114,31 @@ The seeds of the first kind pass since groups keep a reserve in their windows. S
 
 In the second kind the leader receives exactly what it would from a host that is still off. The promise assumes that the operator's word is
 true, and the audit of d6cb82d excused any guest for 30 s after its boot. That excuse was not put back.
+
+## Replaced after f16facc3
+
+[The seeds](bugs/untraced-seeds.md) are of that commit. Each test of the audit shows both sides: the case that it now passes, and the nearest breach.
+
+| seeds | what was wrong | is now | test |
+| --- | --- | --- | --- |
+| 643630 | Files that split a group counted from their answer, though they are in force once logged. | A split may permit a move from their sending. Its length still counts from the answer. | `filesMaySplitAGroupFromTheirSendingAndNoSooner` |
+| 73606, 109881 | A read from before a guest's boot was taken for its last status. | Such a read says nothing. With no later one the verdict is unknown, unless the halls changed within the 30 s for finding a guest. | `aReadOfAnEarlierLifeSaysNothingOfTheNext` |
+| 205569 | A booted guest's mates had to be asked for from the instant of its boot. | They have the 3 s in touch that every other boot has. | `theMatesOfSuchAGuestAreAskedFor…` |
+| 72955 | The silent host on which a guest had died was forgotten when the halls changed. | It is remembered while it stays silent. | `emptyingASilentHostMayAsk…` |
+| 71163 | The hosts that a VM "has run on" lacked those of its boots. | They have them. | `needsKeepAVmOffEveryHost…` |
+| 783, 101167, 107565, 642676 | The events had 12 s to catch up, but not for a rack that became safe within those 12 s. That happened often, since a short night ends about when a lost member is given up. | The 12 s start again. | |
+| 72921, 101732, 102486 | The end of a run waited only for those members of a retry that had already begun. | It takes in the others, for the same minute. | |
+| 640953, 204109 | The operator knew that files may not add to a crossing group, but not that one which awaits a member is crossing. | It waits for that too, up to `max_split_s`. | |
+
+`windows` changed with its promise: a member of a split group may cross late.
+
+### A word that goes stale
+
+In 641041 and 107859 a host that was declared off regained power, and a guest booted there before its agent reached a leader. There were three ways on.
+
+- **Call no rack safe on the operator's word.** The audit would pass, since it reads only `safe`. But a hall with a dead host could never be finished.
+- **Excuse such a guest in the audit.** Then a real lab in which that happened would pass too, and somebody should hear of it.
+- **Keep the word true.** The promise assumes that, and the simulated operator already avoids a false `resolve VM`.
+
+The third was taken: no guest boots on a host while it counts as off. That takes one case out of the seeds, so `SafeRacksTest` scripts it. The hazard
+itself is as it was, and the promises list it.

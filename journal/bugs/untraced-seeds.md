@@ -1,24 +1,48 @@
-# Seeds that fail, and their causes
+# Seeds that failed, and their causes
 
-**Open. Found by** `bench/faults 70001 74000`, in which 13 seeds fail. One is fixed. Seeds are of 01573503, and
-times are those in the first column of `bench/faults SEED`. All was seen in the simulator, and none of it was repeated on
-real processes. Ways to avoid a fault follow from the code and the manual, and were not tried.
+About 2 seeds in 1,000 failed `bench/faults` at f16facc3. Seeds here are of that commit unless another is named. Any
+change to the product shifts a seed, and one that then passes proves nothing. So each cause has a scripted test, and no
+test names a seed.
 
-| seed | finding | at fault |
+## How they were traced
+
+`bench/faults SEED` prints some 10,000 lines. Two filters made them readable. One kept a group's members, the faults and the
+operator's commands. The other added each change of a member's record in the ledger. With both, most seeds took minutes.
+
+Most failures were of a few kinds, and the most alarming were the checker's. Both "dropped requests" were, as was one of the
+two moves in a pause.
+
+## The product's
+
+| seeds | what happened | test |
 | --- | --- | --- |
-| 72955 | `durable`: a VM began to move that was cancelled or never asked for | the checker |
-| 73606 | `progress`: a request was dropped | the checker |
-| 71163 | `placement`: a VM went to a host that lacks its needs | the checker, and the promise is unclear |
-| 72921 | an attempt was open when the night ended | the test; it also shows wasted copies by the product |
-| 72874 | `one-host`: two VMs stood for 481 ms of 300, with no fault to explain it | the checker; the product could narrow the gap |
-| 70079 | `one-host`: a VM stood for 124 ms of 100, likewise | **the product**, [since fixed](guest-is-stopped-with-no-time-to-copy.md) |
-| 71504 | `windows`: a switchover outside its window | the checker, as the promise is worded; **the product** does miss the true window |
-| 70609, 71381, 71495, 72244, 72635 | `affinity`: a group was split past its limit. They resemble the open bugs of split groups | not traced |
-| 70319 | the last files of the operator were refused, since a group still awaited a member | not traced |
+| 101967, 108825 | A lost member's met request was cleared when files dropped its host. When files listed it again, it counted as a new guest in a hall that is being emptied, and took its group along. That undid the group's acknowledged `move --back`. | `ReturningMembersTest` |
+| 643251 | Files revived a member on a host that was declared off, with its old mark of having been seen. Between that agent's return and its first listing, the group counted as seen in both halls, and began to copy in a pause. | the same |
+| 70319 | While a group awaited a member, true files that listed a dropped host again were refused for putting it "in a new rack". | the same |
+| 103779, 205623 | A host that the files had dropped was silent, and [its rack was called safe](dropped-silent-host-leaves-rack-safe.md). | see there |
+| 112, 71495, 72635, 103332, 106517, 106882, 107567, 204875, 640563, 640873, 642289 | A group was split when [its window closed](lost-member-leaves-group-split-past-window.md), and stayed so. | see there |
+| 71381, 101175 | A group that was found split waited for a window that opened after its limit, and status did not say that the limit would pass. | [see there](found-split-group-waits-past-limit.md) |
+| 70609 | After its fast destination had lost power, a staged group's members were booked on a slow one, and blocked. The search for faster hosts added up their writes, though they cross in turn, so it never found room for all. | `StagedGroupsTest.membersThatCrossInTurn…` |
+| 205876 | The dispatcher threw, since a plan that was being replaced named a host that the files had dropped. | `DispatchTest.filesMayDropTheHost…` |
+| 71504, 101487, 109516 | The leader's clock was wrong at `evacuate`. | below |
+| 72874 | A source obeyed an order to stop that had outlived its leader. | below |
 
-**The work list** is the seeds of this page, with 112 and 783, all of which fail at f16facc3. So do 640563, 640873, 640953,
-641041, 642289, 642676, 643251 and 643630. No test runs them: any change to the product can shift a seed, and one that
-then passes proves nothing. Each gets a scripted test when its cause is mended.
+The first scripts for 101967, 643251 and 70609 all passed on the faulty code. 101967 needs the host to be declared off and dropped twice. 643251
+needs the agent back and its listing late. In 70609 a lucky sample of the writes ends the block after a minute, so the test must look early.
+
+## The checks'
+
+[What the checks excuse](../excuses.md#replaced-after-f16facc3) has each replacement.
+
+## Not mended
+
+In 72244 nine faults fell on three switchovers of one 16 GiB member of a group that was found split. Two of its copies went to a host that is ten
+times slower than the other, whose agent was frozen or cut off just then. The split counted 156 s of 150. A failed node excuses its own time, but
+not the copy that it wasted. Starting again on the fast host once it is back would have kept the limit. That was not built.
+
+# First readings
+
+These were written before any of it was mended. Their seeds are of 01573503.
 
 ## 72955: a rebooted VM was asked for by its old host
 
@@ -169,23 +193,3 @@ by the clock's error, even once the clock is mended. Status shows the shifted ti
 
 **Fix needed.** `WindowsCheck` should count from the logged stamp where a scheduler's clock was wrong. To remove the
 harm, the leader must refuse an `evacuate` that sets windows in seconds while its agents' clocks disagree with its own.
-
-## Seeds 100,001 to 110,000
-
-At 1680f08c, 16 fail. The first four are traced below.
-
-| seed | finding |
-| --- | --- |
-| 103779, 107859 | `safe-racks`: in a second evacuation, a rack was called safe while it held a guest |
-| 101487, 109516 | `durable`: a switchover before the start time |
-| 101967, 108825 | `durable`: a move that was cancelled or never asked for |
-| 109881 | `progress`: a request was dropped |
-| 101175, 103332, 106517, 106882, 107567 | `affinity`: a group was split past its limit |
-| 101167, 107565 | the events lack a safe rack |
-| 101732, 102486 | an attempt was open when the night ended |
-
-- **103779** is the product's fault, and [shows on real processes](dropped-silent-host-leaves-rack-safe.md).
-- **107859:** a host that was declared off regained power and booted a guest before its agent rejoined, as in
-  [live-host-is-taken-as-off](live-host-is-taken-as-off.md).
-- **109516:** a leader that was 45 s ahead acknowledged a start time, and a later leader moved a VM before it. It is
-  inferred that `EvacuationClock` took the start as past and dropped it for good. **101487** looks the same.
