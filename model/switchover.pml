@@ -20,6 +20,9 @@
  * The deputy may take it at any moment, since it cannot tell a dead agent from a slow one. It then
  * attaches as a new agent would, looks at the copy, and resumes it, with any delay between those steps.
  *
+ * With RESTORE (waves.control.ledger.Eras, waves.control.leader.Doubt), for one attempt, the log goes back to
+ * any earlier moment of it. Both agents start over, and touch no copy while the outcome is doubted.
+ *
  * Checked: two copies never run; a copy runs only from the latest state, and never against its owner's
  * pause; no agent destroys the only copy of that state; and when all is quiet the guest runs on the
  * host that the log names.
@@ -44,6 +47,9 @@ typedef Attempt {
 #endif
 #ifdef DEPUTY
   bit ticket; byte deputy;                        /* one of the steps below */
+#endif
+#ifdef RESTORE
+  bit unsure; bit toldToRun;                      /* the second is the note in the destination's copy */
 #endif
   bit saidReady;
   byte saidLost; byte saidDoubt; byte saidDone[2]  /* these name the incarnation that spoke */
@@ -112,11 +118,16 @@ bit qemuDied;
 #else
 #define held(h, by) (copy[h] == PAUSED && belongs[h] == by && !ownersPause[h])
 #endif
-#define doubted (A.outcome == COMMITTED && \
+#define doubted (A.outcome == COMMITTED && sure && \
   (A.saidDoubt == logged[host(a, DESTINATION)] || declaredOff[host(a, DESTINATION)]))
 #define rank(o) ((o) == UNDECIDED -> 0 : ((o) == ABORTED || (o) == COMMITTED -> 1 : 2))
 #define atRest (admitted == 0 || (attempt[admitted - 1].settled[0] && attempt[admitted - 1].settled[1]))
-#define free (S.step != UNKNOWN && S.step != DONE && !resuming[here])
+#ifdef RESTORE
+#define sure (!A.unsure)
+#else
+#define sure 1
+#endif
+#define free (S.step != UNKNOWN && S.step != DONE && !resuming[here] && sure)
 
 inline decide(which, how) { attempt[which].first = how; attempt[which].outcome = how }
 
@@ -138,7 +149,12 @@ inline destroy(h) {
   fi
 }
 
-inline resume(h) { resuming[h] = a + 1 }
+inline resume(h) {
+#ifdef RESTORE
+  A.toldToRun = A.toldToRun || s == DESTINATION;
+#endif
+  resuming[h] = a + 1
+}
 
 inline runGuest(h, by) {
   if
@@ -368,6 +384,52 @@ end:
 }
 #endif
 
+#ifdef RESTORE
+#define stoppedCopy(s) (copy[host(a, s)] == PAUSED && belongs[host(a, s)] == a + 1)
+#define runsAt(s) (copy[host(a, s)] == RUNNING)
+#ifdef RESUME_WITHOUT_PROOF
+#define neverRan 1
+#else
+#define neverRan (belongs[host(a, DESTINATION)] == a + 1 && !A.toldToRun)
+#endif
+
+inline rule(atDestination) {
+  if
+  :: atDestination -> decide(a, COMMITTED); owner = 1 - A.from
+  :: else -> A.outcome = (A.outcome == COMMITTED -> REVERTED : ABORTED); owner = A.from
+  fi;
+  A.unsure = 0; A.side[SOURCE].outcome = A.outcome; A.side[DESTINATION].outcome = A.outcome
+}
+
+proctype restore(byte a) {
+  mtype saved;
+end:
+  d_step { a < admitted && (A.outcome == UNDECIDED || A.outcome == COMMITTED) -> saved = A.outcome };
+  d_step {
+    crash(0); crash(1); faults = faults - 2;
+    decide(a, (saved == COMMITTED -> COMMITTED : ABORTED)); owner = (saved == COMMITTED -> 1 - A.from : A.from);
+    A.settled[0] = 0; A.settled[1] = 0; A.saidLost = 0; A.saidDoubt = 0; A.saidDone[0] = 0; A.saidDone[1] = 0;
+#ifndef TRUST_THE_BACKUP
+    A.unsure = 1
+#endif
+  };
+end_ruled:
+  d_step { A.unsure && agent[0] && agent[1] ->
+    if
+    :: runsAt(SOURCE) || runsAt(DESTINATION) -> rule(runsAt(DESTINATION))
+    :: else ->
+       if
+       :: stoppedCopy(SOURCE) && (saved == COMMITTED || neverRan) -> rule(saved == COMMITTED)
+       :: !stoppedCopy(SOURCE) && !stoppedCopy(DESTINATION) -> rule(saved == COMMITTED)
+       /* The operator keeps the copy that is the latest, and ends any other. */
+       :: else ->
+          if :: latest[A.from] -> skip :: else -> vanish(A.from) fi;
+          rule(!latest[A.from] && latest[1 - A.from])
+       fi
+    fi }
+}
+#endif
+
 inline lose(h) { died = died || (latest[h] && !latest[1 - h]); vanish(h) }
 
 init {
@@ -378,7 +440,10 @@ init {
     for (a : 0 .. ATTEMPTS - 1) {
       run source(a); run destination(a); run ledger(a);
 #ifdef DEPUTY
-      run rescue(a)
+      run rescue(a);
+#endif
+#ifdef RESTORE
+      run restore(a);
 #endif
     }
   }

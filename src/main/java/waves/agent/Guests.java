@@ -103,8 +103,10 @@ final class Guests {
         attempt.getVm(),
         () -> {
           GuestState state = stateOf(attempt.getVm());
-          if (state == GuestState.ABSENT) {
+          if (state == GuestState.ABSENT || attempt.getDoubted()) {
             passOnProof(attempt);
+          }
+          if (state == GuestState.ABSENT) {
             inspected(attempt, Holding.NOTHING);
           } else {
             inspected(

@@ -145,7 +145,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void logWentBack() {
-    startOverUnsettled("the schedulers' log has gone back, as after a restore");
+    startOverUnsettled("the schedulers' log may have gone back, as after a restore");
   }
 
   /**

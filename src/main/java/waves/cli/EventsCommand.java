@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventReader;
 import waves.site.Json;
@@ -23,17 +24,17 @@ final class EventsCommand extends ClientCommand {
 
   @Option(
       names = "--after",
-      paramLabel = "N",
+      paramLabel = "CURSOR",
       description =
-          "Go on from the line with this index. Default: from the first event, or the present state"
-              + " if that is no longer kept.")
-  @Nullable Long after;
+          "Go on from the line with this cursor or index. Default: from the first event, or the"
+              + " present state if that is no longer kept.")
+  @Nullable String after;
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
     // Names survive any locale, and cannot steer a terminal.
     ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
-    EventReader events = client.events(after);
+    EventReader events = client.events(after == null ? null : Cursor.parse(after));
     if (follow) {
       PrintWriter err = spec.commandLine().getErr();
       events.follow(line -> print(json, line), outage -> err.println("Still trying. " + outage));

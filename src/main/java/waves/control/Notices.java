@@ -22,7 +22,7 @@ public final class Notices {
   private Notices() {}
 
   /** Tells both hosts of attempts that began or changed. */
-  static void announce(List<Attempt> changed, SchedulerEffects effects) {
+  static void announce(Ledger ledger, List<Attempt> changed, SchedulerEffects effects) {
     if (changed.isEmpty()) {
       return;
     }
@@ -37,12 +37,16 @@ public final class Notices {
         }
       }
     }
-    byHost.forEach((host, notice) -> send(host, notice, effects));
+    byHost.forEach((host, notice) -> send(ledger, host, notice, effects));
   }
 
   /** Tells a host of all that it has yet to settle. */
   public static void remind(Ledger ledger, String host, SchedulerEffects effects) {
-    send(host, Assignments.newBuilder().addAllAttempts(ledger.attempts().awaiting(host)), effects);
+    send(
+        ledger,
+        host,
+        Assignments.newBuilder().addAllAttempts(ledger.attempts().awaiting(host)),
+        effects);
   }
 
   /** Tells a host what its report shows that it has missed. */
@@ -61,7 +65,7 @@ public final class Notices {
       }
     }
     if (notice != null) {
-      send(host, notice, effects);
+      send(ledger, host, notice, effects);
     }
   }
 
@@ -69,8 +73,10 @@ public final class Notices {
     return notice == null ? Assignments.newBuilder() : notice;
   }
 
-  private static void send(String host, Assignments.Builder notice, SchedulerEffects effects) {
+  private static void send(
+      Ledger ledger, String host, Assignments.Builder notice, SchedulerEffects effects) {
     if (notice.getAttemptsCount() + notice.getSettledCount() > 0) {
+      notice.setEra(ledger.era().getNumber());
       effects.send(host, ToAgent.newBuilder().setAssignments(notice).build());
     }
   }

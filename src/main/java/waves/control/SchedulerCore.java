@@ -64,7 +64,7 @@ public final class SchedulerCore {
   public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
     Ledger.Applied applied = ledger.apply(entry, intake);
     applied.faults().forEach(effects::faulted);
-    Notices.announce(applied.attempts(), effects);
+    Notices.announce(ledger, applied.attempts(), effects);
     if (leader != null) {
       leader.applied(term, entry, applied, nowS);
     }

@@ -1,5 +1,6 @@
 package waves.control;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import waves.control.proto.Entry;
@@ -24,6 +25,14 @@ public interface SchedulerEffects {
 
   /** The wall clock. It only stamps records, and times the start and the deadline. */
   long epochMs();
+
+  /**
+   * By scheduler, a number that changes whenever it starts on a disk that may be an old copy. It is
+   * asked only of a leader.
+   */
+  default Map<String, Long> diskGenerations() {
+    return Map.of();
+  }
 
   /** Runs the work off the core's thread, then the consumer on it. */
   <T> void background(Supplier<T> work, Consumer<T> then);

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +33,7 @@ import waves.net.ProcessClock;
 import waves.net.Revocations;
 import waves.planner.LinkReading;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -190,8 +192,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Optional<Long>> lastEvent() {
-    return read(view -> view.ledger().events().lastIndex());
+  public CompletableFuture<Optional<Cursor>> lastEvent() {
+    return read(view ->
+        new Cursor(
+            Long.toString(view.ledger().era().getFoundedEpochMs(), Character.MAX_RADIX),
+            view.ledger().events().lastIndex()));
   }
 
   @Override
@@ -339,6 +344,11 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void wakeAt(double atS) {
       loop.wakeAt(atS);
+    }
+
+    @Override
+    public Map<String, Long> diskGenerations() {
+      return log.diskGenerations();
     }
 
     @Override

@@ -123,6 +123,11 @@ final class Hypervisor {
     return new Holding(condition(attempt.getVm()), own(attempt) != null);
   }
 
+  /** As with QEMU, the proof goes with the copy. */
+  boolean neverResumed(Attempt attempt) {
+    return own(attempt) instanceof Copy copy && !copy.ranHere;
+  }
+
   private @Nullable Copy own(Attempt attempt) {
     Copy copy = copies.get(attempt.getVm());
     return copy != null && copy.attempt == attempt.getId() ? copy : null;

@@ -1,8 +1,10 @@
 package waves.simulation;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import waves.control.Tuning;
@@ -26,6 +28,9 @@ final class Log {
 
   /** What a commit takes on average. */
   double commitS = Delays.COMMIT_S;
+
+  /** The generations of the disks. A night that is never restored needs none. */
+  Map<String, Long> disks = Map.of();
 
   private final Scene scene;
   private final Network network;
@@ -64,6 +69,7 @@ final class Log {
 
   /** Puts every disk back to a backup of this many entries. Every process must be dead. */
   void restore(int entries) {
+    disks = Map.copyOf(Maps.transformValues(disks, generation -> generation + 1));
     open.clear();
     committed.subList(entries, committed.size()).clear();
     replicas.forEach(replica -> replica.rewind(Math.min(replica.applied, entries)));

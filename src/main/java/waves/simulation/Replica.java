@@ -178,6 +178,11 @@ final class Replica implements SchedulerEffects, Node.Program {
   }
 
   @Override
+  public Map<String, Long> diskGenerations() {
+    return log.disks;
+  }
+
+  @Override
   public long epochMs() {
     return node.epochMs();
   }

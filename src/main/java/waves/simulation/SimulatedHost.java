@@ -365,7 +365,13 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void inspect(Attempt attempt) {
     command(() -> {
       Holding holding = hypervisor.holding(attempt);
-      tell(agent -> agent.inspected(attempt.getId(), holding, node.nowS()));
+      boolean proved = attempt.getDoubted() && hypervisor.neverResumed(attempt);
+      tell(agent -> {
+        if (proved) {
+          agent.neverResumed(attempt.getId());
+        }
+        agent.inspected(attempt.getId(), holding, node.nowS());
+      });
     });
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import waves.control.Tuning;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
@@ -81,6 +83,31 @@ public final class LocalCluster implements AutoCloseable {
   /** Empties the disk of a scheduler that is stopped. */
   public void wipe(String id) throws IOException {
     MoreFiles.deleteRecursively(folder.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Copies every stopped scheduler's data folder into this one. */
+  public LocalCluster backUp(Path backup) throws IOException {
+    for (ClusterFile.Scheduler one : file.schedulers()) {
+      copy(folder.resolve(one.id()), backup.resolve(one.id()));
+    }
+    return this;
+  }
+
+  /** Puts those back. A scheduler that the backup lacks gets an empty disk. */
+  public LocalCluster restore(Path backup) throws IOException {
+    for (ClusterFile.Scheduler one : file.schedulers()) {
+      wipe(one.id());
+      copy(Files.createDirectories(backup.resolve(one.id())), folder.resolve(one.id()));
+    }
+    return this;
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path each : all.toList()) {
+        Files.copy(each, to.resolve(from.relativize(each)));
+      }
+    }
   }
 
   public LocalCluster startAll(Function<ClusterView, Dispatcher> dispatchers) throws IOException {

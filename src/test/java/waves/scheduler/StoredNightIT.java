@@ -30,6 +30,7 @@ import waves.net.Identity;
 import waves.planner.dispatch.WaveDispatcher;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -143,7 +144,7 @@ class StoredNightIT {
 
       Map<String, @Nullable String> believed = new HashMap<>();
       client
-          .events(0L)
+          .events(Cursor.parse("0"))
           .read(line -> {
             believed.put(String.valueOf(line.vm()), line.host());
             return true;

@@ -2,73 +2,225 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
+import waves.control.proto.Command;
 import waves.control.proto.GuestState;
+import waves.control.proto.Outcome;
+import waves.control.proto.Reply;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.StatusReader;
 import waves.world.Fault;
 
-/** Every scheduler is restored from a backup that was taken before a switchover. */
+/** Every scheduler is restored from a backup that was taken in a move. */
 class RestoreTest {
   private static final String VM = "vm0";
   private static final String SOURCE = "a0";
 
-  private final Drill drill = new Drill(Drill.hall(1), Spoilt.agents(this::startingOver));
+  private final Drill drill = restorable(1);
   private int backup;
   private String destination = "";
 
-  /** As a real agent does. */
-  private Tap startingOver(String host) {
-    return (method, _, passOn) -> {
-      if (method.equals("logWentBack")) {
-        node(host).after(0, () -> drill.fault(Fault.Action.KILL, host, 0.2));
-      }
-      return passOn.get();
-    };
+  /** Its agents start over when the log goes back, as real ones do. */
+  private static Drill restorable(int vms) {
+    Drill[] made = new Drill[1];
+    made[0] =
+        new Drill(
+            Drill.hall(vms),
+            Spoilt.agents(host ->
+                (method, _, passOn) -> {
+                  if (method.equals("logWentBack")) {
+                    made[0]
+                        .simulation
+                        .halls
+                        .host(host)
+                        .node
+                        .after(0, () -> made[0].fault(Fault.Action.KILL, host, 0.2));
+                  }
+                  return passOn.get();
+                }));
+    made[0].simulation.log.disks = Map.of("all", 1L);
+    return made[0];
   }
 
-  private Node node(String host) {
-    return drill.simulation.halls.host(host).node;
+  private Hypervisor hypervisor(String host) {
+    return drill.simulation.halls.host(host).hypervisor;
   }
 
   private GuestState stateOn(String host) {
-    return drill.simulation.halls.host(host).hypervisor.condition(VM);
+    return hypervisor(host).condition(VM);
   }
 
-  private void switchOver(Runnable atResume) {
-    drill.at(Fault.Step.RESUME, _ -> atResume.run());
+  private VmStatus row() {
+    return drill.look(StatusReader::snapshot).vms().getFirst();
+  }
+
+  private void backUpInMidCopy() {
     drill.evacuate().until(() -> !drill.ledger().attempts().all().isEmpty());
+    destination = drill.ledger().attempts().ofVm(VM).getFirst().getDestination();
     backup = drill.pass(0.2).simulation.log.size();
     assertThat(drill.events(Event.Stopped.class)).isEmpty();
-    drill.until(() -> drill.runs(VM).size() == 2).pass(1);
-    destination = drill.runs(VM).getLast();
   }
 
-  private void loseSourceInSwitchover() {
-    switchOver(() -> drill.fault(Fault.Action.KILL, SOURCE, 8));
+  /** The source keeps its stopped copy, and the guest runs at its destination. */
+  private void switchOverWhileSourceIs(Fault.Action lost) {
+    drill.at(Fault.Step.RESUME, _ -> drill.fault(lost, SOURCE, 8));
+    backUpInMidCopy();
+    drill.until(() -> drill.runs(VM).size() == 2).pass(1);
+    assertThat(stateOn(SOURCE)).isEqualTo(GuestState.PAUSED);
   }
 
   private void restore() {
-    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).simulation.log.restore(backup);
+    restore(drill, backup);
+  }
+
+  private static void restore(Drill drill, int entries) {
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).simulation.log.restore(entries);
+  }
+
+  private void assertItLandedOnce() {
+    assertThat(drill.runs(VM)).containsExactly(SOURCE, destination);
+    assertThat(stateOn(SOURCE)).isEqualTo(GuestState.ABSENT);
+    assertThat(drill.ledger().attempts().all()).isEmpty();
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
+    assertThat(row().host()).isEqualTo(destination);
   }
 
   @Test
   void aCopyThatIsEndedBeforeTheRestoreLeavesTheGuestAtItsDestination() {
-    loseSourceInSwitchover();
+    switchOverWhileSourceIs(Fault.Action.KILL);
     drill.simulation.halls.host(SOURCE).shutDown(VM);
     restore();
-    assertThat(drill.pass(60).runs(VM)).containsExactly(SOURCE, destination);
-    assertThat(drill.ledger().fleet().get(VM).host().name()).isEqualTo(destination);
+    drill.pass(60);
+    assertItLandedOnce();
+  }
+
+  /** One that is cut off or frozen lives through the restore, and has never heard the commit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "CUT", "PAUSE"})
+  void aSourceDropsItsCopyOfAGuestThatRunsAtItsDestination(Fault.Action lost) {
+    switchOverWhileSourceIs(lost);
+    restore();
+    drill.pass(60);
+    assertItLandedOnce();
   }
 
   @Test
-  @KnownBug(value = "restore-runs-guest-twice", failsWith = "the source's copy")
   void aSourceDoesNotResumeAGuestThatRunsBehindASilentAgent() {
-    loseSourceInSwitchover();
+    switchOverWhileSourceIs(Fault.Action.KILL);
     drill.fault(Fault.Action.KILL, destination, 100);
     restore();
     drill.pass(60);
     assertThat(stateOn(destination)).isEqualTo(GuestState.RUNNING);
     assertThat(stateOn(SOURCE)).as("the source's copy").isEqualTo(GuestState.PAUSED);
+    assertThat(row().state()).isEqualTo(VmStatus.State.IN_DOUBT);
+    assertThat(row().reason()).contains("until " + destination + " has said what it holds");
+    assertThat(resolve().getResult()).isEqualTo(Reply.Result.REFUSED);
+    drill.pass(60);
+    assertItLandedOnce();
+  }
+
+  private Reply resolve() {
+    return drill.ask(Command.newBuilder().setResolveVm(VM));
+  }
+
+  @Test
+  void onlyTheOperatorResumesACopyWhoseGuestHasEndedAtItsDestination() {
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    drill.simulation.halls.host(destination).shutDown(VM);
+    restore();
+    drill.pass(60);
+    assertThat(stateOn(SOURCE)).isEqualTo(GuestState.PAUSED);
+    assertThat(row().fix()).isEqualTo("waves resolve " + VM);
+    assertThat(resolve().getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.pass(2).runs(VM)).containsExactly(SOURCE, destination, SOURCE);
+  }
+
+  @Test
+  void aGuestThatItsOwnerHasPausedAtItsDestinationIsNotDropped() {
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    hypervisor(destination).stop(VM);
+    restore();
+    drill.pass(60);
+    assertThat(List.of(stateOn(SOURCE), stateOn(destination))).containsOnly(GuestState.PAUSED);
+    hypervisor(destination).resume(VM);
+    drill.pass(5);
+    assertThat(stateOn(SOURCE)).isEqualTo(GuestState.ABSENT);
+    assertThat(row().host()).isEqualTo(destination);
+  }
+
+  @Test
+  void aSourceResumesAGuestThatItsDestinationProvesNeverRan() {
+    backUpInMidCopy();
+    drill.until(
+        () -> drill.ledger().attempts().ofVm(VM).getFirst().getOutcome() == Outcome.COMMITTED);
+    drill.fault(Fault.Action.KILL, destination, 3);
+    restore();
+    assertThat(drill.pass(60).runs(VM)).startsWith(SOURCE, SOURCE);
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
+  void aCommitThatWasRevertedSinceDoesNotStopTheGuestAtItsSource() {
+    drill.at(Fault.Step.RESUME, _ -> backup = backup == 0 ? drill.simulation.log.size() : backup);
+    drill.evacuate().until(() -> !drill.ledger().attempts().all().isEmpty());
+    destination = drill.ledger().attempts().ofVm(VM).getFirst().getDestination();
+    hypervisor(destination).storageCuts++;
+    drill.until(() -> drill.runs(VM).size() == 2);
+    hypervisor(destination).storageCuts--;
+    restore();
+    assertThat(drill.pass(60).runs(VM)).hasSize(3).startsWith(SOURCE, SOURCE);
+    assertThat(drill.events(Event.Stopped.class)).hasSize(2);
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
+  void noNumberOfTheLostHistoryIsUsedAgain() {
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    long lost = drill.ledger().events().lastIndex();
+    restore();
+    drill.pass(60);
+    assertThat(drill.ledger().events().lastIndex()).isGreaterThan(lost);
+    assertThat(drill.ledger().events().after(lost, 10)).isNull();
+    assertThat(drill.ledger().attempts().lastId()).isGreaterThan(Integer.MAX_VALUE);
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
+
+  /** An agent is lost in a switchover, and the log then goes back to any earlier entry. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noGuestRunsTwiceOrIsLost(int seed) {
+    var random = new Random(seed * 7919L);
+    Drill night = restorable(3);
+    var lost = List.of(Fault.Action.KILL, Fault.Action.CUT, Fault.Action.PAUSE).get(seed % 3);
+    boolean atSource = random.nextInt(4) > 0;
+    night.at(
+        Fault.Step.RESUME,
+        move -> night.fault(lost, atSource ? move.getSource() : move.getDestination(), 12));
+    night.evacuate().until(() -> night.ledger().attempts().lastId() == 3);
+    int first = night.simulation.log.size();
+    night.pass(random.nextDouble(8));
+    restore(night, random.nextInt(first, night.simulation.log.size() + 1));
+    night.pass(120);
+    for (String vm : List.of("vm0", "vm1", "vm2")) {
+      String host = night.ledger().fleet().get(vm).host().name();
+      assertThat(host).startsWith("b");
+      assertThat(night.runs(vm)).endsWith(host).containsOnlyOnce(host);
+      assertThat(night.ledger().fleet().site().hosts())
+          .filteredOn(each ->
+              night.simulation.halls.host(each.name()).hypervisor.condition(vm)
+                  != GuestState.ABSENT)
+          .hasSize(1);
+    }
   }
 }

@@ -37,6 +37,7 @@ final class Destination extends Side {
     refusedGuest = true;
   }
 
+  @Override
   void neverResumed() {
     mayHaveRun = false;
   }

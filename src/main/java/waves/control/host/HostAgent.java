@@ -52,7 +52,7 @@ public final class HostAgent {
   private Set<String> guestsAtJoin = Set.of();
 
   /** What exists once the log has named the incarnation. */
-  private record Member(long incarnation, Reporter reporter, Census census) {}
+  private record Member(long era, long incarnation, Reporter reporter, Census census) {}
 
   /**
    * Makes an agent that has yet to start.
@@ -163,13 +163,14 @@ public final class HostAgent {
   private void welcomed(Welcome welcome, double nowS) {
     long incarnation = welcome.getIncarnation();
     if (member != null) {
-      if (incarnation > member.incarnation()) {
+      if (welcome.getEra() == member.era() && incarnation > member.incarnation()) {
         effects.superseded();
       }
     } else if (welcome.getNonce() == join.getNonce() && incarnation > 0) {
       joinAtS = Side.NEVER;
       member =
           new Member(
+              welcome.getEra(),
               incarnation,
               new Reporter(incarnation, sides, effects),
               new Census(incarnation, effects, programs, nowS));
@@ -186,7 +187,7 @@ public final class HostAgent {
   }
 
   private void assigned(Assignments assignments, double nowS) {
-    if (member != null) {
+    if (member != null && assignments.getEra() == member.era()) {
       for (Attempt attempt : assignments.getAttemptsList()) {
         take(attempt, member, false, nowS);
       }
@@ -196,11 +197,14 @@ public final class HostAgent {
 
   private void take(Attempt attempt, Member self, boolean mayAdopt, double nowS) {
     Side known = sides.get(attempt.getId());
-    if (known != null) {
+    if (known != null && !(known instanceof Witness)) {
       change(known, side -> side.learn(attempt.getOutcome(), nowS), nowS);
       return;
     }
-    Side begun = sides.begin(attempt, self.incarnation(), mayAdopt);
+    Side begun =
+        known instanceof Witness witness
+            ? sides.relieve(witness, attempt)
+            : sides.begin(attempt, self.incarnation(), mayAdopt);
     if (begun != null) {
       change(begun, side -> side.advance(nowS), nowS);
       self.reporter().reportNow(nowS);
@@ -212,7 +216,12 @@ public final class HostAgent {
     if (self == null) {
       return;
     }
-    if (grant.getIncarnation() > self.incarnation()) {
+    if (grant.getEra() != self.era()) {
+      // An earlier era is a deposed leader's, unless the clock that numbered it was wrong.
+      if (grant.getEra() > self.era() || log.staysBehind(nowS)) {
+        effects.logWentBack();
+      }
+    } else if (grant.getIncarnation() > self.incarnation()) {
       effects.superseded();
     } else if (GrantCheck.objection(grant) instanceof String why) {
       effects.refusedGrant(scheduler, why);
@@ -346,8 +355,8 @@ public final class HostAgent {
 
   /** The hypervisor has proof that no agent has told this attempt's copy to run. */
   public void neverResumed(long attempt) {
-    if (sides.get(attempt) instanceof Destination destination) {
-      destination.neverResumed();
+    if (sides.get(attempt) instanceof Side side) {
+      side.neverResumed();
     }
   }
 

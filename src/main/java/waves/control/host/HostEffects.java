@@ -32,7 +32,9 @@ public interface HostEffects {
   /** A later incarnation speaks for this host. The process must end. */
   void superseded();
 
-  /** The log no longer knows all that this incarnation does, so another must begin. May repeat. */
+  /**
+   * The log may no longer know all that this incarnation does, so another must begin. May repeat.
+   */
   default void logWentBack() {}
 
   /** A grant breaks an invariant of the leases, and is treated as lost. */

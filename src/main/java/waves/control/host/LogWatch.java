@@ -3,8 +3,9 @@ package waves.control.host;
 import waves.control.proto.Grant;
 
 /**
- * Notices a log that has gone back, as when every scheduler is restored from a backup. Its leader
- * keeps sending grants that know less than an earlier one did. A deposed leader soon stops.
+ * Notices a log that has gone back and begun no era, as when schedulers are restored with their
+ * memory. Its leader keeps sending grants that know less than an earlier one did. A deposed leader
+ * soon stops.
  */
 final class LogWatch {
   private static final double PATIENCE_S = 10;

@@ -12,7 +12,7 @@ import waves.control.proto.Step;
  * fate outstanding, and works out the next from the outcome alone, so a repeat does no harm. An
  * outcome may be days old, so it touches only a copy that the hypervisor proves the attempt's own.
  */
-abstract sealed class Side permits Source, Destination {
+abstract sealed class Side permits Source, Destination, Witness {
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double RETRY_S = 0.25;
 
@@ -212,6 +212,9 @@ abstract sealed class Side permits Source, Destination {
   boolean mayHaveStopped() {
     return false;
   }
+
+  /** The hypervisor has proof that no agent has told the copy here to run. */
+  void neverResumed() {}
 
   void turned(double atS) {
     turnedAtS = atS;

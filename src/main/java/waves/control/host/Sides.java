@@ -57,10 +57,28 @@ final class Sides {
     // A VM's next attempt shows that the log has settled this host's side of the last.
     forget(lastAttemptByVm.getOrDefault(attempt.getVm(), 0L));
     lastAttemptByVm.put(attempt.getVm(), attempt.getId());
+    return add(attempt, adopted);
+  }
+
+  /**
+   * Replaces a witness once the attempt is no longer doubted, and returns null until then. One that
+   * awaits an answer stays, or its successor would take that answer for its own.
+   */
+  @Nullable Side relieve(Witness witness, Attempt attempt) {
+    if (attempt.getDoubted() || witness.busy()) {
+      return null;
+    }
+    all.remove(witness);
+    return add(attempt, true);
+  }
+
+  private Side add(Attempt attempt, boolean adopted) {
     Side side =
-        sending
-            ? new Source(attempt, adopted, effects)
-            : new Destination(attempt, adopted, effects);
+        attempt.getDoubted()
+            ? new Witness(attempt, effects)
+            : attempt.getSource().equals(host)
+                ? new Source(attempt, adopted, effects)
+                : new Destination(attempt, adopted, effects);
     all.add(side);
     return side;
   }

@@ -157,8 +157,14 @@ final class AgentRegistry {
     unlisted.remove(session);
   }
 
+  /** Tells every agent of a new era. */
+  void announceToAll() {
+    sessions.values().forEach(this::announceTo);
+  }
+
   private void announceTo(Session session) {
-    if (session.connected && session.incarnation > 0) {
+    // A restored log may not know of an agent that has joined, and that must hear of the new era.
+    if (session.connected && (session.incarnation > 0 || ledger.era().getNumber() > 0)) {
       unlisted.add(session);
       toGrant.add(session);
     }
@@ -188,6 +194,7 @@ final class AgentRegistry {
     AgentState agent = ledger.agent(session.host);
     Welcome.Builder welcome =
         Welcome.newBuilder()
+            .setEra(ledger.era().getNumber())
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
             .addAllAttempts(ledger.attempts().awaiting(session.host));

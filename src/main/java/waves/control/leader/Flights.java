@@ -23,6 +23,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Report;
 import waves.control.proto.Revert;
+import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
 import waves.control.proto.Step;
 import waves.planner.Move.Stage;
@@ -175,6 +176,9 @@ final class Flights {
       Flight flight = all.get(part.getAttempt());
       if (flight == null || !Attempts.awaits(flight.attempt, session.host)) {
         continue;
+      } else if (flight.attempt.getDoubted() || part.getStep() == Step.WITNESS) {
+        hearWitness(flight, session, part, nowS);
+        continue;
       }
       Stage before = flight.stage();
       if (flight.undecided() && followCall(flight, session, report, part, nowS)) {
@@ -193,6 +197,21 @@ final class Flights {
           Entry.newBuilder().setSettle(settle.build()), (_, _) -> registry.check(session));
     }
     return urgency;
+  }
+
+  private void hearWitness(Flight flight, Session session, AttemptReport part, double nowS) {
+    if (flight.sender.host.equals(session.host)) {
+      flight.reports.hearSource(part, nowS);
+    } else {
+      flight.reports.hearDestination(part);
+    }
+    ruleIfKnown(flight);
+  }
+
+  private void ruleIfKnown(Flight flight) {
+    if (flight.attempt.getDoubted() && Doubt.of(flight, ledger).ruling() instanceof Ruling ruling) {
+      decide(flight, Entry.newBuilder().setRuling(ruling));
+    }
   }
 
   /** Returns whether the {@link LastCall} has a step due. Each report repeats what may be lost. */
@@ -301,8 +320,11 @@ final class Flights {
         : "on %s, %s".formatted(flight.receiver.host, failure);
   }
 
-  /** Whether the guest may have run at its destination, and is said not to run there now. */
+  /** Whether only the operator can say if a stopped copy is still the guest. */
   boolean isInDoubt(Flight flight) {
+    if (flight.attempt.getDoubted()) {
+      return Doubt.of(flight, ledger).needsOperator();
+    }
     return flight.attempt.getOutcome() == Outcome.COMMITTED
         && !flight.destinationSettling
         && (flight.reports.destinationStep() == Step.IN_DOUBT || isOff(flight.receiver));
@@ -327,9 +349,13 @@ final class Flights {
   }
 
   private void revert(Flight flight, Revert.Builder revert) {
+    decide(flight, Entry.newBuilder().setRevert(revert));
+  }
+
+  private void decide(Flight flight, Entry.Builder record) {
     if (!flight.switchover.isDeciding()) {
       flight.switchover.submitted();
-      outbox.submit(Entry.newBuilder().setRevert(revert), (_, _) -> flight.switchover.applied());
+      outbox.submit(record, (_, _) -> flight.switchover.applied());
     }
   }
 
@@ -373,6 +399,9 @@ final class Flights {
     for (Flight flight : all.values()) {
       if (flight.sender.host.equals(session.host)) {
         flight.sourceSettling = false;
+        if (flight.attempt.getDoubted()) {
+          flight.reports.hearSource(AttemptReport.getDefaultInstance(), flight.seenAtS);
+        }
       } else if (flight.receiver.host.equals(session.host)) {
         flight.destinationSettling = false;
         flight.reports.hearDestination(AttemptReport.getDefaultInstance());
@@ -388,6 +417,7 @@ final class Flights {
     }
     remindAtS = nowS + REMIND_EVERY_S;
     for (Flight flight : all.values()) {
+      ruleIfKnown(flight);
       if (nowS - flight.seenAtS > REMIND_EVERY_S / 2) {
         remind(flight, flight.sender, flight.reports.sourceHeard(), nowS);
         remind(flight, flight.receiver, flight.reports.destinationHeard(), nowS);

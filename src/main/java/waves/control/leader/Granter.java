@@ -42,6 +42,7 @@ final class Granter {
     Grant.Builder grant =
         draft
             .clear()
+            .setEra(ledger.era().getNumber())
             .setTerm(term)
             .setSeq(++seq)
             .setIncarnation(session.incarnation)

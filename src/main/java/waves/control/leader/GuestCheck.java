@@ -21,8 +21,13 @@ final class GuestCheck {
   static @Nullable Obstacle obstacle(Vm listed, Guest guest) {
     if (!guest.getObstacle().isEmpty() || guest.getState() != GuestState.RUNNING) {
       String cause = guest.getObstacle().isEmpty() ? "it is not running" : guest.getObstacle();
+      // A new or a restored cluster does not know of the moves that have left such copies.
+      String caution =
+          guest.getState() == GuestState.PAUSED
+              ? "end this copy if a move left it and the guest has run elsewhere since; otherwise "
+              : "";
       return new Obstacle(
-          "it cannot move live: %s; %s".formatted(cause, REMEDY),
+          "it cannot move live: %s; %s%s".formatted(cause, caution, REMEDY),
           Shell.command("waves move", listed.name()));
     } else if (Census.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.

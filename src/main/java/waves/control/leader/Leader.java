@@ -73,6 +73,7 @@ public final class Leader {
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
   private final ClockCheck clock = new ClockCheck();
   private final Outbox outbox;
+  private final DiskRecorder disks;
   private final Leases leases;
   private final AgentRegistry registry;
   private final RackCheck rackCheck;
@@ -112,6 +113,7 @@ public final class Leader {
     this.ledger = ledger;
     this.effects = effects;
     outbox = new Outbox(term, effects);
+    disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
     rackCheck = new RackCheck(ledger, registry);
@@ -159,6 +161,8 @@ public final class Leader {
       }
     } else if (entry.hasSettle()) {
       registry.changed(entry.getSettle().getHost());
+    } else if (entry.getDisks().getBeginsEra()) {
+      registry.announceToAll();
     }
     if (entry.hasJoined()
         || (applied.reply() instanceof Reply reply && reply.getResult() == Reply.Result.ACCEPTED)) {
@@ -458,6 +462,7 @@ public final class Leader {
     if (nowS < leases.opensAtS()) {
       tickAtS = Math.min(tickAtS, leases.opensAtS());
     }
+    disks.tick();
     registry.tick(nowS);
     rackCheck.tick(nowS);
     resolutions.tick(nowS);

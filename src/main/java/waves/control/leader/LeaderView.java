@@ -154,6 +154,9 @@ public final class LeaderView {
 
   /** That of the host which should run the guest comes first. */
   private Hindrance hindrance(Flight flight) {
+    if (flight.attempt.getDoubted()) {
+      return new Hindrance(Doubt.of(flight, ledger).words(), GuestState.UNKNOWN, false);
+    }
     String source = flight.reports.source().getTrouble();
     String destination = flight.reports.destination().getTrouble();
     GuestState copy = flight.reports.source().getCopy();

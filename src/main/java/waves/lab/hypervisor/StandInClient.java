@@ -26,10 +26,11 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.Recovery;
 import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
-final class StandInClient implements Hypervisor, Monitoring, Codecs {
+final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   private record Opened(Wire wire, Reply reply) {}
 
   private final UnixDomainSocketAddress address;
@@ -135,6 +136,18 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs {
   @Override
   public boolean owns(String vm, long attempt) throws IOException {
     return call(Request.Verb.OWNS, vm, attempt, 0).whole(0) == 1;
+  }
+
+  @Override
+  public boolean neverResumed(String vm, long attempt) throws IOException {
+    return owns(vm, attempt)
+        && guest(vm).filter(copy -> copy.state() == Guest.State.RECEIVED).isPresent();
+  }
+
+  /** It changes nothing that an attempt would have to settle. */
+  @Override
+  public Map<String, Long> unsettledArrivals() {
+    return Map.of();
   }
 
   @Override

@@ -119,7 +119,7 @@ public final class ApiClient implements AutoCloseable {
    * A reader of the events that follow this index, or with null of all that it takes to know the
    * present.
    */
-  public EventReader events(@Nullable Long after) {
+  public EventReader events(@Nullable Cursor after) {
     return new EventReader(cluster, transport, patience, after);
   }
 

@@ -1,17 +1,20 @@
 package waves.scheduler.api;
 
 import com.google.common.base.Strings;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.EventRecord;
 
 /**
  * One line of the stream of events.
  *
- * @param index what to resume after. It is null from a {@code RESET} until its {@code CAUGHT_UP}
+ * @param index null from a {@code RESET} until its {@code CAUGHT_UP}
+ * @param cursor what to resume after: the index, with the cluster that it belongs to
  * @param host the VM's owner from now on, or null if it has none
  */
 public record EventLine(
     @Nullable Long index,
+    @Nullable String cursor,
     Kind event,
     long epochMs,
     @Nullable String vm,
@@ -49,12 +52,17 @@ public record EventLine(
     TOO_FAR_BEHIND
   }
 
-  /** The index of the last event that has committed, or 0. */
-  public record LastEvent(long index) {}
+  /** The last event that has committed. Its index is 0 if there is none. */
+  public record LastEvent(long index, String cursor) {
+    public LastEvent(Cursor last) {
+      this(last.index(), last.toString());
+    }
+  }
 
-  public static EventLine of(@Nullable Long index, EventRecord logged) {
+  public static EventLine of(@Nullable Cursor place, EventRecord logged) {
     return new EventLine(
-        index,
+        place == null ? null : place.index(),
+        Objects.toString(place, null),
         Kind.valueOf(logged.getKind().name()),
         logged.getEpochMs(),
         Strings.emptyToNull(logged.getVm()),
@@ -68,7 +76,19 @@ public record EventLine(
   }
 
   public static EventLine ofStream(
-      @Nullable Long index, Kind kind, long epochMs, @Nullable String reason) {
-    return new EventLine(index, kind, epochMs, null, null, null, null, null, null, null, reason);
+      @Nullable Cursor place, Kind kind, long epochMs, @Nullable String reason) {
+    return new EventLine(
+        place == null ? null : place.index(),
+        Objects.toString(place, null),
+        kind,
+        epochMs,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        reason);
   }
 }

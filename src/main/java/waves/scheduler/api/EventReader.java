@@ -41,7 +41,7 @@ public final class EventReader {
           .readerFor(EventLine.class)
           .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  /** The events that the reader needs next are no longer kept. */
+  /** The events that the reader needs next are no longer kept, or it has read another history. */
   public static final class TooFarBehind extends IOException {
     TooFarBehind(String reason) {
       super(reason);
@@ -51,11 +51,11 @@ public final class EventReader {
   private final ClusterFile cluster;
   private final Transport transport;
   private final Duration patience;
-  private @Nullable Long position;
+  private @Nullable Cursor position;
   private long heardAtNs;
   private boolean answered;
 
-  EventReader(ClusterFile cluster, Transport transport, Duration patience, @Nullable Long after) {
+  EventReader(ClusterFile cluster, Transport transport, Duration patience, @Nullable Cursor after) {
     this.cluster = cluster;
     this.transport = transport;
     this.patience = patience;
@@ -126,7 +126,7 @@ public final class EventReader {
         }
         heardAtNs = System.nanoTime();
       }
-      return !follow && (position == null ? last == 0 : position >= last);
+      return !follow && (position == null ? last == 0 : position.index() >= last);
     } finally {
       pump.interrupt();
     }
@@ -137,7 +137,9 @@ public final class EventReader {
     if (line.event() == EventLine.Kind.TOO_FAR_BEHIND) {
       throw new TooFarBehind(String.valueOf(line.reason()));
     }
-    position = line.index();
+    // A scheduler of an earlier release gives only an index.
+    Object place = line.cursor() == null ? line.index() : line.cursor();
+    position = place == null ? null : Cursor.parse(place.toString());
     return line;
   }
 

@@ -9,6 +9,7 @@ import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.net.Revocations;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -50,7 +51,7 @@ public interface Backend {
   CompletableFuture<Optional<VmStatus>> vm(String name);
 
   /** The index of the last event. */
-  CompletableFuture<Optional<Long>> lastEvent();
+  CompletableFuture<Optional<Cursor>> lastEvent();
 
   EventSource events();
 

@@ -8,7 +8,10 @@ import waves.control.proto.EventRecord;
 
 /** This replica's own copy of the events. All have committed, but the latest may be missing. */
 public interface EventSource {
-  /** The first few that follow this index, or empty if the next is no longer kept. */
+  /**
+   * The first few that follow this index, or empty if the next is no longer kept or the index is of
+   * a lost history.
+   */
   Optional<List<EventRecord>> after(long index);
 
   EventRecords.Sum sum();

@@ -1,6 +1,5 @@
 package waves.scheduler.http;
 
-import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
@@ -11,11 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.jspecify.annotations.Nullable;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
 import waves.net.KernelSocket;
 import waves.scheduler.EventLog;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventLine.Kind;
 import waves.scheduler.api.EventLine.LastEvent;
@@ -35,6 +34,9 @@ final class EventStreams {
   private static final Duration CATCH_UP = Duration.ofSeconds(3);
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
+  private static final String START_AFRESH =
+      "To start afresh, forget what was read, and read again without `after`.";
+
   private final Backend backend;
   private final Leading leader;
   private final Transport forwarder;
@@ -48,30 +50,38 @@ final class EventStreams {
   }
 
   Route.Streamed serve(Context context) {
-    Long after = after(context);
+    Cursor after = context.queryParam("after") instanceof String given ? Cursor.parse(given) : null;
     boolean follow = follow(context);
-    long last = lastEvent(context);
+    Cursor last = lastEvent(context);
     gate.refuseIfRevoked(context);
     EventSource events = backend.events();
-    if (after != null && after > last) {
-      throw new BadInput(
-          "The last event is %d, so %d is not from this cluster.".formatted(last, after));
-    } else if (!events.await(last, CATCH_UP)) {
+    if (after != null
+        && (after.index() > last.index()
+            || (after.cluster() != null && !after.cluster().equals(last.cluster())))) {
+      throw new Refusal(
+          HttpStatus.GONE,
+          "The last event is %s, so %s is from another cluster, or was lost in a restore. %s"
+              .formatted(last, after, START_AFRESH));
+    } else if (!events.await(last.index(), CATCH_UP)) {
       throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is catching up.");
     }
-    long from = after == null ? 0 : after;
+    long from = after == null ? 0 : after.index();
     Optional<List<EventRecord>> first = events.after(from);
     if (after != null && first.isEmpty()) {
-      throw new Refusal(HttpStatus.GONE, behind(after));
+      throw new Refusal(HttpStatus.GONE, behind(from));
     }
-    context.contentType(EventLine.CONTENT_TYPE).header(EventLine.LAST_HEADER, Long.toString(last));
+    context
+        .contentType(EventLine.CONTENT_TYPE)
+        .header(EventLine.LAST_HEADER, Long.toString(last.index()));
     try {
       if (follow) {
         endIfReaderVanishes(context);
       }
       var out = new BufferedOutputStream(context.res().getOutputStream());
       long position =
-          first.isEmpty() ? writeSum(events.sum(), out) : writeAll(from, first.get(), out);
+          first.isEmpty()
+              ? writeSum(last, events.sum(), out)
+              : writeAll(last.at(from), first.get(), out);
       stream(context, position, last, follow, out);
       out.flush();
     } catch (IOException | IllegalStateException | Refusal ended) {
@@ -96,11 +106,12 @@ final class EventStreams {
     }
   }
 
-  private void stream(Context context, long from, long last, boolean follow, OutputStream out)
+  private void stream(Context context, long from, Cursor last, boolean follow, OutputStream out)
       throws IOException {
     EventSource events = backend.events();
     // It holds all up to the last, whatever has become of the other schedulers.
-    for (long position = from; position < last || (follow && backend.log().health().ready()); ) {
+    for (long position = from;
+        position < last.index() || (follow && backend.log().health().ready()); ) {
       out.flush();
       boolean news = events.await(position + 1, HEARTBEAT);
       gate.admit(context, Route.Access.READ);
@@ -114,26 +125,28 @@ final class EventStreams {
       } else if (!news) {
         out.write('\n');
       }
-      position = writeAll(position, next.get(), out);
+      position = writeAll(last.at(position), next.get(), out);
     }
   }
 
-  private static long writeAll(long after, List<EventRecord> events, OutputStream out)
+  private static long writeAll(Cursor after, List<EventRecord> events, OutputStream out)
       throws IOException {
-    long index = after;
+    long index = after.index();
     for (EventRecord event : events) {
-      write(EventLine.of(++index, event), out);
+      index = event.getIndex();
+      write(EventLine.of(after.at(index), event), out);
     }
     return index;
   }
 
-  private static long writeSum(EventRecords.Sum sum, OutputStream out) throws IOException {
+  private static long writeSum(Cursor last, EventRecords.Sum sum, OutputStream out)
+      throws IOException {
     long epochMs = System.currentTimeMillis();
     write(EventLine.ofStream(null, Kind.RESET, epochMs, null), out);
     for (EventRecord event : sum.events()) {
       write(EventLine.of(null, event), out);
     }
-    write(EventLine.ofStream(sum.index(), Kind.CAUGHT_UP, epochMs, null), out);
+    write(EventLine.ofStream(last.at(sum.index()), Kind.CAUGHT_UP, epochMs, null), out);
     return sum.index();
   }
 
@@ -143,11 +156,11 @@ final class EventStreams {
   }
 
   private static String behind(long index) {
-    return "Too far behind: event %d is no longer kept. To start afresh from the present state, read again without `after`."
-        .formatted(index + 1);
+    return "Too far behind: the event after %d is no longer kept, or that one was lost in a restore. %s"
+        .formatted(index, START_AFRESH);
   }
 
-  private long lastEvent(Context context) {
+  private Cursor lastEvent(Context context) {
     if (!backend.log().health().ready()) {
       throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail());
     }
@@ -158,25 +171,16 @@ final class EventStreams {
     }
   }
 
-  private long lastEventOfLeader(Context context) {
+  private Cursor lastEventOfLeader(Context context) {
     try {
       HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, Gate.readOnBehalf(context));
       if (answer.statusCode() != 200) {
         throw new IOException("The leader answered with status " + answer.statusCode() + ".");
       }
-      return Json.MAPPER.readValue(answer.body(), LastEvent.class).index();
+      return Cursor.parse(Json.MAPPER.readValue(answer.body(), LastEvent.class).cursor());
     } catch (IOException e) {
       throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
     }
-  }
-
-  private static @Nullable Long after(Context context) {
-    String given = context.queryParam("after");
-    Long index = given == null ? null : Longs.tryParse(given);
-    if (given != null && (index == null || index < 0)) {
-      throw new BadInput("`after` must be the index of an event, or 0.");
-    }
-    return index;
   }
 
   private static boolean follow(Context context) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.control.proto.PastEvacuation;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
@@ -46,7 +47,7 @@ final class Leading {
     return led(backend.measurements());
   }
 
-  long lastEvent() {
+  Cursor lastEvent() {
     return led(backend.lastEvent());
   }
 

@@ -98,15 +98,15 @@ final class Routes {
         read(
             "/v1/events",
             "What the log has decided, in order, one JSON line each. 410 if the next is no longer"
-                + " kept.",
+                + " kept, or `after` is of another history.",
             streams,
             EventLine.class,
             events::serve,
-            new Parameter("after", long.class, false),
+            new Parameter("after", String.class, false),
             new Parameter("follow", boolean.class, false)),
         read(
             EventStreams.LAST_PATH,
-            "The index of the last event.",
+            "The index and cursor of the last event.",
             reads,
             EventLine.LastEvent.class,
             _ -> new EventLine.LastEvent(leader.lastEvent())),

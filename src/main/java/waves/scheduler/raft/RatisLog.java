@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -172,6 +173,12 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public List<ClusterFile.Scheduler> members() {
     return peers.directory(raft.members().keySet());
+  }
+
+  @Override
+  public Map<String, Long> diskGenerations() {
+    return Maps.toMap(
+        raft.members().keySet(), member -> Lineages.generation(kinship.own(), member));
   }
 
   @Override

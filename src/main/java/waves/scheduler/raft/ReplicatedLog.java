@@ -3,6 +3,7 @@ package waves.scheduler.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import waves.net.Address;
@@ -37,6 +38,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** The members whose addresses are known, from the cluster file or from themselves. */
   List<ClusterFile.Scheduler> members();
+
+  /** By member, a number that changes whenever the restart rule has to repair its disk. */
+  Map<String, Long> diskGenerations();
 
   /** What this replica is doing, and what it waits for. */
   ReplicaHealth health();

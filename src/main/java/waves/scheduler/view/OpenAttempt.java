@@ -35,12 +35,13 @@ record OpenAttempt(
   boolean stopped() {
     boolean held = source == Step.STOPPED || source == Step.READY || hindrance.keepsStopped();
     boolean released = attempt.getSourceSettled() || hindrance.sourceCopy() == GuestState.RUNNING;
-    return switch (attempt.getOutcome()) {
-      case UNDECIDED -> held || (ordered && stalled);
-      case COMMITTED -> destination != Step.DONE;
-      case ABORTED -> (held || LeaderView.wasLeftStopped(attempt, source)) && !released;
-      case REVERTED -> source != Step.DONE && !released;
-      case LANDED, UNRECOGNIZED -> false;
-    };
+    return attempt.getDoubted()
+        || switch (attempt.getOutcome()) {
+          case UNDECIDED -> held || (ordered && stalled);
+          case COMMITTED -> destination != Step.DONE;
+          case ABORTED -> (held || LeaderView.wasLeftStopped(attempt, source)) && !released;
+          case REVERTED -> source != Step.DONE && !released;
+          case LANDED, UNRECOGNIZED -> false;
+        };
   }
 }

@@ -215,6 +215,7 @@ public final class StatusReader {
     Attempt attempt = flight.attempt();
     return flight.stopped()
         && !flight.committed()
+        && !attempt.getDoubted()
         && view.ledger().fleet().find(attempt.getVm()) instanceof Tracked vm
         && !vm.host().name().equals(attempt.getSource());
   }

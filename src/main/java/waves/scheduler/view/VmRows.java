@@ -78,7 +78,9 @@ record VmRows(
 
   State state(Tracked vm) {
     OpenAttempt flight = flights.get(vm.name());
-    if (!vm.present() && (flight == null || !flight.committed())) {
+    if (flight != null && flight.attempt().getDoubted()) {
+      return State.IN_DOUBT;
+    } else if (!vm.present() && (flight == null || !flight.committed())) {
       return atRest(vm);
     } else if (flight != null && flight.stopped()) {
       return flight.destination() == Step.IN_DOUBT && flight.committed()
@@ -319,6 +321,12 @@ record VmRows(
   private Reason inDoubt(Tracked vm, OpenAttempt flight) {
     String host = vm.host().name();
     String cause = flight.hindrance().words();
+    if (flight.attempt().getDoubted()) {
+      return new Reason(
+          "Most schedulers were rebooted or restored in its move, so the log may lack how that ended. %s."
+              .formatted(cause),
+          flight.destination() == Step.IN_DOUBT ? Shell.command("waves resolve", vm.name()) : null);
+    }
     String what =
         controls.off().contains(host)
             ? "%s was declared off after the commit, and it may have run there.".formatted(host)

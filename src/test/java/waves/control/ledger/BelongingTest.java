@@ -54,6 +54,7 @@ final class BelongingTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "epochMs" -> log.nowMs();
+                  case "diskGenerations" -> Map.of();
                   case "submit", "send" -> out.add(arguments[1]);
                   default -> null;
                 });

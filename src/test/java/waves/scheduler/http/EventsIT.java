@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,10 +41,10 @@ import waves.net.KernelSocket;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cursor;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventLine.Kind;
 import waves.scheduler.api.EventReader;
-import waves.site.BadInput;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.Vm;
@@ -86,9 +87,9 @@ class EventsIT {
     assertThat(operator.survey(site.withVms(listed)).accepted()).isTrue();
   }
 
-  private List<EventLine> read(@Nullable Long after) throws Exception {
+  private List<EventLine> read(@Nullable Object after) throws Exception {
     List<EventLine> lines = new ArrayList<>();
-    viewer.events(after).read(lines::add);
+    viewer.events(after == null ? null : Cursor.parse(after.toString())).read(lines::add);
     return lines;
   }
 
@@ -130,8 +131,41 @@ class EventsIT {
     assertThat(read(1L)).isEqualTo(lines.subList(1, 3));
     assertThat(following).isNotDone();
     assertThatThrownBy(() -> read(4L))
-        .isInstanceOf(BadInput.class)
-        .hasMessageContaining("last event is 3");
+        .isInstanceOf(EventReader.TooFarBehind.class)
+        .hasMessageContaining("last event is " + lines.getLast().cursor());
+  }
+
+  private void restartAll(Callable<?> between) throws Exception {
+    List.of("s0", "s1", "s2").forEach(cluster::stop);
+    between.call();
+    cluster.startAll(_ -> DISPATCHER);
+  }
+
+  @Test
+  void aRestoredClusterRefusesOnlyTheIndexesThatItHasLost(@TempDir Path backup) throws Exception {
+    survey(2, "a-1");
+    restartAll(() -> cluster.backUp(backup));
+    survey(2, "a-2");
+    List<EventLine> before = read(null);
+    assertThat(before).extracting(EventLine::index).containsExactly(1L, 2L, 3L, 4L);
+
+    restartAll(() -> cluster.restore(backup));
+    survey(3, "a-3");
+
+    assertThatThrownBy(() -> read(4L)).isInstanceOf(EventReader.TooFarBehind.class);
+    List<EventLine> after = read(before.get(1).cursor());
+    assertThat(after).extracting(EventLine::host).containsExactly("a-3", "a-3", "a-3");
+    assertThat(read(after.getFirst().index())).isEqualTo(after.subList(1, 3));
+    assertThat(read(null)).hasSize(5);
+  }
+
+  @Test
+  void aNewClusterRefusesTheCursorOfItsPredecessor(@TempDir Path empty) throws Exception {
+    survey(2, "a-1");
+    String cursor = read(null).getLast().cursor();
+    restartAll(() -> cluster.restore(empty));
+    survey(3, "a-2");
+    assertThatThrownBy(() -> read(cursor)).hasMessageContaining("from another cluster");
   }
 
   @Test
@@ -174,7 +208,7 @@ class EventsIT {
     var slow =
         threads.submit(() -> {
           viewer
-              .events(0L)
+              .events(Cursor.parse("0"))
               .follow(
                   line -> {
                     stuck.complete(true);

@@ -1,0 +1,89 @@
+package waves.control.leader;
+
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Ledger;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.GuestState;
+import waves.control.proto.Outcome;
+import waves.control.proto.Ruling;
+import waves.control.proto.Step;
+
+/**
+ * What the two hosts of a doubted attempt hold, and what follows from that. The lost part of the
+ * log may have had any outcome, so a stopped copy is resumed or dropped only on the other host's
+ * word.
+ */
+record Doubt(Flight flight, Held source, Held destination) {
+  /** What one host holds of the VM. */
+  enum Held {
+    UNKNOWN,
+    RUNNING_GUEST,
+    /** The attempt's own copy, whole and stopped. */
+    STOPPED_COPY,
+    /** Nothing that the attempt could resume, or the host is off. */
+    NOTHING
+  }
+
+  static Doubt of(Flight flight, Ledger ledger) {
+    return new Doubt(
+        flight,
+        held(flight.sender, flight.reports.source(), ledger),
+        held(flight.receiver, flight.reports.destination(), ledger));
+  }
+
+  private static Held held(Session host, AttemptReport report, Ledger ledger) {
+    if (ledger.agent(host.host).getOff()) {
+      return Held.NOTHING;
+    } else if (!host.connected
+        || report.getStep() != Step.WITNESS
+        || report.getCopy() == GuestState.UNKNOWN) {
+      return Held.UNKNOWN;
+    } else if (report.getGuestRuns()) {
+      return Held.RUNNING_GUEST;
+    }
+    return report.getCopy() == GuestState.PAUSED ? Held.STOPPED_COPY : Held.NOTHING;
+  }
+
+  /** Null while a host has yet to answer, or only the operator can tell. */
+  @Nullable Ruling ruling() {
+    boolean committed = flight.attempt.getOutcome() == Outcome.COMMITTED;
+    if (source == Held.RUNNING_GUEST && !committed) {
+      return at(false);
+    } else if (!isHeard()) {
+      return null;
+    } else if (destination == Held.RUNNING_GUEST || source == Held.RUNNING_GUEST) {
+      return at(destination == Held.RUNNING_GUEST);
+    } else if (source == Held.STOPPED_COPY) {
+      // A revert would have resumed that copy, and a commit needs a copy that has been told to run.
+      return committed || flight.reports.destination().getNeverResumed() ? at(committed) : null;
+    }
+    return destination == Held.NOTHING ? at(committed) : null;
+  }
+
+  private Ruling at(boolean atDestination) {
+    return Ruling.newBuilder().setAttempt(flight.attempt()).setAtDestination(atDestination).build();
+  }
+
+  private boolean isHeard() {
+    return source != Held.UNKNOWN && destination != Held.UNKNOWN;
+  }
+
+  boolean needsOperator() {
+    return isHeard() && ruling() == null;
+  }
+
+  /** For status: what the doubt waits for. */
+  String words() {
+    String from = flight.sender.host;
+    String to = flight.receiver.host;
+    if (!needsOperator()) {
+      return "No copy is resumed or dropped until %s has said what it holds; if that host is off, resolve the host"
+          .formatted(source == Held.UNKNOWN ? from : to);
+    }
+    return source == Held.STOPPED_COPY
+        ? "%s keeps a stopped copy, and the guest may have run on %s since. If its disks may have changed, end that copy and boot it; to resolve it resumes that copy"
+            .formatted(from, to)
+        : "%s keeps a stopped copy, which may be older than its disks. If it is not, resume it by hand; to resolve it drops that copy"
+            .formatted(to);
+  }
+}
