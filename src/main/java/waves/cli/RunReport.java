@@ -102,6 +102,7 @@ final class RunReport {
         System.currentTimeMillis(),
         lab ? Math.round(timeline.startS() * 1000) : null,
         null,
+        null,
         summary.moved() > 0 ? summary.timeS() : null,
         null,
         summary.deadlineS(),

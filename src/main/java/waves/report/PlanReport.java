@@ -69,6 +69,7 @@ public final class PlanReport {
             nowEpochMs,
             null,
             null,
+            null,
             plan.timeS(),
             null,
             plan.deadlineS(),

@@ -17,7 +17,7 @@ import waves.site.Site;
  * @param left how many it holds now, or will at the end of a plan
  * @param emptyS when the last of them left; null while any is there
  * @param silent its hosts that do not answer
- * @param reasons what keeps a cluster from calling it safe
+ * @param reasons what keeps a cluster from calling it safe, or else the word that this rests on
  */
 public record Rack(
     String rack,

@@ -46,6 +46,7 @@ public record Report(
    *
    * @param zeroEpochMs the start by the wall clock; null in a plan or a simulation
    * @param nowS null once nothing more is due, and in all but a cluster's report
+   * @param startS when moves may begin, while that lies ahead in a cluster's report
    * @param finishS of the last switchover, past or forecast
    * @param earliestFinishS the same if every silent agent answered at once, in a cluster's report
    * @param leader the scheduler that answered, in a cluster's report
@@ -59,6 +60,7 @@ public record Report(
       long madeEpochMs,
       @Nullable Long zeroEpochMs,
       @Nullable Double nowS,
+      @Nullable Double startS,
       @Nullable Double finishS,
       @Nullable Double earliestFinishS,
       @Nullable Double deadlineS,

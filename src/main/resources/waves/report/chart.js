@@ -68,28 +68,26 @@ export class Chart {
 
   /** Follows the pointer with the lines that `words` gives for its time. */
   explain(words) {
-    const cursor = this.add("line", {
-      class: "cursor",
-      y1: MARGIN.top,
-      y2: this.y(0),
-      visibility: "hidden",
-    });
-    const handlers = tip((event) => {
-      const x = event.clientX - this.root.getBoundingClientRect().left;
+    this.add("line", { class: "cursor", y1: MARGIN.top, y2: this.y(0), visibility: "hidden" });
+    // A refresh copies these handlers to the elements that are already shown, so they name none.
+    const { onpointermove, onpointerleave } = tip((pointer, pane) => {
+      const x = pointer.clientX - pane.getBoundingClientRect().left;
       const atS = ((x - this.x(0)) / (this.x(this.endS) - this.x(0))) * this.endS;
       const lines = atS < 0 ? null : words(atS);
-      cursor.setAttribute("transform", `translate(${x})`);
-      cursor.setAttribute("visibility", lines ? "visible" : "hidden");
+      pane.previousSibling.setAttribute("transform", `translate(${x})`);
+      pane.previousSibling.setAttribute("visibility", lines ? "visible" : "hidden");
       return lines?.join("\n") ?? "";
     });
-    const pane = svg("rect", {
+    this.add("rect", {
       width: this.width,
       height: this.height,
       fill: "transparent",
-      ...handlers,
+      onpointermove,
+      onpointerleave() {
+        onpointerleave();
+        this.previousSibling.setAttribute("visibility", "hidden");
+      },
     });
-    pane.addEventListener("pointerleave", () => cursor.setAttribute("visibility", "hidden"));
-    this.root.append(pane);
     return this.root;
   }
 

@@ -2,14 +2,13 @@
 
 export const byId = (id) => document.getElementById(id);
 
-/** The elements with handlers, which a comparison of nodes does not see. */
-const listening = new WeakSet();
+/** The handlers that an element may have, which a comparison of nodes does not see. */
+const HANDLERS = ["onclick", "onpointermove", "onpointerleave"];
 
 function filled(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (name.startsWith("on")) {
-      element.addEventListener(name.slice(2), value);
-      listening.add(element);
+    if (HANDLERS.includes(name)) {
+      element[name] = value;
     } else if (name === "style") {
       Object.entries(value).forEach(([key, text]) => element.style.setProperty(key, text));
     } else if (value != null) {
@@ -51,14 +50,28 @@ export function widthOf(id) {
 
 const keyOf = (node, place) => node.dataset?.key ?? place;
 
-/** The old node with the fresh one's content, if nothing else about it has changed. */
+/** The old node, made like the fresh one if it can be. A click is lost if its element is replaced. */
 function updated(old, fresh) {
-  if (!old || listening.has(fresh) || !old.cloneNode().isEqualNode(fresh.cloneNode())) return fresh;
+  if (old?.nodeName !== fresh.nodeName) return fresh;
+  if (fresh.nodeType === Node.TEXT_NODE) return old.data === fresh.data ? old : fresh;
+  for (const name of new Set([...old.getAttributeNames(), ...fresh.getAttributeNames()])) {
+    const value = fresh.getAttribute(name);
+    if (value === old.getAttribute(name)) continue;
+    if (value === null) {
+      old.removeAttribute(name);
+    } else if (name === "style") {
+      // The page's policy forbids setting this one as an attribute.
+      old.style.cssText = value;
+    } else {
+      old.setAttribute(name, value);
+    }
+  }
+  HANDLERS.forEach((name) => (old[name] = fresh[name]));
   patch(old, [...fresh.childNodes]);
   return old;
 }
 
-/** Gives a parent these children. A selection ends if its node is moved, so the others move. */
+/** Gives a parent these children. A selection ends if its node is moved, so then the others move. */
 function patch(parent, fresh) {
   const old = new Map([...parent.childNodes].map((node, place) => [keyOf(node, place), node]));
   const wanted = fresh.map((node, place) => {
@@ -68,14 +81,16 @@ function patch(parent, fresh) {
   });
   const kept = new Set(wanted);
   [...parent.childNodes].filter((node) => !kept.has(node)).forEach((node) => node.remove());
-  if (wanted.every((node, place) => node === parent.childNodes[place])) return;
-  const fixed = wanted.findIndex((node) => node.parentNode === parent && isSelected(node));
-  if (fixed < 0) {
-    parent.append(...wanted);
-  } else {
-    wanted[fixed].before(...wanted.slice(0, fixed));
-    wanted[fixed].after(...wanted.slice(fixed + 1));
-  }
+  wanted.forEach((node, place) => {
+    while (parent.childNodes[place] !== node) {
+      const other = parent.childNodes[place] ?? null;
+      if (node.parentNode === parent && isSelected(node)) {
+        parent.append(other);
+      } else {
+        parent.insertBefore(node, other);
+      }
+    }
+  });
 }
 
 const isSelected = (node) => !getSelection().isCollapsed && getSelection().containsNode(node, true);
@@ -85,27 +100,36 @@ export function show(id, ...children) {
   const section = byId(id);
   const fresh = present(children);
   section.hidden = fresh.length === 0;
-  const scrolled = () => section.querySelectorAll(".scroll, .tiles, .rack-list");
-  const places = [...scrolled()].map((box) => [box.scrollLeft, box.scrollTop]);
-  const buttons = () => [...section.querySelectorAll("button")];
-  const focused = buttons().indexOf(document.activeElement);
   patch(section, fresh);
-  scrolled().forEach((box, i) => places[i] && box.scrollTo(...places[i]));
-  buttons()[focused]?.focus({ preventScroll: true });
+  renewTip();
 }
 
-/** Handlers that show the text which `words` gives for the pointer's place. */
+/** Where the pointer is, while it is on something that has a tip. */
+let pointer = null;
+
+/** Handlers that show the text which `words` gives for the pointer's place and their element. */
 export function tip(words) {
   const box = byId("tip");
   return {
-    onpointermove(event) {
-      box.textContent = words(event);
+    onpointermove({ clientX, clientY }) {
+      pointer = { clientX, clientY };
+      box.textContent = words(pointer, this);
       box.hidden = !box.textContent;
-      box.style.left = `${Math.min(event.clientX + 14, innerWidth - box.offsetWidth - 20)}px`;
-      box.style.top = `${Math.min(event.clientY + 14, innerHeight - box.offsetHeight - 4)}px`;
+      box.style.left = `${Math.min(clientX + 14, innerWidth - box.offsetWidth - 20)}px`;
+      box.style.top = `${Math.min(clientY + 14, innerHeight - box.offsetHeight - 4)}px`;
     },
-    onpointerleave: () => (box.hidden = true),
+    onpointerleave() {
+      pointer = null;
+      box.hidden = true;
+    },
   };
+}
+
+/** A tip says what the page says now, though the pointer rests. */
+function renewTip() {
+  if (!pointer) return;
+  byId("tip").hidden = true;
+  document.elementFromPoint(pointer.clientX, pointer.clientY)?.onpointermove?.(pointer);
 }
 
 /** A column is {head, cell(row), kind}; `header` may draw its heading. `key` tells rows apart. */

@@ -11,6 +11,16 @@ const BUSY_SHARE = { inSight: 0.1, outOfSight: 0.01 };
 
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
+const lastRead = { wallMs: Date.now(), runMs: performance.now(), steadyMs: 0 };
+
+/** A time that never lags. The wall clock can be set back, and the other stops while the machine sleeps. */
+function steadyMs() {
+  const [wallMs, runMs] = [Date.now(), performance.now()];
+  const passedMs = Math.max(wallMs - lastRead.wallMs, runMs - lastRead.runMs);
+  return Object.assign(lastRead, { wallMs, runMs, steadyMs: lastRead.steadyMs + passedMs })
+    .steadyMs;
+}
+
 /** The token in a paste, which a terminal may have wrapped and which may have other text around it. */
 function tokenIn(pasted) {
   const joined = pasted.replace(/\s/g, "");
@@ -22,7 +32,7 @@ function tokenIn(pasted) {
 export class Feed {
   #view;
   #origins;
-  #heardAtMs = Date.now();
+  #heardAtMs = steadyMs();
   #vmsRead = { atMs: 0, lastMs: 0, tookMs: 0 };
   #trouble = "";
 
@@ -55,7 +65,7 @@ export class Feed {
   }
 
   async #refresh() {
-    const askedAtMs = Date.now();
+    const askedAtMs = steadyMs();
     const share = this.#view.showsVms ? BUSY_SHARE.inSight : BUSY_SHARE.outOfSight;
     const withVms = askedAtMs - this.#vmsRead.atMs >= this.#vmsRead.tookMs / share;
     let answer;
@@ -79,7 +89,7 @@ export class Feed {
     this.#checkAge();
     if (withVms) {
       // The wait for a leader is no work, and nor is a stall, which one read alone would show.
-      const lastMs = Date.now() - answer.beganAtMs;
+      const lastMs = steadyMs() - answer.beganAtMs;
       this.#vmsRead = { atMs: askedAtMs, lastMs, tookMs: Math.min(lastMs, this.#vmsRead.lastMs) };
     }
     return true;
@@ -115,7 +125,7 @@ export class Feed {
   async #ask(origin, path, signal) {
     const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
     const response = await fetch(origin + path, { headers, signal, credentials: "include" });
-    const beganAtMs = Date.now();
+    const beganAtMs = steadyMs();
     const body = await response.json();
     if (!response.ok && response.status !== 401) {
       throw new Error(`${origin} refused`, { cause: body.error });
@@ -124,10 +134,10 @@ export class Feed {
   }
 
   #checkAge() {
-    const ageMs = Date.now() - this.#heardAtMs;
+    const ageMs = steadyMs() - this.#heardAtMs;
     const signingIn = byId("main").hidden && !byId("sign-in").hidden;
     if (signingIn) {
-      this.#heardAtMs = Date.now();
+      this.#heardAtMs = steadyMs();
       this.#view.warn(null);
     } else if (ageMs > STALE_MS) {
       this.#view.warn(

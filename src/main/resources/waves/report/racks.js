@@ -13,26 +13,31 @@ const STATE_WORDS = {
 };
 const MARKS = { SAFE: "✓", UNKNOWN: "?", RESERVED: "↩" };
 
+/** A safe rack has a reason only if no listing bears it out. */
+const isOnWord = (rack) => rack.state === "SAFE" && rack.reasons.length > 0;
+
 function standing(rack, clock) {
+  if (isOnWord(rack)) return `${MARKS.SAFE} safe on your word`;
   if (rack.state === "EMPTY") return `empty ${clock.brief(rack.empty_s)}`;
   if (rack.state === "OCCUPIED")
     return rack.left > 0 ? `${number(rack.left)} of ${number(rack.vms)} left` : "settling";
   return `${MARKS[rack.state]} ${rack.state.toLowerCase()}`;
 }
 
-function tile(rack, named, clock, search) {
+function tile(rack, hall, named, clock, search) {
   const share = Math.max(0.1, rack.left / rack.vms || 0);
-  const lines = [rack.rack, standing(rack, clock), ...rack.reasons];
+  const lines = [`${rack.rack} in ${hall}`, standing(rack, clock), ...rack.reasons];
   return html(
     "button",
     {
-      class: `tile ${rack.state} ${rack.silent.length > 0 ? "silent" : ""}`,
+      class: `tile ${rack.state} ${rack.silent.length > 0 ? "silent" : ""} ${isOnWord(rack) ? "on-word" : ""}`,
+      "data-key": rack.rack,
       style: { "--share": `${100 * share}%` },
       "aria-label": lines.join(": "),
       onclick: () => search(`rack:${rack.rack}`),
       ...tip(() => lines.join("\n")),
     },
-    named ? lines.slice(0, 2).join("\n") : MARKS[rack.state],
+    named ? `${rack.rack}\n${standing(rack, clock)}` : MARKS[rack.state],
   );
 }
 
@@ -68,39 +73,52 @@ function emptying(report, height, clock) {
 
 /** Once a live page is out of date, it calls no rack safe. */
 export function showRacks(report, clock, stale, search) {
+  // Both halls may use the same rack names, and a return swaps the halls.
+  const hall = report.heading.from_hall;
+  const unheard = { state: "UNKNOWN", reasons: ["this page is out of date"] };
   const racks = report.racks
-    .map((rack) => (stale && rack.state === "SAFE" ? { ...rack, state: "UNKNOWN" } : rack))
+    .map((rack) => (stale && rack.state === "SAFE" ? { ...rack, ...unheard } : rack))
     .sort((one, other) => byName(one.rack, other.rack));
   const inState = (state) => racks.filter((rack) => rack.state === state);
   const keys = Object.entries(STATE_WORDS)
     .filter(([state]) => inState(state).length > 0)
     .map(([state, words]) => legend(state, `${number(inState(state).length)} ${words}`));
-  const list = (state, tone, words) =>
-    inState(state).length > 0 &&
+  const list = (some, tone, words) =>
+    some.length > 0 &&
     html(
       "p",
-      { class: `rack-list ${tone}`, "data-key": state },
+      { class: `rack-list ${tone}`, "data-key": words },
       html("b", {}, words),
-      inState(state).map((rack, i) => [i > 0 && ", ", html("span", {}, rack.rack)]),
+      some.map((rack, i) => [i > 0 && ", ", html("span", {}, rack.rack)]),
     );
   const named = racks.length <= MOST_NAMED;
   show(
     "racks",
     racks.length > 0 && [
       title(
-        count(racks.length, "rack"),
+        `${count(racks.length, "rack")} in ${hall}`,
         ...keys,
         racks.some((rack) => rack.silent.length > 0) && legend("silent", "has a silent host"),
+        racks.some(isOnWord) && legend("on-word", "on your word"),
       ),
       html(
         "div",
         { class: named ? "tiles named" : "tiles" },
-        racks.map((rack) => tile(rack, named, clock, search)),
+        racks.map((rack) => tile(rack, hall, named, clock, search)),
       ),
       report.burn_down.length > 0 && emptying(report, named ? 150 : 90, clock),
-      list("SAFE", "GOOD", "Safe to power off: "),
-      list("UNKNOWN", "WARNING", "Unknown, so leave on: "),
-      list("RESERVED", "WARNING", "Kept for a move back, so leave on: "),
+      list(
+        inState("SAFE").filter((rack) => !isOnWord(rack)),
+        "GOOD",
+        `Safe to power off in ${hall}: `,
+      ),
+      list(
+        racks.filter(isOnWord),
+        "WARNING",
+        `Safe to power off in ${hall} only on your word that a host is off: `,
+      ),
+      list(inState("UNKNOWN"), "WARNING", `Unknown in ${hall}, so leave on: `),
+      list(inState("RESERVED"), "WARNING", `Kept for a move back to ${hall}, so leave on: `),
     ],
   );
 }

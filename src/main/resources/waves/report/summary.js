@@ -17,6 +17,7 @@ function times(heading, clock) {
       : "Ended";
   const spareS = deadlineS - finishS;
   return [
+    heading.start_s != null && stat("Starts", clock.brief(heading.start_s)),
     finishS != null ? stat(label, clock.brief(finishS)) : forecast && stat(label, "unknown"),
     finishS == null &&
       heading.earliest_finish_s != null &&

@@ -50,9 +50,6 @@ export class View {
     this.#report = report;
     byId("main").hidden = byId("search").hidden = false;
     byId("route").textContent = heading.from_hall && `${heading.from_hall} → ${heading.to_hall}`;
-    byId("source").textContent = this.#live
-      ? `Live at ${dated(heading.made_epoch_ms)}, led by ${heading.leader}`
-      : `${SOURCES[heading.source]} ${dated(heading.made_epoch_ms)}`;
     showSummary(report, clock);
     showNotices(report);
     showCopies(report);
@@ -68,7 +65,16 @@ export class View {
     byId("stale").textContent = trouble;
     document.body.classList.toggle("stale", this.#stale);
     document.title = `${this.#stale ? "Out of date" : (this.#report?.heading.verdict ?? "Sign in")} · waves`;
+    this.#showSource();
     this.#drawCharts();
+  }
+
+  #showSource() {
+    if (!this.#report) return;
+    const { source, made_epoch_ms: madeMs, leader } = this.#report.heading;
+    byId("source").textContent = this.#live
+      ? `${this.#stale ? "Last heard" : "Live"} at ${dated(madeMs)}, led by ${leader}`
+      : `${SOURCES[source]} ${dated(madeMs)}`;
   }
 
   #drawCharts() {

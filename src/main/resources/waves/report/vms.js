@@ -55,9 +55,24 @@ function vmColumns(clock) {
   ];
 }
 
+/** Splits a query into words and the rack that it names. A rack's name may have spaces in it. */
+function parsed(query, racks) {
+  const [, before, rest] = /^(.*?)(?:(?:^|\s)rack:(.*))?$/is.exec(query);
+  const words = (text) => text.toLowerCase().split(/\s+/);
+  if (rest === undefined) return { words: words(before) };
+  const named = (fold) =>
+    racks
+      .filter((name) => `${fold(rest.trim())} `.startsWith(`${fold(name)} `))
+      .sort((one, other) => other.length - one.length)[0];
+  const [exact, folded] = [named((text) => text), named((text) => text.toLowerCase())];
+  const rack = (exact?.length === folded?.length ? exact : folded) ?? null;
+  return { rack, words: words(`${before} ${rest.trim().slice(rack?.length)}`) };
+}
+
 /** Every VM, of which only a page is ever in the document. */
 export class VmTable {
   #entries = [];
+  #racks = [];
   #columns = [];
   #asOf = null;
   #query = "";
@@ -70,6 +85,7 @@ export class VmTable {
     const racks = new Map(
       report.racks.flatMap((rack) => rack.hosts.map((host) => [host, rack.rack])),
     );
+    this.#racks = report.racks.map((rack) => rack.rack);
     this.#entries = report.vms.map((vm) => {
       const rack = racks.get(vm.back_on ?? vm.from);
       const text = [vm.vm, vm.state, vm.app, vm.group, vm.from, vm.to, rack]
@@ -90,11 +106,12 @@ export class VmTable {
   }
 
   #matches() {
-    if (this.#query.startsWith("rack:")) {
-      return this.#entries.filter((entry) => entry.rack === this.#query.slice("rack:".length));
-    }
-    const words = this.#query.toLowerCase().split(/\s+/);
-    return this.#entries.filter((entry) => words.every((word) => entry.text.includes(word)));
+    const { rack, words } = parsed(this.#query, this.#racks);
+    return this.#entries.filter(
+      (entry) =>
+        (rack === undefined || entry.rack === rack) &&
+        words.every((word) => entry.text.includes(word)),
+    );
   }
 
   #order() {

@@ -10,6 +10,9 @@ const TO_MINUTES = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
 const MINUTE = new Intl.DateTimeFormat("en-GB", TO_MINUTES);
 const SECOND = new Intl.DateTimeFormat("en-GB", { ...TO_MINUTES, second: "2-digit" });
 const WEEKDAY = new Intl.DateTimeFormat("en-GB", { weekday: "short" });
+const TO_DAYS = { weekday: "short", day: "numeric", month: "short" };
+const DAY = new Intl.DateTimeFormat("en-GB", TO_DAYS);
+const DAY_AND_YEAR = new Intl.DateTimeFormat("en-GB", { ...TO_DAYS, year: "numeric" });
 const DATE = new Intl.DateTimeFormat("en-GB", {
   ...TO_MINUTES,
   second: "2-digit",
@@ -54,8 +57,10 @@ export function clockOf(heading) {
     };
   }
   const at = (atS) => heading.zero_epoch_ms + Math.round(atS * 1000);
-  const day = (atS) =>
-    Math.abs(at(atS) - heading.made_epoch_ms) > 18 * 3600e3 ? `${WEEKDAY.format(at(atS))} ` : "";
+  const day = (atS) => {
+    const hours = Math.abs(at(atS) - heading.made_epoch_ms) / 3600e3;
+    return hours > 12 ? `${(hours > 180 * 24 ? DAY_AND_YEAR : DAY).format(at(atS))} ` : "";
+  };
   return {
     offsetS:
       heading.zero_epoch_ms / 1000 - new Date(heading.zero_epoch_ms).getTimezoneOffset() * 60,

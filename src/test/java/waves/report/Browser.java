@@ -15,6 +15,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -61,6 +62,16 @@ final class Browser implements AutoCloseable {
 
   WebElement find(String selector) {
     return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** The mouse, which stays where each series of actions leaves it. */
+  Actions mouse() {
+    return new Actions(driver);
+  }
+
+  /** The text of the first match as it is drawn, where spaces may have collapsed. */
+  String drawn(String selector) {
+    return String.valueOf(driver.executeScript("return arguments[0].innerText", find(selector)));
   }
 
   /** Enters text in one step, as pasting does, and presses Enter. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 import waves.control.proto.Command;
 import waves.control.proto.Exclude;
 import waves.scheduler.IdleAgent;
@@ -36,6 +37,8 @@ import waves.world.generate.Generator;
 class PageIT {
   private static final String NAMES = "#vms td:first-child";
   private static final String MARKUP = "img, s, u, main i:not(.key), b b, button b";
+  private static final String SAFE = "Safe to power off in <s>old: idle";
+  private static final String UNKNOWN = "Unknown in <s>old, so leave on: idle";
 
   @TempDir Path folder;
 
@@ -105,7 +108,7 @@ class PageIT {
       String token = ReadToken.issue(cluster.credentials(VIEWER), expires);
       String printed = "$ waves token\n%s\n\n(Open any scheduler, such as %s/, and paste it.)\n";
       browser.paste("#token", printed.formatted(token, origin));
-      browser.awaitText(".rack-list", "Safe to power off: idle"::equals);
+      browser.awaitText(".rack-list", SAFE::equals);
       assertThat(browser.texts(NAMES)).containsAll(OddNames.VMS);
       assertThat(browser.texts("#notices code")).containsExactly("waves limits x");
       assertThat(browser.texts("#notices p"))
@@ -118,11 +121,11 @@ class PageIT {
       browser.awaitText("#vms .chip", "cancelled"::equals);
       browser.awaitText("h1", text -> text.startsWith("Paused"));
       assertThat(browser.texts("#log td:nth-child(2)")).containsExactly("olga", "olga", "olga");
-      browser.awaitText(".rack-list", "Safe to power off: idle"::equals);
+      browser.awaitText(".rack-list", SAFE::equals);
 
       cluster.stop(client.status().leader());
       browser.awaitText("#stale", text -> text.startsWith("Out of date"));
-      assertThat(browser.texts(".rack-list")).containsExactly("Unknown, so leave on: idle");
+      assertThat(browser.texts(".rack-list")).containsExactly(UNKNOWN);
       assertThat(browser.complaints()).isEmpty();
     }
   }
@@ -139,9 +142,7 @@ class PageIT {
         ApiClient client = cluster.client(OPERATOR)) {
       client.evacuate(hall.withVms(vms));
       client.cancel(List.of(name));
-      String token =
-          ReadToken.issue(cluster.credentials(VIEWER), System.currentTimeMillis() + 3_600_000);
-      browser.open("https://" + cluster.file.schedulers().getFirst().api() + "/#token=" + token);
+      openLive(browser, cluster);
       browser.awaitText(NAMES, name::equals);
       assertThat(browser.texts(NAMES)).startsWith(name);
       assertThat(browser.cut("#vms td, #vms td > div")).isEmpty();
@@ -166,10 +167,8 @@ class PageIT {
         ApiClient client = cluster.client(OPERATOR);
         var _ = new IdleAgent(cluster, "spare", List.of())) {
       client.evacuate(OddNames.site());
-      String token =
-          ReadToken.issue(cluster.credentials(VIEWER), System.currentTimeMillis() + 3_600_000);
-      browser.open("https://" + cluster.file.schedulers().getFirst().api() + "/#token=" + token);
-      browser.awaitText(".rack-list", "Safe to power off: idle"::equals);
+      openLive(browser, cluster);
+      browser.awaitText(".rack-list", SAFE::equals);
       // The page's clock leaps an hour, and then another while the body of one answer arrives.
       String seen =
           browser.run(
@@ -189,7 +188,7 @@ class PageIT {
                 return answer;
               };
               """);
-      assertThat(seen).isEqualTo("Unknown, so leave on: idle, then ?vms=true");
+      assertThat(seen).isEqualTo(UNKNOWN + ", then ?vms=true");
     }
   }
 
@@ -225,6 +224,90 @@ class PageIT {
       softly.assertThat(browser.texts(NAMES)).hasSize(1);
       softly.assertAll();
     }
+  }
+
+  @Test
+  void aRestingPointerFollowsRefreshesAndAClockThatIsSetBackHidesNoOutage() throws Exception {
+    try (var browser = new Browser();
+        var cluster = new LocalCluster(folder, 1).startAll(_ -> new StillDispatcher(60, Map.of()));
+        ApiClient client = cluster.client(OPERATOR);
+        var _ = new IdleAgent(cluster, "spare", List.of())) {
+      client.evacuate(OddNames.site());
+      openLive(browser, cluster);
+      browser.awaitText(".rack-list", SAFE::equals);
+      var softly = new SoftAssertions();
+
+      browser.mouse().clickAndHold(browser.find(".tile.SAFE")).perform();
+      String shown = browser.texts("#source").getFirst();
+      browser.awaitText("#source", text -> !text.equals(shown));
+      browser.mouse().release().perform();
+      softly.assertThat(browser.find("#search").getDomProperty("value")).isEqualTo("rack:idle");
+      browser.find("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE);
+
+      browser.mouse().moveToElement(browser.find(".tile.SAFE"), 1, 1).perform();
+      assertThat(browser.texts("#tip")).containsExactly("idle in <s>old\n✓ safe");
+      browser.run(
+          """
+          const realNow = Date.now;
+          Date.now = () => realNow() - 3600e3;
+          fetch = () => Promise.reject(new TypeError("no network"));
+          setTimeout(done, 8000);
+          """);
+      softly.assertThat(browser.texts("#stale")).anyMatch(text -> text.startsWith("Out of date"));
+      softly.assertThat(browser.texts("#source").getFirst()).startsWith("Last heard");
+      softly.assertThat(browser.texts(".rack-list")).containsExactly(UNKNOWN);
+      softly.assertThat(browser.texts("#tip")).noneMatch(text -> text.contains("safe"));
+      softly.assertThat(browser.complaints()).isEmpty();
+      softly.assertAll();
+    }
+  }
+
+  @Test
+  void aScheduledNightHasItsDatesAndItsRacksTheirHallAndWhatTheyRestOn() throws IOException {
+    // Made at noon on 1 March 2030, to start six hours later and end two weeks after that.
+    String night =
+        """
+        {"status": {"state": "SCHEDULED", "epoch_ms": 1898596800000, "from_hall": "east",
+          "to_hall": "west", "start_epoch_ms": 1898618400000, "deadline_epoch_ms": 1899806400000,
+          "vms": {"due": 2, "waiting": 2}, "links": [],
+          "racks": {"reserved": [], "safe_on_word": ["row  2"]},
+          "hosts": {"cordoned": ["a  2"], "unlisted": [], "silent_guests": [], "strays": [],
+            "failing": [], "slow": []},
+          "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
+          "waiting": []},
+         "vms": [
+          {"vm": "web", "state": "WAITING", "hall": "east", "home": "a-1", "host": "a-1",
+           "app": "", "group": ""},
+          {"vm": "db", "state": "MOVING", "hall": "east", "home": "a-1", "host": "a-1",
+           "app": "", "group": ""}],
+         "hosts": [{"host": "a-1", "hall": "east", "rack": "Row 1", "state": "OCCUPIED", "vms": 2},
+           {"host": "a  2", "hall": "east", "rack": "row  2", "state": "OFF", "off": true}],
+         "usage": [], "actions": []}
+        """;
+    Report report = NightReport.of(Json.MAPPER.readValue(night, Night.class));
+    try (var browser = new Browser()) {
+      browser.open(ReportFiles.write(report, folder).toUri().toString());
+      var softly = new SoftAssertions();
+      softly
+          .assertThat(browser.texts(".glance .stat"))
+          .anyMatch(text -> text.matches("Starts\\d\\d:\\d\\d.*"))
+          .anyMatch(text -> text.matches("Deadline.*1[56] Mar.*"));
+      softly
+          .assertThat(browser.drawn(".rack-list"))
+          .isEqualTo("Safe to power off in east only on your word that a host is off: row  2");
+      softly.assertThat(browser.drawn("#notices")).contains("a  2");
+      for (String query : List.of("rack:Row 1 waiting", "Rack:row 1 web", "waiting RACK: ROW 1")) {
+        browser.find("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), query);
+        softly.assertThat(browser.texts(NAMES)).as(query).containsExactly("web");
+      }
+      softly.assertAll();
+    }
+  }
+
+  private static void openLive(Browser browser, LocalCluster cluster) throws IOException {
+    String token =
+        ReadToken.issue(cluster.credentials(VIEWER), System.currentTimeMillis() + 3_600_000);
+    browser.open("https://" + cluster.file.schedulers().getFirst().api() + "/#token=" + token);
   }
 
   private String saved(Site site) throws IOException {

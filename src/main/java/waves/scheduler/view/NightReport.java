@@ -126,6 +126,9 @@ public final class NightReport {
         status.epochMs(),
         zeroEpochMs,
         underWay ? since(status.epochMs()) : null,
+        status.startEpochMs() instanceof Long startMs && startMs > status.epochMs()
+            ? since(startMs)
+            : null,
         sinceOrNull(status.finishEpochMs()),
         sinceOrNull(status.earliestFinishEpochMs()),
         sinceOrNull(status.deadlineEpochMs()),

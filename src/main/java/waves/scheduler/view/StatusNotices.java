@@ -118,7 +118,7 @@ final class StatusNotices {
     }
     if (!racks.safeOnWord().isEmpty()) {
       String text =
-          "Safe to power off only on your word that a host is off, which no listing bears out.";
+          "A host there was declared off, which no listing bears out. Check its power first.";
       notices.add(
           new Notice(Tone.PLAIN, "on your word", Notice.names(racks.safeOnWord()), text, null));
     }
