@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.changeCheck;
 import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -127,7 +128,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
-  /** The owner's stop stands for a disk error's. QEMU then makes the final copy unasked. */
+  /** The owner's stop stands for a disk error's. QEMU must not give the disk up. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGuestThatStopsInItsCopyWhileTheStorageIsAwayKeepsItsDisk(boolean newAgent)
@@ -139,37 +140,32 @@ final class QemuHazardsIT extends OrdinaryQemus {
     flipDisk();
     monitor("stop", Map.of());
     assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
-    await()
-        .during(Duration.ofSeconds(1))
-        .atMost(Duration.ofSeconds(20))
-        .until(() -> runState("a").equals("finish-migrate"));
     if (newAgent) {
       source = reattach("a");
-      assertRefusesToResume(source, "once the storage is back");
     }
-    flipDisk();
-    source.cancel(VM);
-    source.resume(VM, 1);
-    assertThat(runState("a")).isEqualTo("paused");
-    monitor("cont", Map.of());
-    assertRunsWithItsDisk();
+    assertStaysPausedWithItsDisk();
   }
 
-  /** An agent that never stopped the guest is asked for no resume. */
   @Test
-  void aDiskThatWasDroppedUnderAGuestThatStoppedByItselfIsMendedAtTheSettling() throws IOException {
+  void aGuestThatStoppedByItselfKeepsItsDiskThoughItsStreamBreaks() throws IOException {
     boot(withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
     source.expectThrottle(VM);
     var _ = discard(source.startSending(VM, 1));
+    ProcessHandle watchdog = watchdog().orElseThrow();
     flipDisk();
     monitor("stop", Map.of());
-    await().atMost(LIMIT).until(() -> runState("a").equals("finish-migrate"));
-    watchdog().orElseThrow().destroyForcibly();
+    watchdog.destroyForcibly();
+    assertStaysPausedWithItsDisk();
+  }
+
+  /** The attempt ends while the storage is still away, and QEMU never opens the image again. */
+  private void assertStaysPausedWithItsDisk() throws IOException {
     source.cancel(VM);
-    assertThatThrownBy(() -> source.settle(VM, 1, Ending.STAYED))
-        .hasMessageContaining("once the storage is back");
-    flipDisk();
+    source.resume(VM, 1);
     source.settle(VM, 1, Ending.STAYED);
+    assertThat(runState("a")).isEqualTo("paused");
+    assertThat(root.resolve("a.log")).content().doesNotContain("Could not reopen qcow2");
+    flipDisk();
     monitor("cont", Map.of());
     assertRunsWithItsDisk();
   }
@@ -261,9 +257,8 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
-  /** The owner's stop stands for a disk error's. QEMU fails the final copy by itself. */
+  /** The owner's stop stands for a disk error's. A final copy would fail on the bitmap. */
   @Test
-  @KnownBug(value = "bitmap-disk-outage-stops-guest", failsWith = "a disk is dropped")
   void anOutageCostsNoDiskOfAGuestWithAStoredBitmap() throws IOException {
     Path other = root.resolve("other");
     run("qemu-img", "create", "-fqcow2", "" + other, "1M");
@@ -275,7 +270,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
     flipDisk();
     Files.write(other, new byte[0]);
     monitor("stop", Map.of());
-    await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("failed"));
+    await()
+        .atMost(LIMIT)
+        .until(() -> migration().path("status").asText().matches("failed|cancelled"));
     await().atMost(LIMIT).until(() -> !runState("a").equals("finish-migrate"));
     assertThat(Files.readString(root.resolve("a.log")))
         .as("a disk is dropped")
@@ -301,7 +298,6 @@ final class QemuHazardsIT extends OrdinaryQemus {
    * Nobody reads the stream, so QEMU has yet to give up the disks, and would do so under the job.
    */
   @Test
-  @KnownBug(value = "block-job-in-pause-loses-guest", failsWith = "a block job after the stop")
   void aBlockJobIsKeptOutOfThePause() throws IOException {
     boot(withDisk(), 8192 * MIB);
     var _ = source.startSending(VM, 1);
@@ -330,7 +326,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @ValueSource(booleans = {false, true})
   void aGuestThatGetsASnapshotInItsMoveIsNotStopped(boolean inTheCopy) throws IOException {
     boot(withDisk(), 64 * MIB);
-    source.expectSending(VM, 1);
+    changeCheck(source).expectSending(VM, 1);
     if (inTheCopy) {
       var _ = discard(source.startSending(VM, 1));
     }
@@ -347,7 +343,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @Test
   void aGuestWhoseMirrorHasPivotedSinceItsMoveBeganIsNotSent() throws IOException {
     boot(withDisk(), 64 * MIB);
-    source.expectSending(VM, 1);
+    changeCheck(source).expectSending(VM, 1);
     monitor("drive-mirror", Map.of("device", "d", "target", root + "/mirror", "sync", "full"));
     await()
         .atMost(LIMIT)
@@ -444,7 +440,6 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
-  @KnownBug(value = "snapshot-in-the-pause-is-written-over", failsWith = "a snapshot in the pause")
   void aSnapshotIsKeptOutOfThePause() throws IOException {
     boot(withDisk(), 64 * MIB);
     copy(64 * MIB);

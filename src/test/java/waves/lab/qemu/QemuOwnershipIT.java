@@ -111,7 +111,7 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     copy(64 * MIB);
     source.close();
     monitor("cont", Map.of());
-    setCapabilities(false, "switchover-ack", "return-path");
+    setCapabilities(false, "switchover-ack", "return-path", "pause-before-switchover");
     monitor("migrate", Map.of("uri", "file:" + root.resolve("by-hand")));
     await().until(() -> runState("a").equals("postmigrate"));
 
