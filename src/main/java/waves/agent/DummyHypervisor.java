@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
@@ -17,7 +18,7 @@ import waves.agent.hypervisor.Progress;
  * Both ends of the {@link WarmUp}'s move: a guest whose stream is filler, to the end of a short
  * final copy.
  */
-final class DummyHypervisor implements Hypervisor {
+final class DummyHypervisor implements Hypervisor, ChangeCheck {
   static final String VM = "(warm-up)";
 
   private static final int FINAL_BYTES = 10_000;
@@ -49,6 +50,12 @@ final class DummyHypervisor implements Hypervisor {
   public synchronized void stopAndFinish(String vm) {
     allBytes = sentBytes + FINAL_BYTES;
   }
+
+  @Override
+  public void expectSending(String vm, long attempt) {}
+
+  @Override
+  public void requireUnchanged(String vm, long attempt) {}
 
   @Override
   public void cancel(String vm) {}

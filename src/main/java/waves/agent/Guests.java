@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Hypervisor;
@@ -92,10 +93,12 @@ final class Guests {
   }
 
   void expectSending(Attempt attempt) {
-    commands.inOrder(
-        attempt.getVm(),
-        () -> hypervisor.expectSending(attempt.getVm(), attempt.getId()),
-        failure -> LOG.debug("cannot note the disks {}", Transfer.id(attempt), failure));
+    if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
+      commands.inOrder(
+          attempt.getVm(),
+          () -> check.expectSending(attempt.getVm(), attempt.getId()),
+          failure -> LOG.debug("cannot note the disks {}", Transfer.id(attempt), failure));
+    }
   }
 
   void inspect(Attempt attempt) {

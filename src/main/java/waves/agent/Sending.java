@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
@@ -163,8 +164,20 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     host.loop().post((core, nowS) -> core.sentAll(id.attempt(), stream::unansweredBytes, nowS));
   }
 
+  /** The attempt may become {@code READY} only if nobody has changed the guest in its pause. */
   @Override
   public void confirmed() {
+    if (host.hypervisor().capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
+      inOrder(() -> {
+        check.requireUnchanged(id.vm(), id.attempt());
+        passOnConfirmation();
+      });
+    } else {
+      passOnConfirmation();
+    }
+  }
+
+  private void passOnConfirmation() {
     host.loop().post((core, nowS) -> core.confirmed(id.attempt(), nowS));
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.Timing;
@@ -71,13 +72,17 @@ final class WarmUp {
   }
 
   static void run(Credentials credentials) throws IOException, InterruptedException {
+    run(credentials, new DummyHypervisor());
+  }
+
+  static void run(Credentials credentials, Hypervisor hypervisor)
+      throws IOException, InterruptedException {
     String host = credentials.identity().name();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     var clock = ProcessClock.machine();
     var settings = new StreamSettings(credentials, null, SCALE, clock::nowS);
     try (var streams = new StreamServer(settings, new Address(loopback, 0))) {
       var warmUp = new WarmUp(host, new Address(loopback, streams.port()), clock);
-      var hypervisor = new DummyHypervisor();
       Thread sender = warmUp.start(host, warmUp.source, settings, streams, hypervisor);
       Thread receiver = warmUp.start("", warmUp.destination, settings, streams, hypervisor);
       try {
@@ -92,11 +97,7 @@ final class WarmUp {
   }
 
   private Thread start(
-      String host,
-      Loop loop,
-      StreamSettings settings,
-      StreamServer streams,
-      DummyHypervisor hypervisor)
+      String host, Loop loop, StreamSettings settings, StreamServer streams, Hypervisor hypervisor)
       throws IOException {
     var deputy = new Deputy(_ -> List.of("sleep", "0.1"));
     return Thread.startVirtualThread(() -> {

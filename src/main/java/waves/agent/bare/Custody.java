@@ -2,6 +2,7 @@ package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -66,6 +67,7 @@ final class Custody {
    * The settings from before an earlier attempt that was never settled are still the guest's own.
    */
   synchronized void beginSending(long attempt) throws IOException {
+    openLatches(note());
     Settings earlier = note().settings();
     keep(
         new Note(
@@ -122,10 +124,11 @@ final class Custody {
   synchronized void resume(boolean fresh) throws IOException {
     String runState = fresh ? "paused" : RunState.of(qmp);
     Note note = hasRun(runState) ? ran(note()) : note();
-    boolean waits = runState.equals("paused") || runState.equals("postmigrate");
+    // A reset in the pause leaves a source as if it had yet to be launched.
+    boolean waits = Set.of("paused", "postmigrate", "prelaunch").contains(runState);
+    openLatches(note);
     switch (note.phase()) {
-      case KEPT, ARRIVED, SETTLED -> {}
-      case SENDING -> mendForItsOwner(note);
+      case SENDING, KEPT, ARRIVED, SETTLED -> {}
       case PAUSED_BY_SOMEONE ->
           throw new ResumeRefusedException(
               "an agent of an earlier release did not note whether it paused the guest; give"
@@ -148,13 +151,9 @@ final class Custody {
             && qmp.call("query-migrate").path("status").asText().equals("completed"));
   }
 
-  /** It may have stopped unasked, and its copy have broken. Whoever resumes it needs its disks. */
-  private void mendForItsOwner(Note note) throws IOException {
-    if (note.disks() instanceof DiskLayout layout
-        && !RunState.isLive(RunState.of(qmp))
-        && DiskRepair.isDue(qmp, layout)) {
-      DiskRepair.mend(qmp, layout);
-      Disks.requireUsable(qmp);
+  private void openLatches(Note note) throws IOException {
+    if (note.phase().isAtSource()) {
+      DiskLatches.open(qmp);
     }
   }
 
@@ -191,9 +190,7 @@ final class Custody {
 
   synchronized void settle() throws IOException {
     Note note = note();
-    if (note.phase() == Phase.SENDING && isOfAnAttempt()) {
-      mendForItsOwner(note);
-    }
+    openLatches(note);
     if (note.settings() instanceof Settings before && isOfAnAttempt() && RunState.isSettled(qmp)) {
       before.restore(qmp);
     }

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
-import waves.agent.qemu.DiskUse;
+import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 
@@ -21,7 +21,7 @@ final class Facts {
 
   private Facts() {}
 
-  static Guest describe(String vm, Qmp qmp, Phase phase) throws IOException {
+  static Guest describe(String vm, Qmp qmp, Phase phase, DiskRisks risks) throws IOException {
     State state = state(qmp, phase);
     JsonNode memory = qmp.call("query-memory-size-summary");
     return new Guest(
@@ -30,7 +30,7 @@ final class Facts {
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
         state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp),
+        obstacle(qmp, phase, risks),
         uuid(qmp));
   }
 
@@ -40,11 +40,14 @@ final class Facts {
   }
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */
-  private static String obstacle(Qmp qmp) throws IOException {
+  private static String obstacle(Qmp qmp, Phase phase, DiskRisks risks) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
-    DiskUse.obstacle(qmp).ifPresent(reasons::add);
+    Hardware.obstacle(qmp).ifPresent(reasons::add);
+    if (reasons.isEmpty() && !phase.isAtSource()) {
+      risks.obstacle(qmp).ifPresent(reasons::add);
+    }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
     }

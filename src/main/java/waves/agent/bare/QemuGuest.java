@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
-import waves.agent.qemu.DiskUse;
+import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -37,6 +38,9 @@ import waves.agent.qemu.Watchdog;
 final class QemuGuest implements DrivenGuest {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
 
+  /** The events of commands that a guest which has been sent would never feel. */
+  private static final Set<String> ACTS = Set.of("RESUME", "RESET", "POWERDOWN", "SHUTDOWN");
+
   /**
    * A guest in a listing.
    *
@@ -48,6 +52,7 @@ final class QemuGuest implements DrivenGuest {
   private final QemuFolder folder;
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
+  private final DiskRisks risks = new DiskRisks(false);
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
   private volatile @Nullable Custody custody;
@@ -65,9 +70,12 @@ final class QemuGuest implements DrivenGuest {
   private volatile boolean maySend = true;
 
   /** As they were when that attempt began. */
-  private volatile @Nullable DiskUse disks;
+  private volatile @Nullable Hardware hardware;
 
-  private volatile long disksOf;
+  private volatile long hardwareOf;
+
+  /** The latest of {@link #ACTS} since the stop. */
+  private volatile @Nullable String actInPause;
 
   QemuGuest(String vm, QemuFolder folder, Claim claim) {
     this.vm = vm;
@@ -172,7 +180,7 @@ final class QemuGuest implements DrivenGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    return Facts.describe(vm, qmp, custody(qmp).note().phase());
+    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks);
   }
 
   @Override
@@ -205,9 +213,9 @@ final class QemuGuest implements DrivenGuest {
   }
 
   void expectSending(long attempt) throws IOException {
-    if (disks == null || disksOf != attempt) {
-      disks = DiskUse.read(monitor.require());
-      disksOf = attempt;
+    if (hardware == null || hardwareOf != attempt) {
+      hardware = Hardware.read(monitor.require());
+      hardwareOf = attempt;
     }
   }
 
@@ -222,7 +230,7 @@ final class QemuGuest implements DrivenGuest {
       throw new IOException(vm + " is already being migrated");
     }
     expectSending(attempt);
-    Objects.requireNonNull(disks).requireUnchanged(vm, qmp);
+    Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
     disarm(qmp);
     custody(qmp).beginSending(attempt);
     Path socket = streamSocket();
@@ -233,7 +241,6 @@ final class QemuGuest implements DrivenGuest {
     Outgoing started =
         monitor.sender.hold(
             () -> Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
-    started.alwaysFinish();
     outgoing = started;
     return started;
   }
@@ -242,11 +249,25 @@ final class QemuGuest implements DrivenGuest {
   public void stopAndFinish() throws IOException {
     Outgoing copy = outgoing();
     Qmp qmp = requireRunning();
-    Objects.requireNonNull(disks).requireUnchanged(vm, qmp);
+    DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"));
+    Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
     copy.stop(() -> {
       custody(qmp).beginStop();
+      actInPause = null;
       qmp.call("stop");
+      latches.deactivateDisks();
     });
+  }
+
+  /** QEMU sends the events of all earlier commands before it answers this one's. */
+  @Override
+  public void requireUnchanged(long attempt) throws IOException {
+    Qmp qmp = monitor.require();
+    Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
+    if (actInPause instanceof String event) {
+      throw new IOException(
+          "something else acted on %s in its pause: QEMU told of %s".formatted(vm, event));
+    }
   }
 
   Outgoing outgoing() throws IOException {
@@ -467,6 +488,9 @@ final class QemuGuest implements DrivenGuest {
   }
 
   private void heard(JsonNode event) {
+    if (ACTS.contains(event.path("event").asText())) {
+      actInPause = event.path("event").asText();
+    }
     if (Qmp.isTurn(event)) {
       turnedAt = Qmp.timeOf(event);
     }

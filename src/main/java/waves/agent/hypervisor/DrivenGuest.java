@@ -18,6 +18,8 @@ public interface DrivenGuest {
 
   void stopAndFinish() throws IOException;
 
+  void requireUnchanged(long attempt) throws IOException;
+
   void cancel() throws IOException;
 
   boolean owns(long attempt) throws IOException;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A hypervisor that keeps an object for each VM, and passes that VM's calls on to it. */
-public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery {
+public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, ChangeCheck {
   /** There is one even for a VM that has no copy here. */
   protected abstract DrivenGuest of(String vm);
 
@@ -34,6 +34,11 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery {
   @Override
   public final void stopAndFinish(String vm) throws IOException {
     of(vm).stopAndFinish();
+  }
+
+  @Override
+  public final void requireUnchanged(String vm, long attempt) throws IOException {
+    of(vm).requireUnchanged(attempt);
   }
 
   @Override

@@ -43,12 +43,6 @@ public interface Hypervisor extends Closeable {
     return Optional.empty();
   }
 
-  /**
-   * Says that an attempt has begun, whose destination may now open the VM's disks. A driver with no
-   * {@link Handshake} learns only so from when they must stay as they are.
-   */
-  default void expectSending(String vm, long attempt) throws IOException {}
-
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */
   void expectThrottle(String vm);
 

@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
@@ -36,6 +38,7 @@ final class Departure implements ReadableByteChannel {
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
+  private @Nullable Definition handedOver;
   private volatile boolean stopped;
   private volatile String digestAtStop = "";
 
@@ -197,20 +200,35 @@ final class Departure implements ReadableByteChannel {
    */
   private synchronized ByteBuffer handOver(byte[] cookie) throws IOException {
     requireOpen();
-    String status = RunState.of(libvirt.monitor(domain));
-    if (!status.equals("postmigrate")
-        || libvirt.state(domain) != State.MIGRATING
-        || !liveDigest().equals(digestAtStop)) {
-      throw new IOException(domain.name() + " was changed or resumed during its final copy");
-    }
+    requireStoppedAsSent();
     var definitions = new Definitions(libvirt);
     Definition definition = definitions.read(domain);
     notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));
     definitions.release(domain, attempt, definition);
+    handedOver = definition;
     return ByteBuffer.wrap(
         Bytes.concat(
             StreamRecord.DEFINITION.of(Json.MAPPER.writeValueAsBytes(definition)).array(),
             StreamRecord.PERFORMED.of(cookie).array()));
+  }
+
+  /** Throws if another client has acted on the guest since it was handed over. */
+  synchronized void requireUnchanged() throws IOException {
+    requireStoppedAsSent();
+    Definition sent = Objects.requireNonNull(handedOver);
+    if (!new Definitions(libvirt)
+        .read(domain)
+        .equals(new Definition(sent.xml(), Autostart.OFF, sent.checkpoints()))) {
+      throw new IOException("the definition of " + domain.name() + " was changed in its pause");
+    }
+  }
+
+  private void requireStoppedAsSent() throws IOException {
+    if (!RunState.of(libvirt.monitor(domain)).equals("postmigrate")
+        || libvirt.state(domain) != State.MIGRATING
+        || !liveDigest().equals(digestAtStop)) {
+      throw new IOException(domain.name() + " was changed or resumed in its pause");
+    }
   }
 
   private String liveDigest() throws IOException {

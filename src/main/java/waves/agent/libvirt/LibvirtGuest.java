@@ -16,9 +16,11 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Libvirt.State;
+import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.RunState;
 
@@ -31,6 +33,7 @@ final class LibvirtGuest implements DrivenGuest {
 
   final Pacing pacing = new Pacing();
 
+  private final DiskRisks risks = new DiskRisks(true);
   private final String vm;
   private final Attachment attachment;
   private final Notes notes;
@@ -114,7 +117,9 @@ final class LibvirtGuest implements DrivenGuest {
         return "libvirt is busy with another job on it";
       }
       var _ = new Phases(client()).dryRun(domain);
-      return RunState.obstacle(client().monitor(domain)).orElse("");
+      QemuCommands qmp = client().monitor(domain);
+      Optional<String> standing = RunState.obstacle(qmp);
+      return standing.isPresent() ? standing.get() : risks.obstacle(qmp).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
     } finally {
@@ -153,6 +158,10 @@ final class LibvirtGuest implements DrivenGuest {
   Description describe() throws IOException {
     Domain domain = requireRunning();
     requireFit(QemuVersion.of(client().monitor(domain).call("query-version")).objection());
+    risks.forget();
+    if (risks.obstacle(client().monitor(domain)).orElse(null) instanceof String why) {
+      throw new IOException(vm + " cannot move: " + why);
+    }
     return new Description(
         new Phases(client()).dryRun(domain),
         Cpu.of(client(), domain),
@@ -204,6 +213,11 @@ final class LibvirtGuest implements DrivenGuest {
   public void stopAndFinish() throws IOException {
     departure().stopAndFinish();
     turnedAt = Instant.now();
+  }
+
+  @Override
+  public void requireUnchanged(long attempt) throws IOException {
+    departure().requireUnchanged();
   }
 
   /** A final copy runs to its end, since libvirt would resume the guest of a broken one. */

@@ -147,6 +147,10 @@ final class LibvirtHost extends DrivenHost implements Handshake, Autostarts {
     of(vm).accept(Json.MAPPER.readValue(answer, Description.Answer.class));
   }
 
+  /** The {@link Handshake} notes the guest as its destination gets it. */
+  @Override
+  public void expectSending(String vm, long attempt) {}
+
   @Override
   public void expectThrottle(String vm) {
     of(vm).pacing.expectThrottle(true);

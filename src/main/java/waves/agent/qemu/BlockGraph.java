@@ -3,18 +3,19 @@ package waves.agent.qemu;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How a QEMU's block nodes rest on each other. It can be read even after one has been dropped. */
-final class BlockGraph {
-  final List<String> nodes = new ArrayList<>();
+public final class BlockGraph {
+  public final List<String> nodes = new ArrayList<>();
 
   private final Map<String, Map<String, String>> children = new HashMap<>();
 
-  BlockGraph(QemuCommands qmp) throws IOException {
+  public BlockGraph(QemuCommands qmp) throws IOException {
     JsonNode graph = qmp.call("x-debug-query-block-graph");
     Map<Long, String> names = new HashMap<>();
     for (JsonNode node : graph.path("nodes")) {
@@ -32,6 +33,10 @@ final class BlockGraph {
 
   @Nullable String child(String parent, String role) {
     return children.getOrDefault(parent, Map.of()).get(role);
+  }
+
+  Collection<String> childrenOf(String parent) {
+    return children.getOrDefault(parent, Map.of()).values();
   }
 
   /** The file that a node rests on, and how far above that it is. */

@@ -76,7 +76,13 @@ public final class Outgoing implements ReadableByteChannel {
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
   private volatile boolean stopping;
-  private volatile boolean alwaysFinishes;
+
+  /** See {@link Launch#leavesSwitchover}. */
+  private volatile boolean switchesOver;
+
+  /** QEMU has been let into its final copy, or will never be. */
+  private volatile CompletableFuture<Boolean> passed = CompletableFuture.completedFuture(true);
+
   private volatile boolean disksAtRisk;
   private int scraps;
   private volatile int throttlePct;
@@ -103,18 +109,42 @@ public final class Outgoing implements ReadableByteChannel {
 
     /** Throws if the migration is known to have failed since. */
     default void check() throws IOException {}
+
+    /**
+     * Whether QEMU's {@link PreSwitchover} is left to the agent. No stop but the agent's own then
+     * leads to a final copy, or has the guest's disks given up.
+     */
+    default boolean leavesSwitchover() {
+      return false;
+    }
   }
 
   /** A launch by QEMU's own commands. */
   public static Launch launch(QemuCommands qmp, Path path) {
-    return mayThrottle -> {
-      List<String> wanted = new ArrayList<>(List.of("return-path", SWITCHOVER_ACK));
-      if (mayThrottle) {
-        wanted.add(AUTO_CONVERGE);
+    return new Launch() {
+      @Override
+      public void begin(boolean mayThrottle) throws IOException {
+        migrate(
+            qmp,
+            path,
+            mayThrottle
+                ? List.of(PreSwitchover.CAPABILITY, AUTO_CONVERGE)
+                : List.of(PreSwitchover.CAPABILITY));
       }
-      Capabilities.only(qmp, wanted);
-      qmp.call("migrate", Map.of("uri", "unix:" + path));
+
+      @Override
+      public boolean leavesSwitchover() {
+        return true;
+      }
     };
+  }
+
+  /** Begins a held migration, with these capabilities too. */
+  static void migrate(QemuCommands qmp, Path path, List<String> capabilities) throws IOException {
+    List<String> wanted = new ArrayList<>(List.of("return-path", SWITCHOVER_ACK));
+    wanted.addAll(capabilities);
+    Capabilities.only(qmp, wanted);
+    qmp.call("migrate", Map.of("uri", "unix:" + path));
   }
 
   /**
@@ -144,6 +174,7 @@ public final class Outgoing implements ReadableByteChannel {
           new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, null);
     }
     outgoing.disksAtRisk = disksAtRisk;
+    outgoing.switchesOver = launch.leavesSwitchover();
     try {
       if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
         throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
@@ -171,7 +202,7 @@ public final class Outgoing implements ReadableByteChannel {
     String status = migration.path("status").asText();
     if (status.startsWith("cancel")) {
       throw ended("QEMU's migration was cancelled");
-    } else if (status.equals("device")) {
+    } else if (status.equals("device") || (switchesOver && status.equals("pre-switchover"))) {
       abandon("the guest was stopped, or suspended itself, during its copy");
       requireOpen();
     }
@@ -238,6 +269,9 @@ public final class Outgoing implements ReadableByteChannel {
     try {
       stop.run();
       requireOpen();
+      if (switchesOver) {
+        passed = CompletableFuture.supplyAsync(this::pass, Thread::startVirtualThread);
+      }
       socket.release();
     } catch (IOException e) {
       abandon(String.valueOf(e.getMessage()));
@@ -245,12 +279,15 @@ public final class Outgoing implements ReadableByteChannel {
     }
   }
 
-  /**
-   * Has a final copy that is given up drained to its end. If it broke, QEMU would take the guest's
-   * {@link Disks} back at once, whether or not their storage answers.
-   */
-  public void alwaysFinish() {
-    alwaysFinishes = true;
+  private boolean pass() {
+    try {
+      PreSwitchover.pass(qmp);
+      return true;
+    } catch (IOException e) {
+      abandon(String.valueOf(e.getMessage()));
+      socket.close();
+      return false;
+    }
   }
 
   /** Takes in one of QEMU's events. Those from before a stop must come before its answer. */
@@ -307,28 +344,26 @@ public final class Outgoing implements ReadableByteChannel {
     if (!closed.complete(why)) {
       return;
     }
-    if (socket.isReleased() && disksAtRisk && alwaysFinishes) {
+    boolean released = socket.isReleased();
+    if (released && disksAtRisk && switchesOver) {
+      // If it broke, QEMU would take the disks back at once, whether or not their storage answers.
       socket.shut();
       endAfter(socket::drain);
-      return;
-    }
-    if (!socket.isReleased() && disksAtRisk) {
+    } else if (!released && disksAtRisk && (stopping || !switchesOver)) {
       socket.shut();
       Thread.startVirtualThread(socket::drain);
       endAfter(() -> {
         DiskGuard.awaitSafeEnd(qmp);
         socket.close();
-        if (canThrottle()) {
-          cancel();
-        }
+        endMigration();
       });
-      return;
-    }
-    socket.close();
-    if (canThrottle() && !socket.isReleased()) {
-      endAfter(this::cancel);
     } else {
-      over.complete(true);
+      socket.close();
+      if (!released && (canThrottle() || switchesOver)) {
+        endAfter(this::endMigration);
+      } else {
+        over.complete(true);
+      }
     }
   }
 
@@ -339,18 +374,22 @@ public final class Outgoing implements ReadableByteChannel {
     });
   }
 
-  /** QEMU's own socket stays open, since the {@link Relay} drains it. */
-  private void cancel() {
+  /** The socket of a copy that can be throttled stays open, since the {@link Relay} drains it. */
+  private void endMigration() {
     try {
-      qmp.call("migrate_cancel");
+      if (canThrottle()) {
+        qmp.call("migrate_cancel");
+      } else if (switchesOver) {
+        PreSwitchover.turnBack(qmp);
+      }
     } catch (IOException unheard) {
-      // The drain ends it.
+      // The drain ends it, or the next connection to the monitor does.
     }
   }
 
   /** Whether it is closed, and can do nothing more to QEMU. */
   public boolean isOver() {
-    return over.isDone();
+    return over.isDone() && passed.isDone();
   }
 
   /**

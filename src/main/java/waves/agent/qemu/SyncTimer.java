@@ -35,7 +35,9 @@ public final class SyncTimer {
       return;
     }
     List<String> before = new ArrayList<>(Capabilities.on(qmp));
-    SourceSocket.accept(qmp, socket, Outgoing.launch(qmp, socket), true).close();
+    SourceSocket.accept(
+            qmp, socket, _ -> Outgoing.migrate(qmp, socket, List.of(Outgoing.AUTO_CONVERGE)), true)
+        .close();
     Polling.await(END_LIMIT, qmp, "end its migration", () -> RunState.isSettled(qmp));
     before.remove(Outgoing.AUTO_CONVERGE);
     Capabilities.only(qmp, before);

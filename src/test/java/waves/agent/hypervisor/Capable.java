@@ -8,6 +8,10 @@ public final class Capable {
     return host.capability(Handshake.class).orElseThrow();
   }
 
+  public static ChangeCheck changeCheck(Hypervisor host) {
+    return host.capability(ChangeCheck.class).orElseThrow();
+  }
+
   public static Monitoring monitoring(Hypervisor host) {
     return host.capability(Monitoring.class).orElseThrow();
   }

@@ -426,17 +426,60 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, '-drive if=none,file=ROOT/disk'",
+    "true, '-blockdev qcow2,node-name=d,file.driver=file,file.filename=ROOT/disk -blockdev"
+        + " raw,node-name=r,file=d -device virtio-blk,drive=r'",
+    "false, '-drive if=virtio,file=ROOT/top'",
+    "false, '-blockdev qcow2,node-name=d,file.driver=file,file.filename=ROOT/top -blockdev"
+        + " copy-on-read,node-name=c,file=d -device virtio-blk,drive=c'",
+  })
+  void anImageThatCouldNotBeMendedIsAnObstacle(boolean listed, String options) throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-b" + root + "/disk", root + "/top");
+    Files.writeString(root.resolve("a.late"), options.replace("ROOT", "" + root));
+    boot(PC, 64 * MIB);
+    assertThat(source.guests().getFirst().obstacle())
+        .matches(listed ? "its image .*/disk has no device, or lies under .*" : "");
+  }
+
+  /** QEMU refuses a {@code cont} from its own stop of the guest until its migration has ended. */
   @Test
-  @KnownBug(value = "dropped-image-without-device-is-not-mended", failsWith = "has dropped a disk")
-  void anEncryptedImageWithNoDeviceThatQemuHasDroppedIsTakenBack() throws IOException {
-    bootWithEncryptedDisk("");
+  void aBriefStopInACopyThatMayBeThrottledIsUndone() throws Exception {
+    boot(withDisk(), 32768 * MIB);
+    source.expectThrottle(VM);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    Files.writeString(root.resolve("a.log"), "");
+    monitor("trace-event-set-state", Map.of("name", "migration_block_activation", "enable", true));
+    Channels.newInputStream(out).readNBytes(1 << 20);
+    monitor("stop", Map.of());
+    var _ = discard(out);
+    await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("cancelled"));
+    await().until(() -> runState("a").equals("paused"));
+    monitor("cont", Map.of());
+    assertRunsWithItsDisk();
+    assertThat(root.resolve("a.log")).content().contains("active").doesNotContain("inactive");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "system_reset, RESET",
+    "system_powerdown, POWERDOWN",
+    "cont, RESUME",
+    "device_add virtio-rng-pci, were changed"
+  })
+  void aGuestThatIsActedOnInItsPauseIsNotReady(String command, String why) throws IOException {
+    boot(PC, 64 * MIB);
     copy(64 * MIB);
     await().until(() -> runState("a").equals("postmigrate"));
-    flipDisk();
-    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
-    flipDisk();
-    assertThatCode(() -> source.resume(VM, 1)).doesNotThrowAnyException();
-    assertRunsWithItsDisk();
+    changeCheck(source).requireUnchanged(VM, 1);
+    monitor("human-monitor-command", Map.of("command-line", command));
+    assertThatIOException()
+        .isThrownBy(() -> changeCheck(source).requireUnchanged(VM, 1))
+        .withMessageContaining(why);
+    source.resume(VM, 1);
+    assertThat(runState("a")).isEqualTo("running");
   }
 
   @Test
@@ -449,6 +492,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
             monitor(
                 "blockdev-snapshot-sync", Map.of("device", "d", "snapshot-file", root + "/top")));
     assertThat(refusal).as("a snapshot in the pause").isInstanceOf(IOException.class);
+    source = reattach("a");
+    source.resume(VM, 1);
+    monitor("blockdev-snapshot-sync", Map.of("device", "d", "snapshot-file", root + "/top"));
   }
 
   private void bootWithEncryptedDisk(String device) throws IOException {

@@ -1,31 +1,39 @@
-package waves.agent.qemu;
+package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import waves.agent.qemu.QemuCommands;
 
 /**
- * Which images a guest's disks are on. Its destination opens them when it starts, and QEMU's stream
- * says nothing of a later snapshot, pivot or change of medium.
+ * A guest's devices, and the images that its disks are on. Its destination gets them when it
+ * starts, and QEMU's stream says nothing of a later snapshot, pivot, change of medium or
+ * unplugging.
  *
  * @param images by disk, from its top image down
  */
-public record DiskUse(Map<String, List<String>> images) {
-  public static DiskUse read(QemuCommands qmp) throws IOException {
+record Hardware(Map<String, List<String>> images, Set<String> devices) {
+  static Hardware read(QemuCommands qmp) throws IOException {
     Map<String, List<String>> images = new HashMap<>();
     for (JsonNode disk : qmp.call("query-block")) {
       images.put(
           disk.path("device").asText() + disk.path("qdev").asText(),
           disk.path("inserted").findValuesAsText("filename"));
     }
-    return new DiskUse(images);
+    Set<String> devices = new HashSet<>();
+    for (String path : List.of("/machine/peripheral", "/machine/peripheral-anon")) {
+      devices.addAll(qmp.call("qom-list", Map.of("path", path)).findValuesAsText("name"));
+    }
+    return new Hardware(images, devices);
   }
 
   /** A job does not travel, and one that runs while the disks are given up can skip its writes. */
-  public static Optional<String> obstacle(QemuCommands qmp) throws IOException {
+  static Optional<String> obstacle(QemuCommands qmp) throws IOException {
     return qmp.call("query-block-jobs")
         .valueStream()
         .filter(job -> !job.path("status").asText().equals("concluded"))
@@ -35,11 +43,11 @@ public record DiskUse(Map<String, List<String>> images) {
                 .formatted(job.path("device").asText(), job.path("type").asText()));
   }
 
-  public void requireUnchanged(String vm, QemuCommands qmp) throws IOException {
+  void requireUnchanged(String vm, QemuCommands qmp) throws IOException {
     if (obstacle(qmp).orElse(null) instanceof String why) {
       throw new IOException(vm + " cannot move: " + why);
     } else if (!equals(read(qmp))) {
-      throw new IOException("the disks of " + vm + " were changed after its move began");
+      throw new IOException("the disks or devices of " + vm + " were changed after its move began");
     }
   }
 }

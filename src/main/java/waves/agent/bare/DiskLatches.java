@@ -1,0 +1,95 @@
+package waves.agent.bare;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.QemuCommands;
+
+/**
+ * Keeps other monitors from changing a guest's disks in its switchover. The destination would know
+ * nothing of a snapshot or a new medium, and a block job can crash a QEMU that gives its disks up.
+ *
+ * <p>A latch is an empty, unused overlay on a disk. QEMU refuses to snapshot, mirror, resize or
+ * eject a node that backs another. It refuses any other job once the disk is inactive.
+ *
+ * @param disks the top node of each
+ */
+record DiskLatches(QemuCommands qmp, List<String> disks) {
+  private static final String PREFIX = "waves-latch-";
+  private static final int CLUSTER_BITS = 9;
+
+  /**
+   * It is for just before the stop.
+   *
+   * @param image where to put the file that QEMU opens for them
+   */
+  static DiskLatches close(QemuCommands qmp, Path image) throws IOException {
+    List<String> disks =
+        qmp.call("query-block")
+            .valueStream()
+            .filter(disk -> disk.has("inserted"))
+            .map(disk -> disk.at("/inserted/node-name").asText())
+            .distinct()
+            .toList();
+    Files.write(image, emptyImage());
+    try {
+      Files.setPosixFilePermissions(image, PosixFilePermissions.fromString("rw-r--r--"));
+      var file = Map.of("driver", "file", "filename", image.toString(), "locking", "off");
+      for (int i = 0; i < disks.size(); i++) {
+        qmp.call(
+            "blockdev-add",
+            Map.of(
+                "driver",
+                "qcow2",
+                "node-name",
+                PREFIX + i,
+                "read-only",
+                true,
+                "active",
+                false,
+                "file",
+                file,
+                "backing",
+                disks.get(i)));
+      }
+    } finally {
+      Files.delete(image);
+    }
+    return new DiskLatches(qmp, disks);
+  }
+
+  /**
+   * Gives the stopped guest's disks up. QEMU refuses that for a disk on which a job has just put
+   * its filter, whereas a migration would give it up under the job.
+   */
+  void deactivateDisks() throws IOException {
+    for (String disk : disks) {
+      qmp.call("blockdev-set-active", Map.of("node-name", disk, "active", false));
+    }
+  }
+
+  /** Removes them all, whichever agent has left them. */
+  static void open(QemuCommands qmp) throws IOException {
+    for (String node : new BlockGraph(qmp).nodes) {
+      if (node.startsWith(PREFIX)) {
+        qmp.call("blockdev-del", Map.of("node-name", node));
+      }
+    }
+  }
+
+  /** A qcow2 image of version 2 and no size: a header, and then an empty table of refcounts. */
+  private static byte[] emptyImage() {
+    return ByteBuffer.allocate(2 << CLUSTER_BITS)
+        .putInt(0, 0x514649fb)
+        .putInt(4, 2)
+        .putInt(20, CLUSTER_BITS)
+        .putLong(48, 1 << CLUSTER_BITS)
+        .putInt(56, 1)
+        .array();
+  }
+}

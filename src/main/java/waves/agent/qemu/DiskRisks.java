@@ -1,0 +1,105 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds the layouts of one guest's disks in which a storage outage during a live move would cost it
+ * a disk. QEMU touches the storage to describe its images, and holds the guest up while that hangs.
+ * So a layout that has passed is read again only once its nodes have changed.
+ */
+public final class DiskRisks {
+  private final boolean switchesOverUnasked;
+  private volatile List<String> passed = List.of();
+
+  /** {@code switchesOverUnasked} says that any stop of the guest can lead to a final copy. */
+  public DiskRisks(boolean switchesOverUnasked) {
+    this.switchesOverUnasked = switchesOverUnasked;
+  }
+
+  /** Why the guest should not move live, if so. */
+  public Optional<String> obstacle(QemuCommands qmp) throws IOException {
+    var graph = new BlockGraph(qmp);
+    if (graph.nodes.equals(passed)) {
+      return Optional.empty();
+    }
+    Optional<String> found;
+    try {
+      found = find(qmp, graph);
+    } catch (QemuCommands.Refusal refusal) {
+      found = Optional.of("QEMU cannot read one of its disks: " + refusal.reason());
+    }
+    passed = found.isEmpty() ? graph.nodes : List.of();
+    return found;
+  }
+
+  /** The next look reads the images again, which may have gained a bitmap. */
+  public void forget() {
+    passed = List.of();
+  }
+
+  private Optional<String> find(QemuCommands qmp, BlockGraph graph) throws IOException {
+    Map<String, JsonNode> images = new HashMap<>();
+    Disks.nodes(qmp)
+        .valueStream()
+        .filter(Disks::isAtRisk)
+        .forEach(node -> images.put(node.path("node-name").asText(), node));
+    DiskLayout layout = DiskLayout.read(qmp);
+    List<String> tops =
+        graph.nodes.stream()
+            .filter(node -> layout.devices().containsValue(graph.placeOf(node)))
+            .toList();
+    Set<String> mendable = new HashSet<>();
+    tops.forEach(top -> addMendable(top, graph, layout, mendable));
+    for (Map.Entry<String, JsonNode> image : images.entrySet()) {
+      String file = image.getValue().path("file").asText();
+      if (!mendable.contains(image.getKey())) {
+        return Optional.of(
+            ("its image %s has no device, or lies under a node that the agent cannot make again, so"
+                    + " a storage outage in a live move could cost it that disk")
+                .formatted(file));
+      } else if (switchesOverUnasked
+          && storesABitmap(image.getValue())
+          && !chain(image.getKey(), graph).toList().containsAll(images.keySet())) {
+        return Optional.of(
+            ("its image %s stores a bitmap, as for a checkpoint, so a storage outage in a live move"
+                 + " could cost it its other qcow2 disks; it can move once the bitmaps are deleted")
+                .formatted(file));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A {@link DiskRepair} works down from a device, through the layers that it knows. */
+  private static void addMendable(
+      String node, BlockGraph graph, DiskLayout layout, Set<String> found) {
+    if (layout.layers().containsKey(graph.placeOf(node))) {
+      found.add(node);
+      graph.childrenOf(node).forEach(child -> addMendable(child, graph, layout, found));
+    }
+  }
+
+  /**
+   * QEMU writes it as it gives the disks up. If that fails, it at once takes back those that it has
+   * already given up, and drops each that is away.
+   */
+  private static boolean storesABitmap(JsonNode image) {
+    return !image.path("ro").asBoolean()
+        && image
+            .path("dirty-bitmaps")
+            .valueStream()
+            .anyMatch(bitmap -> bitmap.path("persistent").asBoolean());
+  }
+
+  private static Stream<String> chain(String node, BlockGraph graph) {
+    return Stream.concat(
+        Stream.of(node), graph.childrenOf(node).stream().flatMap(child -> chain(child, graph)));
+  }
+}

@@ -1,0 +1,53 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * Answers a migration that has {@code pause-before-switchover}. QEMU waits there with its guest
+ * stopped, before it gives up the disks, and even if its stream has broken.
+ */
+final class PreSwitchover {
+  static final String CAPABILITY = "pause-before-switchover";
+
+  private static final String STATUS = "pre-switchover";
+
+  /** It polls, since QEMU's events would include one for each look for dirty pages. */
+  private static final Duration FIRST_WAIT = Duration.ofNanos(100_000);
+
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(2);
+
+  private PreSwitchover() {}
+
+  /** Lets the final copy begin, once QEMU is there. */
+  static void pass(QemuCommands qmp) throws IOException {
+    if (isReached(qmp)) {
+      qmp.call("migrate-continue", Map.of("state", STATUS));
+    }
+  }
+
+  /** Sees to it that a migration whose stream is closed ends. */
+  static void turnBack(QemuCommands qmp) throws IOException {
+    if (isReached(qmp)) {
+      qmp.call("migrate_cancel");
+    }
+  }
+
+  /** Returns false if the migration ends first. */
+  private static boolean isReached(QemuCommands qmp) throws IOException {
+    for (Duration wait = FIRST_WAIT;
+        ;
+        wait = Comparators.min(wait.plus(FIRST_WAIT), LONGEST_WAIT)) {
+      JsonNode migration = qmp.call("query-migrate");
+      if (migration.path("status").asText().equals(STATUS)) {
+        return true;
+      } else if (RunState.isOver(migration)) {
+        return false;
+      }
+      Polling.sleep(wait);
+    }
+  }
+}
