@@ -36,6 +36,7 @@ final class Attachment implements Closeable {
   private final HostLock lock;
   private final Set<Libvirt> clients = new HashSet<>();
   private boolean over;
+  private volatile Runnable onDaemonDeath = () -> {};
 
   Attachment(Path socket, Path folder, Runnable onLost) throws IOException {
     this.socket = socket;
@@ -54,7 +55,7 @@ final class Attachment implements Closeable {
       daemon.close();
       throw e;
     }
-    var _ = daemon.connection.ended().thenRun(this::lose);
+    var _ = daemon.connection.ended().thenAccept(this::ended);
     Thread.startVirtualThread(this::watchClaim);
   }
 
@@ -93,6 +94,18 @@ final class Attachment implements Closeable {
   @Override
   public void close() {
     var _ = end();
+  }
+
+  /** It is run before the agent hears of the loss, and so before it can attach again. */
+  void onDaemonDeath(Runnable step) {
+    onDaemonDeath = step;
+  }
+
+  private void ended(boolean byDaemon) {
+    if (byDaemon) {
+      onDaemonDeath.run();
+    }
+    lose();
   }
 
   private void lose() {

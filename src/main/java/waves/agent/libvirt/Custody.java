@@ -15,6 +15,7 @@ import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.RunState;
 
 /**
  * What an attempt may do to a VM here, and must undo. It goes by notes and marks alone, so a later
@@ -66,6 +67,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
 
   /** Runs the attempt's own copy, if it is the attempt that keeps it stopped. */
   void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
+    suspendAgain(domain, attempt);
     mendDisks(domain, attempt);
     Note note = notes.read(vm, attempt).orElse(null);
     Stage stage = note == null ? Stage.STOPPED : note.stage();
@@ -84,7 +86,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
         State state = libvirt.state(domain);
         if (state == State.OFF) {
           throw e;
-        } else if (state != State.RUNNING && state != State.HALTED) {
+        } else if (state != State.RUNNING && state != State.HALTED && state != State.CRASHED) {
           if (first) {
             notes.change(vm, attempt, ordered -> ordered.at(Stage.REFUSED));
           }
@@ -125,9 +127,33 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     Disks.requireUsable(qmp);
   }
 
+  /** Undoes the resume with which a new daemon ends the copy of a {@link Stage#SUSPENDED} guest. */
+  void suspendAgain(Domain domain, long attempt) throws IOException {
+    if (notes.read(vm, attempt).filter(note -> note.stage() == Stage.SUSPENDED).isPresent()) {
+      var _ = RunState.of(libvirt.monitor(domain)); // It waits until the daemon has done that.
+      if (libvirt.wasResumedByFailure(domain)) {
+        libvirt.suspend(domain);
+        LOG.warn("suspended a guest again that libvirt had resumed unasked vm={}", vm);
+      }
+      notes.change(vm, attempt, note -> note.at(Stage.RUNNING));
+    }
+  }
+
+  /**
+   * libvirt resumes the panicked guest of a broken copy before it restarts it, and so goes on
+   * calling it crashed. Only a resume changes that, so the guest gets the attempt's stop first.
+   */
+  private void correctCrashedState(Domain domain, long attempt) throws IOException {
+    QemuCommands qmp = libvirt.monitor(domain);
+    if (libvirt.state(domain) == State.CRASHED && RunState.of(qmp).equals("running")) {
+      notes.change(vm, attempt, note -> note.at(Stage.PAUSED));
+      qmp.call("stop");
+    }
+  }
+
   private static boolean keepsStopped(Stage stage, State state) {
     return switch (stage) {
-      case RUNNING -> false;
+      case RUNNING, SUSPENDED -> false;
       case STOPPED -> state == State.MIGRATING || state == State.STUCK;
       case PAUSED, UNRUN, REFUSED, ORDERED -> state != State.RUNNING;
     };
@@ -144,6 +170,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       if (note != null && own) {
         if (ending == Ending.STAYED) { // One that it never stopped may have lost a disk too.
           requireNoJob(domain);
+          correctCrashedState(domain, attempt);
           resume(domain, attempt, () -> {});
         }
         tidy(domain, note);

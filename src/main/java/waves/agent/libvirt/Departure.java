@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,12 @@ final class Departure implements ReadableByteChannel {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
   private static final int SCRATCH_BYTES = 64 << 10;
 
+  /** libvirt begins a crash action that waits for the job well within this of the job's end. */
+  private static final Duration CRASH_ACTION_BEGINS = Duration.ofSeconds(3);
+
+  /** The events with which QEMU says why it is about to stop a guest. */
+  static final String CAUSES = "GUEST_PANICKED|SHUTDOWN|SUSPEND|BLOCK_IO_ERROR|WATCHDOG";
+
   final long attempt;
   final Domain domain;
   final Outgoing copy;
@@ -34,12 +41,19 @@ final class Departure implements ReadableByteChannel {
   private final Libvirt libvirt;
   private final Notes notes;
   private final StalledReboot reboot;
+  private final boolean preservesCrash;
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
   private @Nullable Definition handedOver;
   private volatile boolean stopped;
+  private volatile boolean panicked;
+
+  /** Somebody else has stopped the guest. */
+  private volatile boolean suspended;
+
+  private String lastEvent = "";
   private volatile String digestAtStop = "";
 
   /** The domain's job must be open on this client. */
@@ -47,6 +61,7 @@ final class Departure implements ReadableByteChannel {
       Libvirt libvirt,
       Domain domain,
       long attempt,
+      String xml,
       byte[] cookie,
       Attachment attachment,
       Pacing pacing)
@@ -55,6 +70,7 @@ final class Departure implements ReadableByteChannel {
     this.domain = domain;
     this.attempt = attempt;
     notes = attachment.notes;
+    preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
     reboot = new StalledReboot(libvirt, domain);
     Path socket = attachment.streamSocket();
     Watchdog watchdog = attachment.watchdog(domain.name());
@@ -80,6 +96,31 @@ final class Departure implements ReadableByteChannel {
     copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
     // QEMU would go on sending, throttled perhaps, for a daemon that has died.
     var _ = libvirt.connection.ended().thenRun(copy::close);
+  }
+
+  /**
+   * Takes in one of QEMU's events. libvirt waits only 30 s for the job before it gives up a crash
+   * action, and a large guest's drain takes longer. So a panic breaks the copy, unless the guest is
+   * to be preserved as it is.
+   */
+  void heard(String event) {
+    if (event.equals("GUEST_PANICKED") && !preservesCrash && !performed.isDone()) {
+      panicked = true;
+      copy.breakOff("the guest panicked during its copy");
+    } else if (event.equals("STOP") || event.equals("RESUME")) {
+      suspended = event.equals("STOP") && !stopped && !lastEvent.matches(CAUSES);
+    }
+    lastEvent = event;
+  }
+
+  /**
+   * If it is the agent that hangs up, libvirt's resume may stand in for one that it has held back.
+   * A daemon that dies fails all such calls.
+   */
+  void noteSuspension() throws IOException {
+    if (suspended) {
+      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.SUSPENDED));
+    }
   }
 
   Progress progress() throws IOException {
@@ -149,6 +190,10 @@ final class Departure implements ReadableByteChannel {
       }
     }
     reboot.awaitRestart();
+    if (panicked && libvirt.connection.isOpen()) {
+      var _ =
+          Polling.holdsWithin(CRASH_ACTION_BEGINS, () -> libvirt.state(domain) != State.RUNNING);
+    }
   }
 
   @Override
@@ -256,7 +301,7 @@ final class Departure implements ReadableByteChannel {
    */
   private void end() {
     try (copy) {
-      if (performed.isDone()) {
+      if (performed.isDone() || panicked) {
         return;
       } else if (!stopped) {
         if (libvirt.state(domain) != State.MIGRATING) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.w3c.dom.Element;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
@@ -31,6 +32,8 @@ public final class Libvirt implements Closeable {
   private static final int CREATE_PAUSED = 1;
   private static final int MEMORY_PHYSICAL = 2;
   private static final int CONTROL_OCCUPIED = 2;
+  private static final int BY_PATTERN = 1;
+  private static final int RUNNING_SINCE_FAILED_MIGRATION = 6;
 
   /** Removes a saved image and a shut-off domain's checkpoints, and keeps NVRAM and TPM files. */
   private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
@@ -47,7 +50,9 @@ public final class Libvirt implements Closeable {
     /** Paused, since an order to resume it has failed. */
     STUCK,
     PAUSED,
-    /** Asleep, crashed or shutting down. It has a QEMU, which a resume would not run. */
+    /** Its system has panicked. */
+    CRASHED,
+    /** Asleep or shutting down. It has a QEMU, which a resume would not run. */
     HALTED,
     OFF;
 
@@ -142,8 +147,33 @@ public final class Libvirt implements Closeable {
             default -> State.PAUSED;
           };
       case 5 -> State.OFF;
+      case 6 -> State.CRASHED;
       default -> State.HALTED;
     };
+  }
+
+  /** Whether it runs only because libvirt has resumed it after a migration that failed. */
+  boolean wasResumedByFailure(Domain domain) throws IOException {
+    XdrReader reply = call(Procedure.STATE, on(domain).integer(0));
+    return reply.integer() == 1 && reply.integer() == RUNNING_SINCE_FAILED_MIGRATION;
+  }
+
+  /**
+   * Passes on those events of all QEMUs whose names match, in order. The listener must not wait for
+   * a call on this client.
+   */
+  void subscribe(String pattern, BiConsumer<Domain, String> listener) throws IOException {
+    connection.onEvent(packet -> {
+      if (packet.is(Procedure.MONITOR_EVENT)) {
+        XdrReader event = packet.reader();
+        event.integer();
+        listener.accept(event.domain(), event.string());
+      }
+    });
+    XdrWriter allDomains = new XdrWriter().optional(null);
+    call(
+        Procedure.MONITOR_SUBSCRIBE,
+        allDomains.optional("^(" + pattern + ")$").integer(BY_PATTERN));
   }
 
   Size size(Domain domain) throws IOException {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
@@ -29,6 +31,10 @@ import waves.agent.qemu.RunState;
  * serves only five calls of a connection at a time.
  */
 final class LibvirtGuest implements DrivenGuest {
+  /** Those of QEMU's events that it must hear. */
+  static final String EVENTS = "STOP|RESUME|RESET|POWERDOWN|" + Departure.CAUSES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
   private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
 
   final Pacing pacing = new Pacing();
@@ -37,6 +43,7 @@ final class LibvirtGuest implements DrivenGuest {
   private final String vm;
   private final Attachment attachment;
   private final Notes notes;
+  private final PowerButton button;
 
   /** Keeps a listing's dry run from waiting behind this agent's own job. */
   private final ReentrantLock jobs = new ReentrantLock();
@@ -54,6 +61,40 @@ final class LibvirtGuest implements DrivenGuest {
     this.vm = vm;
     this.attachment = attachment;
     notes = attachment.notes;
+    button = new PowerButton(notes.file(vm, "button"));
+  }
+
+  /** It is called on the daemon's connection, and makes no call. */
+  void heard(Domain domain, String event) {
+    if (departure instanceof Departure under) {
+      under.heard(event);
+    }
+    try {
+      button.heard(domain, event);
+    } catch (IOException e) {
+      LOG.warn("cannot note an event vm={} event={} cause=\"{}\"", vm, event, e.toString());
+    }
+  }
+
+  void daemonDied() {
+    try {
+      if (departure instanceof Departure under) {
+        under.noteSuspension();
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot note that it was suspended vm={} cause=\"{}\"", vm, e.toString());
+    }
+  }
+
+  /** It does not wait for the log. If it fails, the attempt's end does the same. */
+  void suspendAgain(long attempt) {
+    try {
+      if (ownCopy(attempt) instanceof Domain domain) {
+        custody().suspendAgain(domain, attempt);
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot suspend {} again", vm, e);
+    }
   }
 
   Optional<Guest> inspect() throws IOException {
@@ -119,6 +160,7 @@ final class LibvirtGuest implements DrivenGuest {
       var _ = new Phases(client()).dryRun(domain);
       QemuCommands qmp = client().monitor(domain);
       Optional<String> standing = RunState.obstacle(qmp);
+      standing = standing.isPresent() ? standing : button.obstacle(domain);
       return standing.isPresent() ? standing.get() : risks.obstacle(qmp).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
@@ -159,9 +201,8 @@ final class LibvirtGuest implements DrivenGuest {
     Domain domain = requireRunning();
     requireFit(QemuVersion.of(client().monitor(domain).call("query-version")).objection());
     risks.forget();
-    if (risks.obstacle(client().monitor(domain)).orElse(null) instanceof String why) {
-      throw new IOException(vm + " cannot move: " + why);
-    }
+    requireNone(risks.obstacle(client().monitor(domain)));
+    requireNone(button.obstacle(domain));
     return new Description(
         new Phases(client()).dryRun(domain),
         Cpu.of(client(), domain),
@@ -189,7 +230,8 @@ final class LibvirtGuest implements DrivenGuest {
         if (!Description.liveDigest(live).equals(given.digest())) {
           throw new IOException(vm + " was changed while its destination started");
         }
-        var begun = new Departure(libvirt, domain, attempt, given.cookie(), attachment, pacing);
+        var begun =
+            new Departure(libvirt, domain, attempt, live, given.cookie(), attachment, pacing);
         departure = begun;
         return begun;
       } catch (IOException e) {
@@ -211,6 +253,7 @@ final class LibvirtGuest implements DrivenGuest {
 
   @Override
   public void stopAndFinish() throws IOException {
+    requireNone(button.obstacle(departure().domain));
     departure().stopAndFinish();
     turnedAt = Instant.now();
   }
@@ -218,6 +261,7 @@ final class LibvirtGuest implements DrivenGuest {
   @Override
   public void requireUnchanged(long attempt) throws IOException {
     departure().requireUnchanged();
+    requireNone(button.obstacle(departure().domain));
   }
 
   /** A final copy runs to its end, since libvirt would resume the guest of a broken one. */
@@ -435,6 +479,12 @@ final class LibvirtGuest implements DrivenGuest {
 
   private Custody custody() throws IOException {
     return new Custody(vm, client(), notes);
+  }
+
+  private void requireNone(Optional<String> obstacle) throws IOException {
+    if (obstacle.isPresent()) {
+      throw new IOException(vm + " cannot move: " + obstacle.get());
+    }
   }
 
   private void requireFit(Optional<String> objection) throws IOException {

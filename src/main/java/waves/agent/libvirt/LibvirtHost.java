@@ -47,6 +47,14 @@ final class LibvirtHost extends DrivenHost implements Handshake, Autostarts {
     var host = new LibvirtHost(attachment, undriven);
     try {
       attachment.notes.inherit(attachment.daemon);
+      attachment.daemon.subscribe(
+          LibvirtGuest.EVENTS, (domain, event) -> host.of(domain.name()).heard(domain, event));
+      attachment.onDaemonDeath(() -> host.guests.values().forEach(LibvirtGuest::daemonDied));
+      for (Note note : attachment.notes.all()) {
+        if (note.stage() == Note.Stage.SUSPENDED) {
+          Thread.startVirtualThread(() -> host.of(note.vm()).suspendAgain(note.attempt()));
+        }
+      }
       return host;
     } catch (IOException e) {
       host.close();

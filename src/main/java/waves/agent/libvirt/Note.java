@@ -27,6 +27,11 @@ record Note(
     RUNNING,
     /** Stopped for its final copy. libvirt runs it again by itself if that fails. */
     STOPPED,
+    /**
+     * Somebody else had suspended it in its copy when its daemon died. The next daemon resumes it,
+     * which nobody wants.
+     */
+    SUSPENDED,
     /** Stopped outside a migration, so libvirt takes it for anybody's pause. */
     PAUSED,
     /**

@@ -11,6 +11,7 @@ import java.nio.channels.WritableByteChannel;
 public record Packet(int program, int procedure, int type, int serial, int status, byte[] body) {
   static final int CALL = 0;
   static final int REPLY = 1;
+  static final int EVENT = 2;
   static final int OK = 0;
 
   private static final int VERSION = 1;

@@ -42,7 +42,9 @@ public enum Procedure {
   LIST_CHECKPOINTS(413),
   AUTOSTART_ONCE(449),
   SET_AUTOSTART_ONCE(450),
-  MONITOR_COMMAND(1);
+  MONITOR_COMMAND(1),
+  MONITOR_SUBSCRIBE(4),
+  MONITOR_EVENT(6);
 
   private static final int MAIN_PROGRAM = 0x20008086;
   private static final int QEMU_PROGRAM = 0x20008087;
@@ -54,6 +56,6 @@ public enum Procedure {
   }
 
   int program() {
-    return this == MONITOR_COMMAND ? QEMU_PROGRAM : MAIN_PROGRAM;
+    return name().startsWith("MONITOR_") ? QEMU_PROGRAM : MAIN_PROGRAM;
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,12 @@ final class RpcConnection implements Closeable {
   private final Map<Integer, CompletableFuture<Packet>> awaited = new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private int lastSerial;
+  private volatile Listener listener = _ -> {};
+
+  /** Is called on the connection's own thread, so it must not wait for a call. */
+  interface Listener {
+    void heard(Packet event) throws IOException;
+  }
 
   RpcConnection(Path path) throws IOException {
     socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
@@ -72,6 +79,11 @@ final class RpcConnection implements Closeable {
     }
   }
 
+  void onEvent(Listener replacement) {
+    listener = replacement;
+  }
+
+  /** Completes after the last event, with whether it is the daemon that has hung up. */
   CompletableFuture<Boolean> ended() {
     return ended;
   }
@@ -92,11 +104,13 @@ final class RpcConnection implements Closeable {
         if (packet.type() == Packet.REPLY
             && awaited.remove(packet.serial()) instanceof CompletableFuture<Packet> reply) {
           reply.complete(packet);
+        } else if (packet.type() == Packet.EVENT) {
+          listener.heard(packet);
         }
       }
     } catch (IOException | RuntimeException | Error e) {
       awaited.values().forEach(reply -> reply.completeExceptionally(e));
-      ended.complete(true);
+      ended.complete(!(e instanceof ClosedChannelException));
     }
   }
 }

@@ -367,6 +367,12 @@ public final class Outgoing implements ReadableByteChannel {
     }
   }
 
+  /** As {@link #abandon}, but it breaks the stream at once, even if the guest's storage is away. */
+  public void breakOff(String why) {
+    abandon(why);
+    socket.close();
+  }
+
   private void endAfter(Runnable step) {
     Thread.startVirtualThread(() -> {
       step.run();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static waves.agent.hypervisor.Capable.autostarts;
+import static waves.agent.hypervisor.Capable.changeCheck;
 import static waves.agent.hypervisor.Capable.handshake;
 import static waves.agent.hypervisor.Capable.monitoring;
 import static waves.agent.hypervisor.Capable.recovery;
@@ -777,7 +778,6 @@ final class LibvirtDriverIT extends HypervisorContract {
   /** libvirt waits only 30 s for the job, and a large guest's drain takes longer. */
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(value = "long-drain-outlasts-crash-action", failsWith = "the copy of a panicked guest")
   void aGuestThatPanicsInItsCopyIsRestartedWithoutADrain() throws IOException {
     restartWith(
         "<on_reboot>destroy",
@@ -787,14 +787,95 @@ final class LibvirtDriverIT extends HypervisorContract {
         "</devices>",
         "<panic model='isa'/></devices>");
     shakeHands(source, destination);
-    try (var _ = source.startSending(VM, 1)) {
+    try (ReadableByteChannel out = source.startSending(VM, 1)) {
       await().atMost(LIMIT).until(() -> source.progress(VM).remainingBytes() < MEMORY_BYTES);
       writePort("b 0x505 1");
-      await().atMost(LIMIT).until(() -> runState().equals("guest-panicked"));
-      source.cancel(VM);
+      await().atMost(LIMIT).until(() -> !out.isOpen());
+      turnBack();
     }
     await().atMost(LIMIT).until(() -> states(source).equals(List.of(Guest.State.RUNNING)));
+    assertThat(runState()).isEqualTo("running");
     assertThat(migrationStatus()).as("the copy of a panicked guest").isNotEqualTo("completed");
+  }
+
+  /** The job ends though the agent does nothing, and libvirt then does as the definition says. */
+  @ParameterizedTest
+  @ValueSource(strings = {"destroy", "coredump-destroy"})
+  @Execution(CONCURRENT)
+  void anyOtherCrashActionIsCarriedOutToo(String action) throws IOException {
+    restartWith(
+        "<on_crash>destroy", "<on_crash>" + action, "</devices>", "<panic model='isa'/></devices>");
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      writePort("b 0x505 1");
+      await().atMost(LIMIT).until(() -> source.guest(VM).isEmpty());
+    }
+  }
+
+  /** Only the source's daemon would know that the guest is to be restarted. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatWasAskedToRebootMovesOnlyOnceItHas() throws IOException {
+    restartWith("<on_reboot>destroy", "<on_reboot>restart");
+    virsh("reboot");
+    await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().contains("reboot"));
+    source.close();
+    source = attach(SOURCE, () -> {});
+    assertThatIOException()
+        .isThrownBy(() -> shakeHands(source, destination))
+        .withMessageContaining("asked to shut down or reboot");
+    enterPowerState(POWER_OFF);
+    await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().isEmpty());
+    await().atMost(LIMIT).until(() -> runState().equals("running"));
+    move(source, destination);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "reboot",
+        "reset",
+        "resume",
+        "autostart",
+        "desc --config late",
+        "desc --live late"
+      })
+  @Execution(CONCURRENT)
+  void aGuestThatIsActedOnInItsPauseIsNotReady(String command) throws IOException {
+    restartWith("<on_reboot>destroy", "<on_reboot>restart");
+    copyWhole(source, destination);
+    changeCheck(source).requireUnchanged(VM, 1);
+    virsh(command);
+    await()
+        .atMost(Duration.ofSeconds(10))
+        .untilAsserted(() ->
+            assertThatIOException().isThrownBy(() -> changeCheck(source).requireUnchanged(VM, 1)));
+    turnBack();
+    assertThat(runState()).isEqualTo("running");
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+  }
+
+  /** libvirt lets a stop by a disk error lead to a final copy, which such a bitmap fails. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestWithAStoredBitmapAndAnotherImageIsListedAndNotSent() throws IOException {
+    var disks = new StringBuilder();
+    for (String name : List.of("vda", "vdb")) {
+      Programs.run(List.of("qemu-img", "create", "-fqcow2", root + "/" + name, "1M"));
+      disks.append(
+          "<disk type='file'><driver type='qcow2'/><source file='%s/%s'/><target dev='%s'/></disk>"
+              .formatted(root, name, name));
+    }
+    bootAnother(WITH_IMAGE, "</devices>", disks + "</devices>");
+    assertThat(source.guests()).extracting(Guest::obstacle).containsExactly("", "");
+    virsh(WITH_IMAGE, "checkpoint-create-as --name monday");
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).describe(WITH_IMAGE))
+        .withMessageContaining("stores a bitmap");
+    assertThat(source.guests().getFirst().obstacle()).contains("stores a bitmap");
+    virsh(WITH_IMAGE, "checkpoint-delete --checkpointname monday");
+    assertThat(source.guests()).extracting(Guest::obstacle).containsExactly("", "");
   }
 
   /** libvirt's clean-up after a copy leaves a sleeping guest so. */
@@ -858,7 +939,6 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(value = "libvirt-resumes-suspended-guest", failsWith = "the suspended guest")
   void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies() throws IOException {
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
@@ -1078,6 +1158,15 @@ final class LibvirtDriverIT extends HypervisorContract {
     for (String write : Splitter.on(',').split(writes + value)) {
       writePort(write);
     }
+  }
+
+  private void virsh(String command) throws IOException {
+    virsh(VM, command);
+  }
+
+  private void virsh(String vm, String command) throws IOException {
+    String uri = "qemu+unix:///session?socket=" + LibvirtDaemon.socket(hosts.daemon(SOURCE).home);
+    Programs.run(List.of("virsh", "-c", uri, command.replaceFirst("^\\S+", "$0 --domain " + vm)));
   }
 
   private void writePort(String write) throws IOException {
