@@ -11,5 +11,4 @@
 
 **Cost.** The export cannot tell this from two rules named `web, east` and `db, east`. Those now share a group, which
 asks more of a night than the cluster did, and breaks neither rule. A model-run test showed a hall that then does not fit.
-The fix stays, since a lost rule is silent and this is not. It is open as `comma-names-share-a-group`, with a test in
-`ImportCommandTest`.
+The guess stays, since a lost rule is silent and this is not. The import now [names it](comma-names-share-a-group.md).

@@ -35,11 +35,18 @@ final class ImportCommand {
     @Parameters(paramLabel = "WORKBOOK", description = "An .xlsx file with vInfo and vHost.")
     Path workbook;
 
+    @Option(
+        names = "--rule",
+        paramLabel = "NAME",
+        description = "A cluster rule whose name has a comma in it. May be repeated.")
+    List<String> commaNames = List.of();
+
     @Mixin ImportOptions options;
 
     @Override
     public Integer call() throws IOException {
-      return options.write(RvTools.read(workbook));
+      Consumer<String> notes = options.spec.commandLine().getErr()::println;
+      return options.write(RvTools.read(workbook, commaNames, notes));
     }
   }
 

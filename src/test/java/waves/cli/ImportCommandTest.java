@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;
@@ -534,17 +533,43 @@ class ImportCommandTest {
   }
 
   @Test
-  @KnownBug(value = "comma-names-share-a-group", failsWith = "duplicate")
-  void rulesWhoseNamesShareAPartAfterACommaStayTwo() throws IOException {
+  void aGuessAtNamesWithCommasIsNamedAndCanBeCorrected() throws IOException {
     writeWorkbook(
         """
         VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
-        a|poweredOn|2|8192|Anti Affinity|web, east|P|esx-1
+        a|poweredOn|2|8192|Anti Affinity|web,east|P|esx-1
         b|poweredOn|2|8192|Anti Affinity|db, east|P|esx-1
         """,
         TWO_HOSTS);
-    assertThat(waves(RVTOOLS + "esx-1")).isZero();
-    assertThat(site().vms()).extracting(Vm::spreadGroup).doesNotHaveDuplicates();
+    assertThat(waves(RVTOOLS + "esx-1 --rule wbe,east")).isEqualTo(2);
+    assertThat(said.toString()).contains("No VM is under the rule \"wbe,east\"");
+
+    assertThat(waves(RVTOOLS.replace("@site", "@guessed") + "esx-1")).isZero();
+    assertThat(said.toString())
+        .contains("\"db, east\" was read as several", "add --rule 'db, east'");
+
+    said.getBuffer().setLength(0);
+    assertThat(waves(RVTOOLS + "esx-1 --rule web,east")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::spreadGroup)
+        .containsExactly("P/web,east", "P/db, east");
+    assertThat(said.toString()).doesNotContain("several rules");
+  }
+
+  @Test
+  void aNameWithACommaMayStandAmongRulesOfOtherKinds() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
+        a|poweredOn|2|8192|Affinity, Anti Affinity|shop, web, east|P|esx-1
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isEqualTo(2);
+    assertThat(said.toString()).contains("do not pair up", "--rule");
+    assertThat(waves(RVTOOLS + "esx-1 --rule web,east")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::affinityGroup, Vm::spreadGroup)
+        .containsExactly(tuple("P/shop", "P/web,east"));
   }
 
   @Test

@@ -2,17 +2,28 @@ package waves.site.imports;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import waves.site.BadInput;
 import waves.site.Problems;
 import waves.site.Row;
+import waves.site.Shell;
 import waves.site.Table;
 
 /** The affinity rules in RVTools' vInfo sheet. A rule's name holds only within its cluster. */
 final class ClusterRules {
+  private static final int MOST_GUESSES_NAMED = 20;
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
 
   /** The rules that keep a VM with others, and from others. */
@@ -26,27 +37,80 @@ final class ClusterRules {
   /** The cells of rule names that hold each part, by its cluster and its name. */
   private final SetMultimap<List<String>, String> cellsByPart = HashMultimap.create();
 
-  ClusterRules(List<Row> vms, Problems problems) {
+  /** The cells that were read as several rules, though each could be one. */
+  private final Set<String> guessed = new LinkedHashSet<>();
+
+  /** The parts of each name that the operator says has commas in it, the longest name first. */
+  private final Map<List<String>, String> namesByParts = new LinkedHashMap<>();
+
+  /** {@code commaNames} are rules whose names have commas in them. */
+  ClusterRules(List<Row> vms, List<String> commaNames, Problems problems) {
     this.problems = problems;
+    commaNames.stream()
+        .sorted(Comparator.comparing(String::length).reversed())
+        .forEach(name -> namesByParts.put(LIST.splitToList(name), name.strip()));
+    Set<String> unusedNames = new LinkedHashSet<>(namesByParts.values());
     vms.forEach(row -> placesByCluster.put(row.text("cluster"), place(row)));
     for (Row row : vms) {
-      String cell = row.text("cluster_rule_name_s");
-      LIST.split(cell).forEach(part -> cellsByPart.put(key(row, part), cell));
+      List<String> names = names(row);
+      names.forEach(name -> cellsByPart.put(key(row, name), row.text("cluster_rule_name_s")));
+      names.forEach(unusedNames::remove);
     }
+    if (!unusedNames.isEmpty()) {
+      throw new BadInput(
+          "No VM is under the rule " + Problems.quote(unusedNames.iterator().next()) + ".");
+    }
+  }
+
+  /** Names each guess that {@link #of} has made, and that may have joined two groups. */
+  void noteGuesses(Consumer<String> notes) {
+    for (String cell : Iterables.limit(guessed, MOST_GUESSES_NAMED)) {
+      notes.accept(
+          "Note: %s was read as several rules, since other VMs have a part of it. If it is the name of one, add %s"
+              .formatted(Problems.quote(cell), Shell.command("--rule", cell)));
+    }
+    if (guessed.size() > MOST_GUESSES_NAMED) {
+      notes.accept("Note: so were %,d more.".formatted(guessed.size() - MOST_GUESSES_NAMED));
+    }
+  }
+
+  /** A row's cell of names, cut at each comma that is not inside a name of the operator's. */
+  private List<String> names(Row row) {
+    List<String> parts = LIST.splitToList(row.text("cluster_rule_name_s"));
+    List<String> names = new ArrayList<>();
+    while (!parts.isEmpty()) {
+      List<String> rest = parts;
+      List<String> first =
+          namesByParts.keySet().stream()
+              .filter(known -> !known.isEmpty() && Collections.indexOfSubList(rest, known) == 0)
+              .findFirst()
+              .orElse(rest.subList(0, 1));
+      names.add(namesByParts.getOrDefault(first, first.getFirst()));
+      parts = rest.subList(first.size(), rest.size());
+    }
+    return names;
   }
 
   OfVm of(Row row) {
     List<String> kinds = LIST.splitToList(row.text("cluster_rule_s"));
-    List<String> names = LIST.splitToList(row.text("cluster_rule_name_s"));
+    List<String> names = names(row);
     // One kind before several names is one name with commas, unless another cell has a part of it.
     if (kinds.size() == 1
-        && !names.isEmpty()
-        && names.stream().allMatch(part -> cellsByPart.get(key(row, part)).size() == 1)) {
-      names = List.of(row.text("cluster_rule_name_s"));
+        && names.size() > 1
+        && Collections.disjoint(names, namesByParts.values())) {
+      String cell = row.text("cluster_rule_name_s");
+      if (names.stream().allMatch(part -> cellsByPart.get(key(row, part)).size() == 1)) {
+        names = List.of(cell);
+      } else {
+        guessed.add(cell);
+      }
     }
     boolean oneKind = kinds.size() == 1 && !names.isEmpty();
     if (!oneKind && kinds.size() != names.size()) {
-      problems.add(row.place(), "Cluster rule(s) and Cluster rule name(s) do not pair up");
+      problems.add(
+          row.place(),
+          "Cluster rule(s) and Cluster rule name(s) do not pair up; give each name that has a comma"
+              + " with --rule");
     }
     String cluster = row.text("cluster");
     String within = placesByCluster.get(cluster).size() > 1 ? place(row) + cluster : cluster;

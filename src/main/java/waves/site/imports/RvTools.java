@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -94,15 +95,17 @@ public final class RvTools {
     this.file = file;
   }
 
-  public static Export read(Path file) throws IOException {
+  /** {@code commaNames} are the cluster rules whose names have commas in them. */
+  public static Export read(Path file, List<String> commaNames, Consumer<String> notes)
+      throws IOException {
     try {
-      return new RvTools(file).export();
+      return new RvTools(file).export(commaNames, notes);
     } catch (ZipException | ExcelReaderException e) {
       throw new BadInput(file + ": is not an .xlsx workbook: " + e.getMessage(), e);
     }
   }
 
-  private Export export() throws IOException {
+  private Export export(List<String> commaNames, Consumer<String> notes) throws IOException {
     Table.readable(file, Table.MOST_BYTES, problems);
     problems.throwIfAny();
     try (var zip = new ZipFile(file.toFile())) {
@@ -115,8 +118,9 @@ public final class RvTools {
       List<Row> hostRows = sheet(workbook, "vHost", HOSTS);
       hostRows.forEach(
           row -> listedHosts.merge(row.text("host"), row.text("host"), (_, _) -> NAMESAKES));
-      var rules = new ClusterRules(vmRows, problems);
+      var rules = new ClusterRules(vmRows, commaNames, problems);
       List<Guest> vms = vmRows.stream().map(row -> vm(row, rules.of(row))).toList();
+      rules.noteGuesses(notes);
       return new Export(hostRows.stream().map(this::host).toList(), vms, problems);
     }
   }
