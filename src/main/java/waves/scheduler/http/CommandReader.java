@@ -95,8 +95,8 @@ final class CommandReader {
       throw new BadInput("A pause limit may be a million seconds at most.");
     }
     checkTime(schedule.getStartEpochMs());
-    checkTime(schedule.getDeadlineEpochMs());
-    checkTime(command.getEvacuate().getStartEpochMs());
+    checkDeadline(schedule.hasDeadlineEpochMs(), schedule.getDeadlineEpochMs());
+    checkTime(evacuate.getStartEpochMs());
   }
 
   private static void checkTime(long epochMs) {
@@ -105,8 +105,16 @@ final class CommandReader {
     }
   }
 
+  /** The log keeps 0 for no deadline, so a deadline of 0 would clear the one that stands. */
+  private static void checkDeadline(boolean given, long epochMs) {
+    checkTime(epochMs);
+    if (given && epochMs == 0) {
+      throw new BadInput("A deadline must be after 1970-01-01T00:00Z.");
+    }
+  }
+
   private static void check(Inventory inventory) {
-    checkTime(inventory.getByEpochMs());
+    checkDeadline(inventory.hasByEpochMs(), inventory.getByEpochMs());
     int flows = inventory.getFlowBytesPerSCount();
     if (inventory.getFlowFromCount() != flows || inventory.getFlowToCount() != flows) {
       throw new BadInput("flow_from, flow_to and flow_bytes_per_s must be of one length.");

@@ -135,6 +135,9 @@ class LimitsIT {
             .setSetSchedule(SetSchedule.newBuilder().setStartEpochMs(Long.MAX_VALUE)),
         "from 1970 to 9999");
     refused(
+        Command.newBuilder().setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(0)),
+        "A deadline must be after");
+    refused(
         Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true).addVms("mail")),
         "or else everything");
     Inventory.Builder huge = Inventory.newBuilder();
