@@ -39,7 +39,8 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
       names = "--cluster",
       required = true,
       paramLabel = "FILE",
-      description = "Where the schedulers and the certificates are.")
+      defaultValue = ClusterOptions.FILE_FROM_ENVIRONMENT,
+      description = ClusterOptions.FILE_HELP)
   Path cluster;
 
   @Option(

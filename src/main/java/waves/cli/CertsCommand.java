@@ -29,7 +29,12 @@ import waves.site.SiteReader;
 final class CertsCommand implements Callable<Integer> {
   @Mixin Output output;
 
-  @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "cluster.json.")
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "FILE",
+      defaultValue = ClusterOptions.FILE_FROM_ENVIRONMENT,
+      description = ClusterOptions.FILE_HELP)
   Path clusterFile;
 
   @Option(names = "--site", paramLabel = "SITE", description = "Issue to the agent of every host.")

@@ -24,14 +24,17 @@ import waves.site.Times;
 
 /** How a command reaches a cluster, and in whose name. */
 final class ClusterOptions {
+  static final String FILE_FROM_ENVIRONMENT = "${env:WAVES_CLUSTER}";
+  static final String FILE_HELP = "The cluster file. Default: WAVES_CLUSTER.";
+
   /** Thirty years, which still fits a count of nanoseconds. */
   private static final double FOR_EVER_S = 1e9;
 
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
-      defaultValue = "${env:WAVES_CLUSTER}",
-      description = "The cluster file. Default: WAVES_CLUSTER.")
+      defaultValue = FILE_FROM_ENVIRONMENT,
+      description = FILE_HELP)
   @Nullable Path file;
 
   @Option(

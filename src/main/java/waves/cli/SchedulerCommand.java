@@ -40,7 +40,8 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
       names = "--cluster",
       required = true,
       paramLabel = "FILE",
-      description = "The cluster file.")
+      defaultValue = ClusterOptions.FILE_FROM_ENVIRONMENT,
+      description = ClusterOptions.FILE_HELP)
   Path clusterFile;
 
   @Option(

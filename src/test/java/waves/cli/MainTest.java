@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
+import waves.scheduler.LocalCluster;
 import waves.site.Json;
 
 class MainTest {
@@ -123,6 +124,27 @@ class MainTest {
       assertThat(Main.run(stdout, args.toArray(String[]::new))).as("%s", args).isEqualTo(1);
     }
     assertThat(waves("audit", folder + "/night")).isZero();
+  }
+
+  @Test
+  void certsTakesTheClusterFileFromTheEnvironment(@TempDir Path folder) throws Exception {
+    Path file = new LocalCluster(folder, 1).path;
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    var certs =
+        new ProcessBuilder(
+                java,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "certs",
+                "viewer:nina")
+            .redirectErrorStream(true);
+    certs.environment().remove("WAVES_CLUSTER");
+    assertThat(certs.start().inputReader(UTF_8).readAllAsString())
+        .contains("Missing required option");
+
+    certs.environment().put("WAVES_CLUSTER", file.toString());
+    assertThat(certs.start().inputReader(UTF_8).readAllAsString()).contains("New certificates in");
   }
 
   private static Stream<CommandSpec> leaves(CommandLine command) {
