@@ -2,6 +2,7 @@ package waves.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,7 +12,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cursor;
-import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventReader;
 import waves.site.Json;
 
@@ -35,16 +35,13 @@ final class EventsCommand extends ClientCommand {
     // Names survive any locale, and cannot steer a terminal.
     ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
     EventReader events = client.events(after == null ? null : Cursor.parse(after));
-    if (follow) {
-      PrintWriter err = spec.commandLine().getErr();
-      events.follow(line -> print(json, line), outage -> err.println("Still trying. " + outage));
-    } else {
-      events.read(line -> print(json, line));
-    }
+    PrintWriter err = spec.commandLine().getErr();
+    events.copy(
+        follow, line -> print(json, line), outage -> err.println("Still trying. " + outage));
     return Exit.OK;
   }
 
-  private boolean print(ObjectWriter json, EventLine line) {
+  private boolean print(ObjectWriter json, JsonNode line) {
     PrintWriter out = spec.commandLine().getOut();
     try {
       out.println(json.writeValueAsString(line));

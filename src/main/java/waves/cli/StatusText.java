@@ -74,7 +74,7 @@ final class StatusText {
                           some(vms.unheard(), "held up by SILENT agents"),
                           caveats);
               case BLOCKED -> "BLOCKED: %s, and the rest cannot move%s.".formatted(moved, caveats);
-              case DONE -> judged;
+              case DONE, UNRECOGNIZED -> judged;
             };
     Long deadline = status.deadlineEpochMs();
     if (!status.late() || deadline == null) {

@@ -1,5 +1,6 @@
 package waves.report;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public record Report(
   public enum Tone {
     GOOD,
     PLAIN,
+    @JsonEnumDefaultValue
     WARNING,
     ALARM
   }

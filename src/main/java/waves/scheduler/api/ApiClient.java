@@ -2,7 +2,6 @@ package waves.scheduler.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -200,9 +199,6 @@ public final class ApiClient implements AutoCloseable {
   }
 
   private static <T> T parse(HttpResponse<byte[]> response, Class<T> type) throws IOException {
-    return Json.MAPPER
-        .readerFor(type)
-        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .readValue(Transport.body(response));
+    return Answers.READER.readValue(Transport.body(response), type);
   }
 }

@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.google.common.base.Strings;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,10 @@ public record EventLine(
     RESET,
     CAUGHT_UP,
     /** The next event is no longer kept, and the stream ends. */
-    TOO_FAR_BEHIND
+    TOO_FAR_BEHIND,
+    /** Never sent. A client reads as this any value of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /** The last event that has committed. Its index is 0 if there is none. */

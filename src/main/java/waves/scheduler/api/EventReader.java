@@ -2,8 +2,7 @@ package waves.scheduler.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,12 +15,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.net.ClusterFile;
 import waves.site.BadInput;
-import waves.site.Json;
 
 /**
  * Reads events in order and each once, from whichever scheduler answers, and goes on from another
@@ -36,10 +35,6 @@ public final class EventReader {
 
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
   private static final int MOST_LINES_IN_HAND = 1_000;
-  private static final ObjectReader LINES =
-      Json.MAPPER
-          .readerFor(EventLine.class)
-          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** The events that the reader needs next are no longer kept, or it has read another history. */
   public static final class TooFarBehind extends IOException {
@@ -64,7 +59,7 @@ public final class EventReader {
 
   /** Hands on all that had committed before the call, or until {@code more} is false. */
   public void read(Predicate<EventLine> more) throws IOException, InterruptedException {
-    run(false, more, _ -> {});
+    run(false, (line, _) -> more.test(line), _ -> {});
   }
 
   /**
@@ -72,10 +67,16 @@ public final class EventReader {
    */
   public void follow(Predicate<EventLine> more, Consumer<String> outage)
       throws IOException, InterruptedException {
-    run(true, more, outage);
+    run(true, (line, _) -> more.test(line), outage);
   }
 
-  private void run(boolean follow, Predicate<EventLine> more, Consumer<String> outage)
+  /** Reads or follows the lines as they were sent, with any kinds and fields of a later release. */
+  public void copy(boolean follow, Predicate<JsonNode> more, Consumer<String> outage)
+      throws IOException, InterruptedException {
+    run(follow, (_, json) -> more.test(json), outage);
+  }
+
+  private void run(boolean follow, BiPredicate<EventLine, JsonNode> more, Consumer<String> outage)
       throws IOException, InterruptedException {
     Map<String, String> troubles = new TreeMap<>();
     heardAtNs = System.nanoTime();
@@ -108,7 +109,7 @@ public final class EventReader {
 
   /** Returns whether the reading is over. */
   private boolean readFrom(
-      ClusterFile.Scheduler scheduler, boolean follow, Predicate<EventLine> more)
+      ClusterFile.Scheduler scheduler, boolean follow, BiPredicate<EventLine, JsonNode> more)
       throws IOException, InterruptedException {
     String path = "/v1/events?follow=" + follow + (position == null ? "" : "&after=" + position);
     HttpResponse<InputStream> response = transport.open(scheduler, path, SILENCE);
@@ -121,8 +122,11 @@ public final class EventReader {
       answered = true;
       long last = response.headers().firstValueAsLong(EventLine.LAST_HEADER).orElseThrow();
       for (String line = next(lines); line != null; line = next(lines)) {
-        if (!line.isEmpty() && !more.test(take(line))) {
-          return true;
+        if (!line.isEmpty()) {
+          JsonNode json = Answers.READER.readTree(line);
+          if (!more.test(take(json), json)) {
+            return true;
+          }
         }
         heardAtNs = System.nanoTime();
       }
@@ -132,8 +136,8 @@ public final class EventReader {
     }
   }
 
-  private EventLine take(String text) throws IOException {
-    EventLine line = LINES.readValue(text);
+  private EventLine take(JsonNode json) throws IOException {
+    EventLine line = Answers.READER.treeToValue(json, EventLine.class);
     if (line.event() == EventLine.Kind.TOO_FAR_BEHIND) {
       throw new TooFarBehind(String.valueOf(line.reason()));
     }
@@ -149,7 +153,7 @@ public final class EventReader {
     for (String line = next(lines); line != null; line = next(lines)) {
       body.append(line);
     }
-    String why = Json.MAPPER.readValue(body.toString(), Problem.class).error();
+    String why = Answers.READER.readValue(body.toString(), Problem.class).error();
     return switch (status) {
       case 400 -> throw new BadInput(why);
       case 401, 403 -> new ApiClient.Refused(why);

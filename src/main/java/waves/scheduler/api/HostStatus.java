@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public record HostStatus(
     EMPTY,
     OCCUPIED,
     /** Its agent or its hypervisor does not answer, or a VM that it should hold was never seen. */
+    @JsonEnumDefaultValue
     UNKNOWN,
     /** An operator has said that it is off. */
     OFF,

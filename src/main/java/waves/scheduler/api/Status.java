@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,10 @@ public record Status(
     /** Everything that is left is blocked. */
     BLOCKED,
     /** Every VM that is due somewhere runs there. */
-    DONE
+    DONE,
+    /** Never sent. A client reads as this any value of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /**

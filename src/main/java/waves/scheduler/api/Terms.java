@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
@@ -33,6 +34,7 @@ public record Terms(
   /** Where a limit comes from, which decides what later files do to it. */
   public enum Origin {
     /** A command, which outranks all files. */
+    @JsonEnumDefaultValue
     COMMAND,
     /** Its own row. */
     ROW,

@@ -33,7 +33,6 @@ import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
 import waves.net.Credentials;
 import waves.net.Role;
-import waves.site.Json;
 
 /**
  * Carries a request to the leader, whichever that is. A scheduler that is slow to answer may be
@@ -179,7 +178,7 @@ public final class Transport implements AutoCloseable {
 
   static Problem problem(HttpResponse<byte[]> response) {
     try {
-      return Json.MAPPER.readValue(body(response), Problem.class);
+      return Answers.READER.readValue(body(response), Problem.class);
     } catch (IOException e) {
       return new Problem("HTTP status " + response.statusCode(), null);
     }

@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import java.util.stream.Collectors;
 import waves.report.Report.Tone;
@@ -23,6 +24,7 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     /** All that was asked for has moved in time, and no caveat is a doubt. */
     DONE,
     /** Nothing is left to move, but a doubt stands. */
+    @JsonEnumDefaultValue
     IN_DOUBT,
     /** It ended after its deadline, or VMs were given up. */
     MISSED
@@ -49,7 +51,10 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     /** Hosts that are about to say what they hold. */
     UNCHECKED_HOSTS,
     /** Racks that are not safe to power off, for a reason that no other caveat gives. */
-    UNSAFE_RACKS;
+    UNSAFE_RACKS,
+    /** Never sent. A client reads as this any value of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED;
 
     /** Whether a plan, which counts only VMs, cannot see it. */
     public boolean escapesPlans() {

@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,7 @@ public record VmStatus(
     /** Its hypervisor no longer runs it. */
     GONE,
     /** The inventory lists it, but no hypervisor ever has. It may run out of its agent's sight. */
+    @JsonEnumDefaultValue
     UNKNOWN;
 
     /** Whether it has a move ahead, or has yet to finish one. */

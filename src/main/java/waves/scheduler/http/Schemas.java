@@ -8,8 +8,10 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.site.Json;
@@ -36,9 +38,8 @@ final class Schemas {
       return message(Command.getDescriptor());
     } else if (raw.isEnum()) {
       ObjectNode schema = typed("string");
-      for (Object constant : raw.getEnumConstants()) {
-        schema.withArrayProperty("enum").add(constant.toString());
-      }
+      sent(raw.getEnumConstants())
+          .forEach(constant -> schema.withArrayProperty("enum").add(constant.toString()));
       return schema;
     }
     return switch (raw.getSimpleName()) {
@@ -50,6 +51,11 @@ final class Schemas {
       case "JsonNode" -> typed("object");
       default -> throw new IllegalArgumentException("no schema for " + raw);
     };
+  }
+
+  /** An enum's constants, without the one that only clients use. */
+  static <T> List<T> sent(T[] constants) {
+    return Stream.of(constants).filter(one -> !one.toString().equals("UNRECOGNIZED")).toList();
   }
 
   private ObjectNode record(Class<?> type) {

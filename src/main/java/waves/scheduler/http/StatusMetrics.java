@@ -45,7 +45,7 @@ final class StatusMetrics {
   }
 
   private void progress(Status status) {
-    for (Status.State state : Status.State.values()) {
+    for (Status.State state : Schemas.sent(Status.State.values())) {
       gauge(
           "state",
           "1 for how far the moves have come",

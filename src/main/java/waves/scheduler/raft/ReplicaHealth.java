@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 
 /**
@@ -27,7 +28,10 @@ public record ReplicaHealth(
     ELECTING,
     FOLLOWER,
     LEADER,
-    STOPPED
+    STOPPED,
+    /** Never sent. A client reads as this any value of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /** Whether it is a full member of a cluster that has a leader. */

@@ -70,7 +70,7 @@ record Judge(
       case PAUSED -> unlessLate(Tone.WARNING, "Paused", "Paused; deadline at risk");
       case BLOCKED -> new Headline(Tone.ALARM, "Blocked");
       case MOVING -> moving();
-      case DONE -> new Headline(Tone.WARNING, "Checking");
+      case DONE, UNRECOGNIZED -> new Headline(Tone.WARNING, "Checking");
     };
   }
 
