@@ -20,7 +20,7 @@ import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Fleet;
+import waves.control.ledger.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Letter;
@@ -163,7 +163,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Reply> command(Command command, Veto veto) {
     var reply = new CompletableFuture<Reply>();
-    intakes.prepare(command, () -> loop.call(this::knownFleet), reply);
+    intakes.prepare(command, () -> loop.call(this::knownFiles), reply);
     loop.post(() -> core.command(command, veto, given -> answer(reply, given), clock.nowS()));
     return reply;
   }
@@ -288,9 +288,9 @@ final class CoreDriver implements Backend, AutoCloseable {
     return loop.call(() -> dryRun.snapshot(core.ledger(), clock.epochMs()));
   }
 
-  private Optional<Fleet.Copy> knownFleet() {
+  private Optional<SiteIndex> knownFiles() {
     return core.ledger().hasInventory()
-        ? Optional.of(core.ledger().fleet().copy())
+        ? Optional.of(core.ledger().fleet().files())
         : Optional.empty();
   }
 

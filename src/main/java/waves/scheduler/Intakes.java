@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Fleet;
 import waves.control.ledger.Intake;
+import waves.control.ledger.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 
@@ -44,10 +44,10 @@ final class Intakes {
 
   /** On the caller's thread. What is prepared is kept until the command has been answered. */
   void prepare(
-      Command command, Supplier<Optional<Fleet.Copy>> known, CompletableFuture<?> answered) {
+      Command command, Supplier<Optional<SiteIndex>> known, CompletableFuture<?> answered) {
     Intake intake = Intake.of(command);
     if (intake != null) {
-      known.get().ifPresent(intake::reuse);
+      known.get().ifPresent(intake::compareWith);
       var one = new Awaited(command, intake);
       awaited.add(one);
       answered.whenComplete((_, _) -> awaited.remove(one));

@@ -13,6 +13,11 @@ public final class Shell {
     return start + (name.startsWith("-") ? " -- " : " ") + word(name);
   }
 
+  /** A command that ends with an option and a user's name for something. */
+  public static String option(String start, String name) {
+    return start + (name.startsWith("-") ? "=" : " ") + word(name);
+  }
+
   /** The name as one word that is safe to paste into a shell. */
   public static String word(String name) {
     if (PLAIN.matcher(name).matches()) {

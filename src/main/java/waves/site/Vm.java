@@ -109,14 +109,23 @@ public record Vm(
 
   /** The same VM, which any host with room may take. */
   public Vm withoutConstraints() {
+    return inGroups(affinityGroup, "").withRules(rules.withPlacement(List.of(), false, ""));
+  }
+
+  /** The same VM, in no declared group. */
+  public Vm withoutGroup() {
+    return inGroups("", spreadGroup);
+  }
+
+  private Vm inGroups(String affinity, String spread) {
     return new Vm(
         name,
         host,
         memoryBytes,
         vcpus,
         app,
-        affinityGroup,
-        "",
+        affinity,
+        spread,
         maxDowntimeS,
         maxThrottle,
         dirtyBytesPerS,
@@ -124,7 +133,7 @@ public record Vm(
         ips,
         coldMoveReason,
         compression,
-        rules.withPlacement(List.of(), false, ""),
+        rules,
         uuid,
         store);
   }

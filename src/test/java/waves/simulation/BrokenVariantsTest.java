@@ -219,10 +219,12 @@ class BrokenVariantsTest {
     SchedulerCore core = requireNonNull(drill.simulation.log.replicas.getFirst().core());
     Snapshot sound = Snapshots.take(drill.ledger());
     core.restore(sound);
-    assertThatThrownBy(() -> core.restore(sound.toBuilder().clearVms().build()))
+    Snapshot.Builder lacking = sound.toBuilder();
+    lacking.getDeclaredBuilder().clearVms();
+    assertThatThrownBy(() -> core.restore(lacking.build()))
         .hasMessageContaining("names a VM that the ledger lacks");
     Snapshot.Builder moved = sound.toBuilder();
-    moved.getVmsBuilder(0).setHost("b1");
+    moved.getObservedBuilder().getVmsBuilder(0).setHost("b1");
     assertThatThrownBy(() -> core.restore(moved.build()))
         .hasMessageContaining("has it on a0, and the ledger on b1");
   }

@@ -18,8 +18,8 @@ import waves.control.host.HostEffects;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Journey;
 import waves.control.proto.ToScheduler;
-import waves.control.proto.VmState;
 import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
 import waves.scheduler.api.Status;
@@ -44,7 +44,7 @@ class CompressionTest {
     assertThat(summary.linkGb()).isCloseTo(0.25 * summary.sentGb(), withinPercentage(3));
     assertThat(copyBytesPerS(drill)).isCloseTo(1250 * MB, withinPercentage(3));
     assertThat(drill.schedule.toString()).contains("vm0,compress");
-    VmState logged = drill.ledger().fleet().get("vm0").state();
+    Journey logged = drill.ledger().fleet().get("vm0").journey();
     assertThat(logged.getWireBytes()).isCloseTo(summary.linkGb() * 1e9, withinPercentage(3));
   }
 

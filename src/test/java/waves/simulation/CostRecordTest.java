@@ -16,8 +16,8 @@ import waves.audit.evidence.Event;
 import waves.control.Timing;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.Journey;
 import waves.control.proto.SetBudget;
-import waves.control.proto.VmState;
 import waves.world.Fault;
 import waves.world.Fault.Action;
 import waves.world.Fault.Kind;
@@ -106,7 +106,7 @@ class CostRecordTest {
   void thoughTheSourcesAgentDiesInAThrottle() {
     Drill drill = throttled().fault(Action.KILL, "a0", 1);
     Summary seen = drill.finish();
-    VmState logged = drill.ledger().fleet().get("vm0").state();
+    Journey logged = drill.ledger().fleet().get("vm0").journey();
     assertThat(seen.aborts()).isEqualTo(1);
     // What the guest lost after its agent's last report is not known.
     assertThat(logged.getThrottleS()).isCloseTo(seen.throttleS(), within(Timing.REPORT_S + 0.05));
@@ -132,7 +132,7 @@ class CostRecordTest {
   @Test
   void bytesCountThoughTheLeaderThatHeardOfThemIsGone() {
     Drill drill = halfCopied().fault(Action.PAUSE, "a0", 40).fault(Action.KILL, Kind.LEADER, 5);
-    VmState logged = check(drill);
+    Journey logged = check(drill);
     assertThat(logged.getAttempts()).isEqualTo(2);
     double sentBytes = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
     // The source's last look at its progress may be a report old.
@@ -146,7 +146,7 @@ class CostRecordTest {
     drill.fault(Action.KILL, Kind.LEADER, 5).pass(1);
     drill.ask(Command.newBuilder().setSetBudget(budget.clone().setBytesPerS(15e6)));
     drill.pass(8).ask(Command.newBuilder().setSetBudget(budget));
-    VmState logged = check(drill);
+    Journey logged = check(drill);
     assertThat(logged.getLastFailure()).isEmpty();
     assertThat(logged.getAttempts()).isOne();
   }
@@ -167,13 +167,13 @@ class CostRecordTest {
     drill.simulation.halls.host(host).node.changeClock(leapS, 0);
   }
 
-  private static VmState check(Drill drill) {
+  private static Journey check(Drill drill) {
     List<Event> evidence = drill.simulation.finish((_, _) -> {});
     GuestHistory guest =
         new Night(drill.simulation.scene.world, List.of(evidence)).guests().iterator().next();
     double pauseS =
         guest.pauses().stream().mapToDouble(GuestHistory.Pause::lengthS).max().orElse(0);
-    VmState logged = drill.ledger().fleet().get("vm0").state();
+    Journey logged = drill.ledger().fleet().get("vm0").journey();
     assertThat(logged.getPauseS()).isCloseTo(pauseS, within(0.01));
     // Drift is allowed for, so a leap may leave a tenth of the time between two reports behind.
     assertThat(logged.getThrottleS()).isCloseTo(guest.throttleS(), within(0.03));

@@ -6,7 +6,7 @@ import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
-import waves.control.proto.VmState;
+import waves.control.proto.Journey;
 
 /** Holds the pauses and throttles in the log against what the hypervisors saw. */
 final class LoggedCosts {
@@ -35,10 +35,10 @@ final class LoggedCosts {
     List<Figure> figures = new ArrayList<>();
     for (GuestHistory guest : night.guests()) {
       String vm = guest.vm().name();
-      VmState logged =
+      Journey logged =
           ledger.fleet().find(vm) instanceof Tracked known
-              ? known.state()
-              : VmState.getDefaultInstance();
+              ? known.journey()
+              : Journey.getDefaultInstance();
       double pauseS =
           guest.pauses().stream().mapToDouble(GuestHistory.Pause::lengthS).max().orElse(0);
       figures.add(

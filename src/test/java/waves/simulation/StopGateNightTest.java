@@ -84,7 +84,7 @@ class StopGateNightTest {
     drill.simulation.log.commitS = 0.35;
     drill.evacuate().pass(60);
     assertThat(drill.events(Event.Stopped.class)).isEmpty();
-    assertThat(drill.ledger().fleet().get("vm0").state().getLastFailure())
+    assertThat(drill.ledger().fleet().get("vm0").journey().getLastFailure())
         .contains("to commit, which is too long for its pause limit");
   }
 

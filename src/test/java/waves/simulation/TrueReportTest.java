@@ -42,7 +42,7 @@ class TrueReportTest {
   @Test
   void aPauseThatWasNotTimedLeavesTheOthersAsABound() {
     Drill drill = new Drill(Drill.hall(2)).evacuate().pass(30);
-    long timedMs = Math.round(1e3 * drill.ledger().fleet().get("vm0").state().getPauseS());
+    long timedMs = Math.round(1e3 * drill.ledger().fleet().get("vm0").journey().getPauseS());
     drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.CUT_OUT, "a0", 3));
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
     drill.until(() -> drill.runs("vm0").size() == 3).pass(1);

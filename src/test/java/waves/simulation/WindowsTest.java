@@ -117,7 +117,7 @@ class WindowsTest {
     Drill drill = Drill.losingSchedulersAtReady(Drill.hall(1, vm -> timed(vm, null, 10.0)), 7);
     Summary summary = drill.evacuate().finish();
     assertThat(summary.moved()).isZero();
-    assertThat(drill.ledger().fleet().get("vm0").state().getLastFailure())
+    assertThat(drill.ledger().fleet().get("vm0").journey().getLastFailure())
         .contains("outside its window");
   }
 

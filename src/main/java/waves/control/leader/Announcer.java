@@ -75,7 +75,7 @@ final class Announcer {
     findBlocks(findings, blocked(dispatcher, nowS), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
     // The ledger learns the time only from an entry, and an idle cluster writes none.
-    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentSuspension(epochMs)) {
+    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentWait(epochMs)) {
       submitted = true;
       outbox.submit(Entry.newBuilder().setFindings(findings), (_, _) -> submitted = false);
     }

@@ -387,7 +387,7 @@ final class Flights {
       cost.setPauseUnknown(true);
     } else if (resumed) {
       Tracked moved = ledger.fleet().find(flight.vm.name());
-      double plannedCopyS = moved == null ? 0 : moved.state().getFinalCopyS();
+      double plannedCopyS = moved == null ? 0 : moved.journey().getFinalCopyS();
       Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, nowS);
       cost.setPauseS(pause.seconds()).setPauseUnknown(!pause.timed());
     }

@@ -15,6 +15,7 @@ import waves.control.ledger.Attempts;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.SiteIndex;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -48,7 +49,7 @@ final class ImpedimentTracker {
       new FailingGuests(hosts, this::hasAlternative, this::changed);
   private @Nullable Impediments snapshot = Impediments.NONE;
   private long revision;
-  private @Nullable Fleet declaredIn;
+  private @Nullable SiteIndex declaredIn;
 
   ImpedimentTracker(Ledger ledger, Predicate<String> reachable) {
     this.ledger = ledger;
@@ -225,8 +226,8 @@ final class ImpedimentTracker {
   /** Takes in a new inventory's word, and forgets the VMs and hosts that are no longer there. */
   void followLedger() {
     Fleet fleet = ledger.fleet();
-    if (!fleet.equals(declaredIn)) {
-      declaredIn = fleet;
+    if (!fleet.files().equals(declaredIn)) {
+      declaredIn = fleet.files();
       declared.clear();
       fleet
           .all()

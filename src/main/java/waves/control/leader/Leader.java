@@ -213,7 +213,7 @@ public final class Leader {
           case UNDECIDED, LANDED, UNRECOGNIZED -> null;
         };
     if (ending != null && before != attempt.getOutcome()) {
-      String reason = ledger.fleet().get(attempt.getVm()).state().getLastFailure();
+      String reason = ledger.fleet().get(attempt.getVm()).journey().getLastFailure();
       planner.tell(dispatcher ->
           dispatcher.ended(
               attempt.getVm(), ending, ending == Ending.COMMITTED ? "" : reason, nowS));
@@ -308,8 +308,7 @@ public final class Leader {
         Entry.newBuilder()
             .setCommand(command)
             .setVeto(veto.reason())
-            .setDoesNotFit(veto.doesNotFit())
-            .setCancelsExcluded(command.hasCancel());
+            .setDoesNotFit(veto.doesNotFit());
     Consumer<Reply> done =
         reply -> {
           unanswered.remove(giveUp);
@@ -478,7 +477,7 @@ public final class Leader {
     long epochMs = effects.epochMs();
     for (Flight flight : flights.undecided()) {
       flight.checkHosts(nowS);
-      flight.held = ledger.holds(flight.vm.affinityGroup(), epochMs);
+      flight.held = ledger.holds(ledger.fleet().get(flight.vm.name()), epochMs);
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {

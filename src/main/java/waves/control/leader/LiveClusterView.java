@@ -17,6 +17,7 @@ import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
+import waves.planner.ClusterView.Split;
 import waves.planner.Controls;
 import waves.planner.CostModel;
 import waves.planner.Goal;
@@ -131,7 +132,8 @@ final class LiveClusterView implements ClusterView {
   @Override
   public Collection<Split> splits() {
     return ledger.fleet().splits().stream()
-        .filter(split -> !ledger.holds(split.getGroup(), epochMs()))
+        .filter(split ->
+            !ledger.holds(ledger.fleet().get(members(split.getGroup()).getFirst()), epochMs()))
         .map(split -> new Split(split.getGroup(), split.getSinceEpochMs(), split.getRetreating()))
         .toList();
   }

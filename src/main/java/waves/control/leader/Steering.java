@@ -119,7 +119,7 @@ final class Steering {
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
       Tracked tracked = ledger.fleet().find(admission.vm());
-      if (tracked == null || ledger.holds(tracked.group(), effects.epochMs())) {
+      if (tracked == null || ledger.holds(tracked, effects.epochMs())) {
         continue;
       }
       Session source = registry.session(tracked.host().name());

@@ -266,7 +266,7 @@ final class Switchovers {
   private boolean hasFailedBefore(List<Flight> unit) {
     return unit.stream()
         .anyMatch(
-            flight -> !ledger.fleet().get(flight.vm.name()).state().getLastFailure().isEmpty());
+            flight -> !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
   }
 
   private double finalCopyS(Flight flight) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import waves.control.ledger.Intake.Difference;
 import waves.site.Host;
 
 /** Cordons the hosts that later files add where they would otherwise get round a cordon. */
@@ -36,12 +37,24 @@ public final class AddedHosts {
   }
 
   /** Before the ledger takes the files. Returns what the operator should be told, or nothing. */
-  static String cordon(Ledger ledger, Fleet next) {
-    Fleet old = ledger.fleet();
+  static String cordon(Ledger ledger, Difference change) {
+    SiteIndex old = change.old();
+    SiteIndex next = change.next();
     Set<String> cordoned = ledger.controls().cordoned();
     SortedMap<String, String> reasons = new TreeMap<>();
-    if (Inbound.of(ledger).returning() != null
-        && old.inventory().getFromHall().equals(next.inventory().getFromHall())) {
+    Inbound inbound = Inbound.of(ledger);
+    inbound
+        .groupByHost()
+        .forEach((host, group) -> {
+          if (next.isBeingEmptied(host)
+              && old.findHost(host) == null
+              && !ledger.fleet().isSplit(group)) {
+            reasons.put(
+                host,
+                "group %s may turn back, and its rack may have been called safe".formatted(group));
+          }
+        });
+    if (inbound.returning() != null && old.fromHall().equals(next.fromHall())) {
       // While a VM is asked back, a rack is safe only if all its hosts are cordoned.
       for (Host host : next.racksToEmpty().values()) {
         if (old.racksToEmpty().get(host.rack()).stream()

@@ -17,7 +17,6 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
-import waves.site.VmRules;
 
 /** What must be true for an attempt to begin. */
 public final class Admissions {
@@ -32,7 +31,7 @@ public final class Admissions {
   public static boolean fits(Ledger ledger, Tracked tracked, Host host) {
     if (ledger.controls().cordoned().contains(host.name())
         || !isClear(ledger, tracked, host.name())
-        || (ledger.format().atLeast(Format.V2) && !Inbound.mayEnter(ledger, tracked, host))) {
+        || !Inbound.mayEnter(ledger, tracked, host)) {
       return false;
     }
     return hasRoom(ledger, tracked, host) && broken(ledger, tracked, host) == null;
@@ -52,12 +51,11 @@ public final class Admissions {
         others.add(fleet.get(attempt.getVm()).vm());
       }
     }
-    if (ledger.format().atLeast(Format.V2)) {
-      fleet
-          .awayFrom(host.name())
-          .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
-          .forEach(away -> others.add(away.vm()));
-    }
+    Stream.concat(
+            fleet.groups().awayFrom(host.name()),
+            fleet.absentFrom(host.name()).stream().filter(Tracked::keepsPlace))
+        .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
+        .forEach(away -> others.add(away.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
     others.addFirst(tracked.vm());
     return holds(host.withMemory(ledger.memoryBytes(host)), fleet.site().limits(), others);
@@ -85,21 +83,15 @@ public final class Admissions {
   public static @Nullable Constraint broken(
       Ledger ledger, Tracked tracked, Host host, Function<Tracked, List<String>> places) {
     Fleet fleet = ledger.fleet();
-    if (fleet.isAway(tracked) && tracked.state().getLeftHost().equals(host.name())) {
+    if (fleet.groups().isAway(tracked) && tracked.leftHost().equals(host.name())) {
       return null;
     }
     List<Placed> mates = new ArrayList<>();
-    for (String name : fleet.spreadMembers(tracked.vm().spreadGroup())) {
+    for (String name : fleet.index().spreadMembers.get(tracked.vm().spreadGroup())) {
       Tracked mate = fleet.get(name);
       for (String place : places.apply(mate)) {
         if (fleet.findHost(place) instanceof Host known) {
-          // Earlier formats went by the arriving VM's spread_by alone.
-          mates.add(
-              new Placed(
-                  ledger.format().atLeast(Format.V3)
-                      ? mate.vm()
-                      : mate.vm().withRules(VmRules.NONE),
-                  known));
+          mates.add(new Placed(mate.vm(), known));
         }
       }
     }
@@ -109,9 +101,9 @@ public final class Admissions {
   /** The hosts that hold a copy of the VM, or keep room for one. */
   private static List<String> places(Ledger ledger, Tracked vm) {
     List<String> hosts = new ArrayList<>(2);
-    if (vm.present()) {
+    if (vm.present() || vm.keepsPlace()) {
       hosts.add(vm.host().name());
-      hosts.add(ledger.fleet().isAway(vm) ? vm.state().getLeftHost() : "");
+      hosts.add(ledger.fleet().groups().isAway(vm) ? vm.leftHost() : "");
     }
     for (Attempt attempt : ledger.attempts().ofVm(vm.name())) {
       Stream.of(attempt.getSource(), attempt.getDestination())
@@ -127,8 +119,7 @@ public final class Admissions {
         host.equals(attempt.getSource())
             ? attempt.getSourceIncarnation()
             : attempt.getDestinationIncarnation();
-    return ledger.format().atLeast(Format.V3)
-        && !MoveRecords.undecided(attempt)
+    return !MoveRecords.undecided(attempt)
         && attempt.getOutcome() != Outcome.COMMITTED
         && ledger.agent(host).getIncarnation() != incarnation;
   }
@@ -162,7 +153,7 @@ public final class Admissions {
     return goal != null
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())
-        && (!ledger.format().atLeast(Format.V2) || broken(ledger, tracked, destination) == null)
+        && broken(ledger, tracked, destination) == null
         && (!staged || fleet.isSplit(tracked.group()) || maySplit(ledger, tracked.group()));
   }
 
@@ -171,12 +162,10 @@ public final class Admissions {
     Fleet fleet = ledger.fleet();
     Set<String> cordoned = ledger.controls().cordoned();
     return ledger.controls().allowsStaging(fleet.site(), group)
-        && (!ledger.format().atLeast(Format.V3)
-            || fleet.site().crossings().stream()
-                .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0))
-        && (!ledger.format().atLeast(Format.V2)
-            || fleet.members(group).stream()
-                .map(fleet::get)
-                .noneMatch(vm -> fleet.inPlay(vm) && cordoned.contains(vm.host().name())));
+        && fleet.site().crossings().stream()
+            .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
+        && fleet.members(group).stream()
+            .map(fleet::get)
+            .noneMatch(vm -> fleet.inPlay(vm) && cordoned.contains(vm.host().name()));
   }
 }

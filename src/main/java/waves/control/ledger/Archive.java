@@ -34,7 +34,12 @@ public final class Archive {
   void close(Ledger ledger, long epochMs) {
     Snapshot.Builder record =
         Snapshots.take(ledger).toBuilder().clearPast().clearEvents().clearActions();
-    record.getInventoryBuilder().clearFlowFrom().clearFlowTo().clearFlowBytesPerS();
+    record
+        .getDeclaredBuilder()
+        .getInventoryBuilder()
+        .clearFlowFrom()
+        .clearFlowTo()
+        .clearFlowBytesPerS();
     for (Action action : ledger.history().actions()) {
       if (action.getReply().getEpochMs() >= ledger.settings().getOpenedEpochMs()) {
         record.addActions(action);

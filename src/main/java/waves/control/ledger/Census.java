@@ -14,10 +14,10 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.control.proto.ObservedVm;
 import waves.control.proto.Outcome;
 import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
-import waves.control.proto.VmState;
 import waves.site.SiteCheck;
 import waves.site.Vm;
 
@@ -54,7 +54,7 @@ public final class Census {
     }
     for (String vm : ledger.fleet().residents(host)) {
       boolean listed = unexplained.remove(vm);
-      if (listed && !ledger.fleet().get(vm).seen()) {
+      if (listed && !ledger.fleet().get(vm).confirmed()) {
         record.addSeen(vm);
       } else if (!listed && isAtRest(ledger, vm, host)) {
         record.addGone(vm);
@@ -66,6 +66,11 @@ public final class Census {
           && isStray(ledger, guest, host)
           && hasRoom(ledger.fleet(), guest, record.getFoundCount())) {
         record.addFound(guest.toBuilder().clearObstacle().clearAddresses());
+      }
+    }
+    for (Guest guest : listing.getGuestsList()) {
+      if (hasOtherDisks(ledger.fleet(), host, guest)) {
+        record.addDisksBuilder().setVm(guest.getVm()).addAllDiskServers(guest.getDiskServersList());
       }
     }
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
@@ -81,12 +86,19 @@ public final class Census {
                 + record.getGoneCount()
                 + record.getSeenCount()
                 + record.getProgramsCount()
+                + record.getDisksCount()
             == 0
         && !record.hasExcessBytes()
         && !record.hasOccupiedOutsider()) {
       return null;
     }
     return record.build();
+  }
+
+  private static boolean hasOtherDisks(Fleet fleet, String host, Guest guest) {
+    return guest.getState() == GuestState.RUNNING
+        && fleet.residents(host).contains(guest.getVm())
+        && !fleet.get(guest.getVm()).diskServers().equals(guest.getDiskServersList());
   }
 
   public static boolean holdsGuest(Listing listing) {
@@ -156,7 +168,7 @@ public final class Census {
     if (!fleet.residents(host).contains(result.getVm())) {
       return false;
     }
-    VmState state = fleet.get(result.getVm()).state();
+    ObservedVm state = fleet.get(result.getVm()).observed();
     return state.getProgramOwed()
         && (result.getFailure().isEmpty() || !failure(result).equals(state.getProgramFailure()));
   }

@@ -77,9 +77,9 @@ final class Commands {
       if (!entry.getVeto().isEmpty()) {
         throw new Refusal(entry.getVeto());
       }
-      Fleet before = ledger.hasInventory() ? ledger.fleet() : null;
+      SiteIndex before = ledger.hasInventory() ? ledger.fleet().files() : null;
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
-      if (ledger.format().atLeast(Format.V3) && before != null && !before.equals(ledger.fleet())) {
+      if (before != null && !before.equals(ledger.fleet().files())) {
         addNote(
             reply,
             new OffHosts(ledger, moves, hosts)
@@ -107,15 +107,11 @@ final class Commands {
             .setFingerprint(fingerprint)
             .setReply(reply.setEpochMs(epochMs));
     // An evacuation that is vetoed is logged without its inventory.
-    if (ledger.format().atLeast(Format.V2) && entry.getVeto().isEmpty()) {
+    if (entry.getVeto().isEmpty()) {
       action.setOptions(Details.options(command));
     }
     ledger.history().add(action.build());
-    if (ledger.format().atLeast(Format.V3)) {
-      ledger.history().shortenReplies();
-    } else if (ledger.format().atLeast(Format.V2)) {
-      ledger.history().trim();
-    }
+    ledger.history().shortenReplies();
     return action.getReply();
   }
 
@@ -133,7 +129,7 @@ final class Commands {
   /** Says why moves that were accepted will not begin now. */
   private Reply.Builder withHoldUp(Reply.Builder reply) {
     Controls controls = ledger.controls();
-    if (reply.getVms() > 0 && controls.holds(epochMs) && ledger.format().atLeast(Format.V2)) {
+    if (reply.getVms() > 0 && controls.holds(epochMs)) {
       String holdUp =
           controls.paused()
               ? "nothing moves until `waves resume`"
@@ -173,10 +169,10 @@ final class Commands {
         return withHoldUp(requests.move(command.getMove()));
       }
       case CANCEL -> {
-        return requests.cancel(command.getCancel(), entry.getCancelsExcluded());
+        return requests.cancel(command.getCancel());
       }
       case EXCLUDE -> {
-        return exclude(command);
+        return requests.exclude(command.getExclude());
       }
       case SURVEY -> {
         var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
@@ -188,34 +184,26 @@ final class Commands {
       case ALLOW_STAGING -> allowStaging(command.getAllowStaging());
       case CORDON -> cordon(command.getCordon());
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
-      case RESOLVE_HOST_OFF -> hosts.powerOff(knownHost(command.getResolveHostOff()));
+      case RESOLVE_HOST_OFF -> powerOff(command.getResolveHostOff());
       case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
       case RESOLVE_GONE ->
-          hosts.confirmGone(requests.lookUp(List.of(command.getResolveGone())).getFirst());
+          hosts
+              .presences()
+              .confirmGone(requests.lookUp(List.of(command.getResolveGone())).getFirst());
       case REVOKE -> revoke(command.getRevoke());
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
     return Reply.newBuilder();
   }
 
-  private Reply.Builder exclude(Command command) throws Refusal {
-    Reply.Builder reply = requests.exclude(command.getExclude());
-    if (!command.getExclude().getExcluded()) {
-      List<Tracked> named = requests.lookUp(command.getExclude().getVmsList());
-      if (ledger.format().atLeast(Format.V3)) {
-        Newcomers.takeIn(ledger, requests.withAllMates(named).stream().map(Tracked::name).toList());
-      } else {
-        named.forEach(hosts::requestIfLeaving);
-      }
-    }
-    return reply;
+  /** A host that the files lack may be declared off too, since it could stand in any rack. */
+  private void powerOff(String host) throws Refusal {
+    hosts.powerOff(ledger.agent(host).getIncarnation() > 0 ? host : knownHost(host));
   }
 
   private void budget(SetBudget change) throws Refusal {
     // A budget outlasts an inventory that leaves its link out, and can still be reset.
-    if (!change.hasBytesPerS()
-        && ledger.controls().budgets().containsKey(change.getLink())
-        && ledger.format().atLeast(Format.V3)) {
+    if (!change.hasBytesPerS() && ledger.controls().budgets().containsKey(change.getLink())) {
       ledger.changeSettings(s -> s.removeBudgets(change.getLink()));
       return;
     }
@@ -227,9 +215,7 @@ final class Commands {
     if (!change.hasBytesPerS()) {
       ledger.changeSettings(s -> s.removeBudgets(link.name()));
     } else if (change.getBytesPerS() >= 0 && change.getBytesPerS() <= link.bytesPerS()) {
-      if (ledger.format().atLeast(Format.V3)) {
-        SplitCheck.requireBudget(ledger, link, change.getBytesPerS(), epochMs);
-      }
+      SplitCheck.requireBudget(ledger, link, change.getBytesPerS(), epochMs);
       ledger.changeSettings(s -> s.putBudgets(link.name(), change.getBytesPerS()));
     } else {
       throw new Refusal(
@@ -244,17 +230,14 @@ final class Commands {
     } else if (!change.getGroup().isEmpty()) {
       throw new Refusal("name one group, or all of them, but not both");
     }
-    if (!change.getAllowed()
-        && ledger.fleet().site().limits().allowStaging()
-        && ledger.format().atLeast(Format.V2)) {
+    if (!change.getAllowed() && ledger.fleet().site().limits().allowStaging()) {
       throw new Refusal(
           "the inventory allows staging for every group; `waves survey` a site without"
               + " allow_staging first");
     } else if (change.getEverything()) {
       boolean ahead =
           change.getAllowed()
-              && (ledger.fleet().vmsLeft() == 0 || ledger.clock().acknowledgedEpochMs() == 0)
-              && ledger.format().atLeast(Format.V3);
+              && (ledger.fleet().vmsLeft() == 0 || ledger.clock().acknowledgedEpochMs() == 0);
       ledger.changeSettings(s -> s.setStagingAll(change.getAllowed()).setStagingAhead(ahead));
       return;
     } else if (!change.getAllowed() && ledger.controls().stagingAll()) {
@@ -270,12 +253,13 @@ final class Commands {
     // A cordon outlasts an inventory that leaves its host out, and can still be lifted.
     String host =
         before.contains(change.getHost()) ? change.getHost() : knownHost(change.getHost());
-    String group = ledger.fleet().waysBack().get(host);
+    String group = ledger.fleet().groups().waysBack().get(host);
+    // While all that run are in one hall, the group needs no way back unless a member returns.
     if (group != null
+        && ledger.fleet().isSplit(group)
         && change.getCordoned()
         && !before.contains(host)
-        && !ledger.agent(host).getOff()
-        && ledger.format().atLeast(Format.V2)) {
+        && !ledger.agent(host).getOff()) {
       throw new Refusal(
           "group %s is split, and needs %s to turn back; cordon it once the group is whole"
               .formatted(group, host));
@@ -285,13 +269,8 @@ final class Commands {
   }
 
   private void revoke(String identity) throws Refusal {
-    boolean schedulersToo = ledger.format().atLeast(Format.V3);
-    if (!schedulersToo && identity.startsWith("scheduler:")) {
-      throw new Refusal("a scheduler cannot be revoked; give the cluster new credentials");
-    } else if (!REVOCABLE.matcher(identity).matches()) {
-      throw new Refusal(
-          "name agent:HOST, %soperator:NAME or viewer:NAME"
-              .formatted(schedulersToo ? "scheduler:ID, " : ""));
+    if (!REVOCABLE.matcher(identity).matches()) {
+      throw new Refusal("name agent:HOST, scheduler:ID, operator:NAME or viewer:NAME");
     } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED) {
       throw new Refusal("too many are revoked already; give the cluster new credentials");
     }
@@ -320,17 +299,17 @@ final class Commands {
       throw new Refusal("a throttle limit must be from 0 to 99%");
     }
     List<String> vms = all ? ledger.fleet().members(named.group()) : List.of(named.name());
-    if (change.hasMaxDowntimeS() && ledger.format().atLeast(Format.V3)) {
+    if (change.hasMaxDowntimeS()) {
       for (String vm : vms) {
         SplitCheck.requireKeepable(ledger.fleet(), ledger.fleet().get(vm), downtimeS);
       }
     }
     for (String vm : vms) {
       if (change.hasMaxDowntimeS()) {
-        ledger.fleet().update(vm, state -> state.setMaxDowntimeS(downtimeS));
+        ledger.fleet().request(vm, row -> row.setMaxDowntimeS(downtimeS));
       }
       if (change.hasMaxThrottle()) {
-        ledger.fleet().update(vm, state -> state.setMaxThrottle(change.getMaxThrottle()));
+        ledger.fleet().request(vm, row -> row.setMaxThrottle(change.getMaxThrottle()));
       }
     }
   }
@@ -347,7 +326,7 @@ final class Commands {
             .filter(candidate -> candidate.getOutcome() == Outcome.COMMITTED)
             .findAny()
             .orElseThrow(() -> new Refusal(vm + " has no switchover in doubt"));
-    if (ledger.format().atLeast(Format.V3) && !attempt.equals(moves.revertible(doubted))) {
+    if (!attempt.equals(moves.revertible(doubted))) {
       throw new Refusal(
           "the switchover of %s has changed meanwhile; see `waves status`".formatted(vm));
     }

@@ -1,15 +1,18 @@
 package waves.control.ledger;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import waves.control.proto.VmState;
+import waves.control.ledger.Intake.Difference;
 import waves.site.Link;
 import waves.site.Shell;
 import waves.site.Vm;
@@ -19,9 +22,9 @@ final class Conflicts {
   private Conflicts() {}
 
   /** A budget goes by its link's name, so that a link under a new name would lose it. */
-  static void ofBudgets(Ledger ledger, Fleet next) throws Refusal {
-    Set<String> links = links(next);
-    Set<String> added = Sets.difference(links, links(ledger.fleet()));
+  static void ofBudgets(Ledger ledger, Difference change) throws Refusal {
+    Set<String> links = links(change.next());
+    Set<String> added = Sets.difference(links, links(change.old()));
     Set<String> orphans = Sets.difference(ledger.controls().budgets().keySet(), links);
     if (!added.isEmpty() && !orphans.isEmpty()) {
       String link = orphans.iterator().next();
@@ -31,35 +34,35 @@ final class Conflicts {
     }
   }
 
-  private static Set<String> links(Fleet fleet) {
-    return fleet.site().links().stream().map(Link::name).collect(toCollection(TreeSet::new));
+  private static Set<String> links(SiteIndex files) {
+    return files.site().links().stream().map(Link::name).collect(toCollection(TreeSet::new));
   }
 
   /** A group moves as one, so no member that is to move may have a mate that was told otherwise. */
-  static void ofGroups(Ledger ledger, Fleet next) throws Refusal {
-    Fleet old = ledger.fleet();
-    Set<String> joined = new TreeSet<>();
-    int place = 0;
-    for (Vm vm : next.site().vms()) {
-      if (!vm.affinityGroup().isEmpty()
-          && old.find(vm.name(), place) instanceof Tracked known
-          && !known.group().equals(vm.affinityGroup())) {
-        joined.add(vm.affinityGroup());
+  static void ofGroups(Ledger ledger, Difference change) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    SiteIndex next = change.next();
+    ListMultimap<String, Tracked> joining = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (String vm : change.rows()) {
+      if (next.row(vm) instanceof Vm row
+          && !row.affinityGroup().isEmpty()
+          && fleet.find(vm) instanceof Tracked known
+          && !known.group().equals(row.affinityGroup())) {
+        joining.put(row.affinityGroup(), known);
       }
-      place++;
     }
-    for (String group : joined) {
-      List<Tracked> members =
-          Stream.concat(
-                  next.members(group).stream(),
-                  old.members(group).stream().filter(vm -> next.find(vm) == null))
-              .filter(vm -> old.find(vm) != null)
-              .map(old::get)
-              .toList();
+    for (String group : joining.keySet()) {
+      Stream<Tracked> staying =
+          fleet.get(fleet.members(group)).stream()
+              .filter(vm ->
+                  requireNonNullElse(next.row(vm.name()), vm.listed())
+                      .affinityGroup()
+                      .equals(group));
+      List<Tracked> members = Stream.concat(staying, joining.get(group).stream()).toList();
       requireNoneHeldBack(ledger, group, members);
       // One that is due has more to conflict with than one that is excluded or gone.
       Optional<Tracked> asked =
-          members.stream().filter(Tracked::pending).min(comparing(vm -> vm.state().getExcluded()));
+          members.stream().filter(Tracked::pending).min(comparing(Tracked::excluded));
       if (asked.isPresent()) {
         for (Tracked mate : members) {
           requireAlike(group, asked.get(), mate);
@@ -71,12 +74,9 @@ final class Conflicts {
   /** The group would be excluded as one, and so stay split if the switchover were reverted. */
   private static void requireNoneHeldBack(Ledger ledger, String group, List<Tracked> members)
       throws Refusal {
-    Optional<Tracked> excluded =
-        members.stream().filter(vm -> vm.state().getExcluded()).findFirst();
+    Optional<Tracked> excluded = members.stream().filter(vm -> vm.excluded()).findFirst();
     for (Tracked vm : members) {
-      if (excluded.isPresent()
-          && !vm.state().getExcluded()
-          && Requests.mayBeReverted(ledger, vm.name())) {
+      if (excluded.isPresent() && !vm.excluded() && Requests.mayBeReverted(ledger, vm.name())) {
         throw new Refusal(
             "the files put %s, which is switching over, in group %s with %s, which is excluded; give them again once it runs"
                 .formatted(vm.name(), group, excluded.get().name()));
@@ -85,17 +85,17 @@ final class Conflicts {
   }
 
   private static void requireAlike(String group, Tracked asked, Tracked mate) throws Refusal {
-    String hall = asked.state().getGoalHall();
-    VmState other = mate.state();
+    String hall = asked.goalHall();
+
     String conflict = null;
     String wayOn = "`waves cancel` the first or `waves move` the second";
-    if (other.getExcluded() && !asked.state().getExcluded()) {
+    if (mate.excluded() && !asked.excluded()) {
       conflict = "is excluded";
       wayOn = "`waves exclude` both or neither";
-    } else if (other.getCancelled() || (other.getCalledOff() && !asked.state().getCalledOff())) {
+    } else if (mate.assignment().getCancelled() && !asked.assignment().getCancelled()) {
       conflict = "is cancelled";
-    } else if (!other.getGoalHall().isEmpty() && !other.getGoalHall().equals(hall)) {
-      conflict = "was asked to be in " + other.getGoalHall();
+    } else if (!mate.goalHall().isEmpty() && !mate.goalHall().equals(hall)) {
+      conflict = "was asked to be in " + mate.goalHall();
     }
     if (conflict != null) {
       throw new Refusal(

@@ -88,22 +88,6 @@ public record EvacuationClock(
   }
 
   /**
-   * In format 2 a start of now was no new one, and the first evacuation kept any given deadline.
-   */
-  EvacuationClock afterEvacuateV2(
-      Evacuation site, @Nullable Long askedStart, boolean addsVms, boolean idle, long nowEpochMs) {
-    long start = askedStart == null ? startEpochMs : askedStart;
-    long begins = Math.max(nowEpochMs, start);
-    boolean first = acknowledgedEpochMs == 0;
-    boolean expired = !first && deadlineEpochMs <= nowEpochMs;
-    boolean afresh = idle ? start != startEpochMs || expired : begins != beginsEpochMs(nowEpochMs);
-    if (!first && !(addsVms && afresh)) {
-      return this;
-    }
-    return (first ? this : lapsed(nowEpochMs)).restarted(site, start, nowEpochMs);
-  }
-
-  /**
    * After {@code schedule --start}. The site's {@code within} counts from the new start, unless the
    * night is under way: a break in it does not put the deadline off.
    */
@@ -125,26 +109,5 @@ public record EvacuationClock(
 
   EvacuationClock withDeadline(long deadline) {
     return new EvacuationClock(acknowledgedEpochMs, startEpochMs, deadline, deadline != 0);
-  }
-
-  /** After an {@code evacuate} of format 1, in which only the first could set the start. */
-  EvacuationClock afterEvacuateV1(Evacuation site, @Nullable Long askedStart, long nowEpochMs) {
-    boolean first = acknowledgedEpochMs == 0;
-    long start = first && askedStart != null ? askedStart : startEpochMs;
-    return new EvacuationClock(
-        first ? nowEpochMs : acknowledgedEpochMs,
-        start,
-        deadlineEpochMs == 0 ? site.deadlineEpochMs(Math.max(nowEpochMs, start)) : deadlineEpochMs,
-        false);
-  }
-
-  /** Format 1 did not record who set the deadline. One that is not the site's was given. */
-  EvacuationClock guessingWhoSetTheDeadline(Evacuation site) {
-    long own = site.deadlineEpochMs(Math.max(acknowledgedEpochMs, startEpochMs));
-    return new EvacuationClock(
-        acknowledgedEpochMs,
-        startEpochMs,
-        deadlineEpochMs,
-        deadlineEpochMs != 0 && (acknowledgedEpochMs == 0 || deadlineEpochMs != own));
   }
 }

@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Tracked.Standing;
+import waves.control.proto.Assignment;
+import waves.control.proto.Drain;
 import waves.control.proto.Evacuate;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.Reply;
+import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
-import waves.control.proto.VmState;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.VmRules;
@@ -34,27 +37,35 @@ final class Evacuations {
       return goBack(request);
     }
     InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake, epochMs);
-    Fleet next = stock == null ? ledger.fleet() : stock.next();
+    SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
     Set<String> scope = scope(next, request);
-    boolean goesOn = ledger.hasInventory() && (stock == null || stock.keepsHalls());
+    boolean goesOn = ledger.hasInventory() && (stock == null || stock.difference().keepsHalls());
     boolean adds = !goesOn || addsVms(next, scope);
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
-    boolean setsStart = ledger.format().atLeast(Format.V2);
-    if (setsStart && start != null && !adds) {
+
+    if (start != null && !adds) {
       requireStartsAbout(start);
     }
     String note = stock == null ? "" : stock.apply(hosts);
-    List<Tracked> leaving = requests.onOrBoundFor(scope);
-    Reply.Builder reply = requests.send(leaving).setMessage(note);
-    if (ledger.format().atLeast(Format.V3)) {
-      requests.liftCancels(scope);
+    Scope.Builder empties = Scope.newBuilder().setHall(next.fromHall());
+    if (request.getHostsCount() + request.getRacksCount() == 0) {
+      empties.setWholeHall(true);
+    } else {
+      empties.addAllRacks(new TreeSet<>(request.getRacksList())).addAllHosts(scope);
     }
+    List<Tracked> leaving = requests.onOrBoundFor(scope);
+    Reply.Builder reply = send(leaving, Drain.newBuilder().setEmpties(empties)).setMessage(note);
+    requests.liftCancels(scope);
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);
     renewStaging(request, adds, idle && adds);
-    Emptying.add(ledger, request, scope);
     return reply;
+  }
+
+  private Reply.Builder send(List<Tracked> leaving, Drain.Builder drain) {
+    List<Tracked> asked = requests.ask(leaving, drain.addToHalls(ledger.fleet().files().toHall()));
+    return Reply.newBuilder().setVms((int) asked.stream().filter(Tracked::due).count());
   }
 
   /** Windows in seconds go on counting as before for the VMs that the command does not ask for. */
@@ -62,25 +73,21 @@ final class Evacuations {
     Fleet fleet = ledger.fleet();
     Evacuation site = fleet.site().evacuation();
     EvacuationClock before = ledger.clock();
-    ledger.setClock(
-        switch (ledger.format()) {
-          case V1 -> before.afterEvacuateV1(site, start, epochMs);
-          case V2 -> before.afterEvacuateV2(site, start, adds, idle, epochMs);
-          case V3 -> before.afterEvacuate(site, start, adds, idle, epochMs);
-        });
+    ledger.setClock(before.afterEvacuate(site, start, adds, idle, epochMs));
     long fromMs = before.acknowledgedEpochMs();
-    if (!ledger.format().atLeast(Format.V3)
-        || fromMs == 0
-        || fromMs == ledger.clock().acknowledgedEpochMs()) {
+    if (fromMs == 0 || fromMs == ledger.clock().acknowledgedEpochMs()) {
       return;
     }
-    Set<String> afresh = requests.withAllMates(asked).stream().map(Tracked::name).collect(toSet());
+    Set<String> afresh = fleet.withMates(asked).stream().map(Tracked::name).collect(toSet());
     for (Tracked vm : fleet.copyOfAll()) {
-      boolean pinned = vm.state().getWindowsFromEpochMs() != 0;
+      boolean pinned = vm.assignment().getWindowsFromEpochMs() != 0;
       if (afresh.contains(vm.name()) && pinned) {
-        fleet.update(vm.name(), VmState.Builder::clearWindowsFromEpochMs);
-      } else if (!afresh.contains(vm.name()) && !pinned && !vm.state().getGoalHall().isEmpty()) {
-        fleet.update(vm.name(), state -> state.setWindowsFromEpochMs(fromMs));
+        fleet.assign(vm.name(), Assignment.Builder::clearWindowsFromEpochMs);
+      } else if (!afresh.contains(vm.name())
+          && !pinned
+          && vm.standing() != Standing.UNASKED
+          && !vm.cancelled()) {
+        fleet.assign(vm.name(), next -> next.setWindowsFromEpochMs(fromMs));
       }
     }
   }
@@ -107,12 +114,12 @@ final class Evacuations {
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
-    Reply.Builder reply = requests.send(returning());
+    Reply.Builder reply = send(returning(), Drain.newBuilder());
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     List<String> displaced =
         returning().stream()
-            .filter(vm -> vm.due() && !isOpen(vm.state().getOriginalHost()))
+            .filter(vm -> vm.due() && !isOpen(vm.assignment().getOriginalHost()))
             .map(Tracked::name)
             .toList();
     return displaced.isEmpty()
@@ -124,44 +131,42 @@ final class Evacuations {
 
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
-    WayBack way =
-        WayBack.of(out.inventory(), out.all(), ledger.settings(), epochMs, ledger.format());
+    WayBack way = WayBack.of(out.files().inventory(), out.all(), ledger.settings(), epochMs);
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), epochMs);
     if (way.moving().isEmpty()) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
-              .formatted(out.inventory().getFromHall(), out.inventory().getToHall()));
+              .formatted(out.files().fromHall(), out.files().toHall()));
     }
     stock.apply(hosts);
     Fleet back = ledger.fleet();
     for (Tracked vm : back.copyOfAll()) {
       // The way back has opened the windows of the inventory's rows, and this VM has none there.
       VmRules rules = vm.listed().rules();
-      if (vm.state().hasFound()
-          && rules.closedBefore(epochMs)
-          && ledger.format().atLeast(Format.V3)) {
-        back.setRules(vm.name(), rules.withWindow(null, null));
+      if (!vm.inFiles() && rules.closedBefore(epochMs)) {
+        back.declare(
+            vm.listed().withRules(rules.withWindow(null, null)), vm.declared().getSource());
       }
     }
     way.hosts()
         .forEach((vm, host) -> {
           if (back.find(vm) != null) {
-            back.update(vm, state -> state.setOriginalHost(host));
+            back.assign(vm, next -> next.setOriginalHost(host));
           }
         });
   }
 
   private List<Tracked> returning() {
-    return ledger.fleet().all().stream().filter(vm -> vm.state().hasOriginalHost()).toList();
+    return ledger.fleet().all().stream().filter(vm -> vm.assignment().hasOriginalHost()).toList();
   }
 
   private static boolean isLeftBehind(Tracked vm) {
-    return vm.present() && !vm.state().getExcluded() && vm.state().getCancelled();
+    return vm.present() && !vm.excluded() && vm.cancelled();
   }
 
   private boolean isOpen(String host) {
     return ledger.fleet().findHost(host) != null
-        && !ledger.fleet().isBeingEmptied(host)
+        && !ledger.fleet().files().isBeingEmptied(host)
         && ledger.controls().takesVms(host);
   }
 
@@ -172,11 +177,11 @@ final class Evacuations {
     }
     Fleet fleet = ledger.fleet();
     fleet.copyOfAll().stream()
-        .filter(vm -> vm.state().hasPublished())
-        .forEach(vm -> fleet.update(vm.name(), VmState.Builder::clearPublished));
+        .filter(vm -> vm.assignment().hasPublished())
+        .forEach(vm -> fleet.assign(vm.name(), Assignment.Builder::clearPublished));
     for (PublishedMove move : plan) {
       if (fleet.find(move.getVm()) != null) {
-        fleet.update(move.getVm(), state -> state.setPublished(move.toBuilder().clearVm()));
+        fleet.assign(move.getVm(), next -> next.setPublished(move.toBuilder().clearVm()));
       }
     }
   }
@@ -193,35 +198,26 @@ final class Evacuations {
   /**
    * Whether these hosts hold VMs that are not due yet, judged before the next inventory is taken.
    */
-  private boolean addsVms(Fleet next, Set<String> scope) {
-    Fleet known = ledger.fleet();
-    for (Tracked vm : known.all()) {
-      if (!vm.due()
-          && vm.present()
-          && !vm.state().getExcluded()
-          && scope.contains(vm.host().name())) {
-        return true;
-      }
-    }
-    int place = 0;
-    for (Tracked vm : next.all()) {
-      if (known.find(vm.name(), place++) == null && scope.contains(vm.host().name())) {
-        return true;
-      }
-    }
-    return false;
+  private boolean addsVms(SiteIndex next, Set<String> scope) {
+    Fleet fleet = ledger.fleet();
+    return scope.stream()
+            .flatMap(host -> fleet.residents(host).stream())
+            .map(fleet::get)
+            .anyMatch(vm -> !vm.due() && !vm.excluded())
+        || next.site().vms().stream()
+            .anyMatch(row -> scope.contains(row.host()) && fleet.find(row.name()) == null);
   }
 
   /** The hosts that an evacuation empties. */
-  private static Set<String> scope(Fleet fleet, Evacuate request) throws Refusal {
-    String from = fleet.site().evacuation().from();
+  private static Set<String> scope(SiteIndex files, Evacuate request) throws Refusal {
+    String from = files.fromHall();
     Set<String> hosts = new TreeSet<>(request.getHostsList());
     Set<String> racks = new TreeSet<>(request.getRacksList());
     Set<String> unknown = new TreeSet<>(hosts);
     unknown.addAll(racks);
     boolean wholeHall = unknown.isEmpty();
     Set<String> scope = new TreeSet<>();
-    for (Host host : fleet.site().hosts()) {
+    for (Host host : files.site().hosts()) {
       if (host.hall().equals(from)
           && (wholeHall || hosts.contains(host.name()) || racks.contains(host.rack()))) {
         scope.add(host.name());
@@ -239,10 +235,7 @@ final class Evacuations {
     EvacuationClock clock = ledger.clock();
     if (change.hasDeadlineEpochMs()) {
       clock = clock.withDeadline(change.getDeadlineEpochMs());
-    } else if (!ledger.format().atLeast(Format.V2)) {
-      // In format 1 the deadline never followed the start.
-      clock = clock.withDeadline(clock.deadlineEpochMs());
-    } else if (change.hasStartEpochMs() && ledger.format().atLeast(Format.V3)) {
+    } else if (change.hasStartEpochMs()) {
       clock = clock.lapsed(epochMs);
     }
     if (change.hasStartEpochMs()) {

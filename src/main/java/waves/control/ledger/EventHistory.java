@@ -35,7 +35,6 @@ public final class EventHistory {
 
   private int dropped;
   private long count;
-  private boolean begun;
 
   public long lastIndex() {
     return indexOf(count);
@@ -93,14 +92,6 @@ public final class EventHistory {
     return all;
   }
 
-  boolean hasBegun() {
-    return begun;
-  }
-
-  void begin() {
-    begun = true;
-  }
-
   void add(EventRecord event, int vms) {
     events.add(event);
     count++;
@@ -125,7 +116,6 @@ public final class EventHistory {
 
   EventState save() {
     return EventState.newBuilder()
-        .setBegun(begun)
         .setLastIndex(count)
         .putAllOffsets(offsets)
         .addAllLatest(events.subList(dropped, events.size()))
@@ -134,7 +124,7 @@ public final class EventHistory {
   }
 
   void restore(EventState saved) {
-    begun = saved.getBegun();
+
     count = saved.getLastIndex();
     offsets.putAll(saved.getOffsetsMap());
     events.addAll(saved.getLatestList());

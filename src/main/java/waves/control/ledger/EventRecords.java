@@ -48,15 +48,9 @@ public final class EventRecords {
             Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()), standing));
   }
 
-  /**
-   * Format 1 had no events, and its snapshots were taken at any point. So that all replicas count
-   * alike, the history begins after those entries, with where each VM is.
-   */
-  void beginIfDue() {
-    if (!history.hasBegun() && ledger.hasInventory() && ledger.format().atLeast(Format.V2)) {
-      history.begin();
-      ledger.fleet().all().forEach(vm -> add(located(vm)));
-    }
+  /** Tells where a VM is. */
+  void ofPlace(Tracked vm) {
+    add(located(vm));
   }
 
   void ofMove(Kind kind, Attempt attempt, String reason) {
@@ -75,23 +69,12 @@ public final class EventRecords {
     add(about(kind, vm).setReason(reason));
   }
 
-  /** Tells where a new inventory differs from the old on a VM's owner. */
-  void ofInventory(Fleet old) {
-    Fleet fleet = ledger.fleet();
-    int carried = 0;
-    for (Tracked vm : fleet.all()) {
-      Tracked known = old.find(vm.name(), carried);
-      carried += known == null ? 0 : 1;
-      if (known == null || !owner(known).equals(owner(vm))) {
-        add(located(vm));
-      }
-    }
-    if (carried < old.all().size()) {
-      for (Tracked vm : old.all()) {
-        if (vm.present() && fleet.find(vm.name()) == null) {
-          ofVm(Kind.GONE, vm.name(), "the inventory no longer lists it");
-        }
-      }
+  /** Tells of a VM if new files have changed its owner. Either is null if the ledger lacks it. */
+  void ofFiles(@Nullable Tracked old, @Nullable Tracked vm) {
+    if (vm != null && (old == null || !owner(old).equals(owner(vm)))) {
+      ofPlace(vm);
+    } else if (vm == null && old != null && old.present()) {
+      ofVm(Kind.GONE, old.name(), "the inventory no longer lists it");
     }
   }
 
@@ -100,7 +83,7 @@ public final class EventRecords {
     var racks = new SafeRacks(ledger);
     for (EventRecord found : findings.getEventsList()) {
       String rack = found.getRack();
-      boolean here = found.getHall().equals(ledger.fleet().inventory().getFromHall());
+      boolean here = found.getHall().equals(ledger.fleet().files().fromHall());
       switch (found.getKind()) {
         case BLOCKED -> {
           if (ledger.fleet().isToMove(found.getVm())
@@ -137,7 +120,7 @@ public final class EventRecords {
     for (EventRecord event : standing) {
       if (event.getKind() == Kind.RACK_SAFE) {
         String why =
-            event.getHall().equals(ledger.fleet().inventory().getFromHall())
+            event.getHall().equals(ledger.fleet().files().fromHall())
                 ? racks.objectionInLog(event.getRack())
                 : event.getHall() + " is no longer being emptied";
         if (why != null) {
@@ -176,21 +159,19 @@ public final class EventRecords {
 
   /** No reader is to hear of a guest in a rack that it still takes to be safe. */
   private boolean entersSafeRack(EventRecord.Builder event) {
-    return ledger.format().atLeast(Format.V3)
-        && (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
+    return (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
         && ledger.fleet().findHost(event.getHost()) instanceof Host host
         && history.safeRacks().contains(host.rack());
   }
 
   private void add(EventRecord.Builder event) {
-    if (history.hasBegun()) {
-      if (entersSafeRack(event)) {
-        review();
-      }
-      event
-          .setEpochMs(epochMs)
-          .setReason(Ascii.truncate(event.getReason(), MOST_REASON_CHARS, "..."));
-      history.add(event.build(), ledger.fleet().all().size());
+
+    if (entersSafeRack(event)) {
+      review();
     }
+    event
+        .setEpochMs(epochMs)
+        .setReason(Ascii.truncate(event.getReason(), MOST_REASON_CHARS, "..."));
+    history.add(event.build(), ledger.fleet().all().size());
   }
 }

@@ -1,141 +1,90 @@
 package waves.control.ledger;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.Assignment;
+import waves.control.proto.DeclaredVm;
+import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Inventory;
+import waves.control.proto.Journey;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
-import waves.control.proto.VmState;
 import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
-import waves.site.VmRules;
 
-/** One inventory, with each VM's owner and request, and the declared groups that are split. */
+/**
+ * The VMs' rows in the three tables, each joined into a {@link Tracked}. There is one way to change
+ * a row of each table: {@link #declare}, {@link #observe} and {@link #request}. Each derives that
+ * VM's state again, and no other's.
+ */
 public final class Fleet {
-  /** A fleet at one moment, for any thread. */
-  public record Copy(Inventory inventory, List<Host> hosts, List<Tracked> vms) {}
+  private final Drains drains = new Drains();
+  private final Splits splits = new Splits(this);
+  private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
+  private final Map<String, Tracked> byName = new HashMap<>();
 
-  /** A declared group, and how many of its members each of the evacuation's halls holds. */
-  private static final class Group {
-    final List<String> members = new ArrayList<>();
-    int inFromHall;
-    int inToHall;
-  }
-
-  private final Inventory inventory;
-  private Site site;
-  private final Map<String, Host> hosts = new HashMap<>();
+  /** In the order of their ids. */
   private final List<Tracked> vms = new ArrayList<>();
-  private final Map<String, Integer> places = new HashMap<>();
 
-  /** By host and name, as the inventory lists them. */
-  private final Map<String, Map<String, Vm>> residents = new HashMap<>();
+  private SiteIndex files = new SiteIndex(Inventory.getDefaultInstance());
+  private long lastId;
 
-  /** By host, the members of declared groups that last left it. */
-  private final SetMultimap<String, String> leavers = HashMultimap.create();
-
-  private final ListMultimap<String, String> spreadGroups = ArrayListMultimap.create();
-  private final Map<String, Group> groups = new HashMap<>();
-  private final Set<String> spanningHalls = new HashSet<>();
-  private final SortedMap<String, SplitState> splits = new TreeMap<>();
-  private final SortedMap<String, SplitState> suspended = new TreeMap<>();
-  private final Set<String> missing = new TreeSet<>();
-  private final Set<String> owingPrograms = new TreeSet<>();
-  private final Set<String> returning = new TreeSet<>();
-  private final Set<String> calledOff = new TreeSet<>();
-  private @Nullable ListMultimap<String, Host> racksToEmpty;
-  private int vmsLeft;
-  private long bytesLeft;
-
-  /** A fleet with no VMs yet. */
-  Fleet(Inventory inventory) {
-    this.inventory = inventory;
-    site = Inventories.decode(inventory);
-    site.hosts().forEach(host -> hosts.put(host.name(), host));
-  }
-
-  /** A fleet with each VM where the inventory has it, and no requests. */
-  static Fleet asListed(Inventory inventory) {
-    var fleet = new Fleet(inventory);
-    for (Vm vm : fleet.site.vms()) {
-      fleet.add(vm, stateAsListed(vm));
-    }
-    return fleet;
-  }
-
-  static VmState stateAsListed(Vm vm) {
-    return VmState.newBuilder().setVm(vm.name()).setHost(vm.host()).setHome(vm.host()).build();
-  }
-
-  Inventory inventory() {
-    return inventory;
+  /** The latest files. New files make a new one. */
+  public SiteIndex files() {
+    return files;
   }
 
   /** The inventory as it was given. */
   public Site site() {
-    return site;
+    return files.site();
   }
 
   public @Nullable Host findHost(String name) {
-    return hosts.get(name);
+    return files.findHost(name);
   }
 
   public Host host(String name) {
-    return requireNonNull(hosts.get(name), name);
-  }
-
-  /** Whether the host is in the hall that is being emptied. */
-  boolean isBeingEmptied(String host) {
-    return findHost(host) instanceof Host known && known.hall().equals(inventory.getFromHall());
+    return files.host(name);
   }
 
   /** The hosts of the hall that is being emptied, by rack. */
   public ListMultimap<String, Host> racksToEmpty() {
-    if (racksToEmpty == null) {
-      racksToEmpty =
-          Multimaps.index(
-              Iterables.filter(site.hosts(), host -> host.hall().equals(inventory.getFromHall())),
-              Host::rack);
-    }
-    return racksToEmpty;
+    return files.racksToEmpty();
+  }
+
+  /** What a host may spend on compression: nothing, if the inventory lacks it. */
+  public double migrationCores(String host) {
+    return findHost(host) instanceof Host known ? known.migrationCores() : 0;
   }
 
   public @Nullable Tracked find(String vm) {
-    Integer place = places.get(vm);
-    return place == null ? null : vms.get(place);
-  }
-
-  /** As {@link #find}, and quicker if the VM is at this place in {@link #all}. */
-  @Nullable Tracked find(String vm, int likelyPlace) {
-    Tracked there = likelyPlace < vms.size() ? vms.get(likelyPlace) : null;
-    return there != null && there.name().equals(vm) ? there : find(vm);
+    return byName.get(vm);
   }
 
   public Tracked get(String vm) {
     return requireNonNull(find(vm), vm);
+  }
+
+  List<Tracked> get(Collection<String> names) {
+    return names.stream().map(this::get).toList();
   }
 
   public Collection<Tracked> all() {
@@ -147,451 +96,213 @@ public final class Fleet {
     return new ArrayList<>(vms);
   }
 
-  public Copy copy() {
-    return new Copy(inventory, site.hosts(), copyOfAll());
-  }
-
   /** The VMs that a host owns, by name, without those that are gone. */
   public Set<String> residents(String host) {
-    return Collections.unmodifiableSet(residents.getOrDefault(host, Map.of()).keySet());
+    return Collections.unmodifiableSet(index.residents.getOrDefault(host, Map.of()).keySet());
   }
 
-  /** The same VMs, for their sizes and groups. Their hosts and limits are the inventory's. */
+  /** The declared rows of the same VMs. */
   Collection<Vm> listedOn(String host) {
-    return residents.getOrDefault(host, Map.of()).values();
+    return index.residents.getOrDefault(host, Map.of()).values();
+  }
+
+  /** The VMs that were last on the host, and are not seen to run. */
+  List<Tracked> absentFrom(String host) {
+    return get(index.absent.get(host));
+  }
+
+  /** The host's VMs, whether they run or not. */
+  List<Tracked> allOn(String host) {
+    return Stream.concat(get(residents(host)).stream(), absentFrom(host).stream()).toList();
   }
 
   public List<String> members(String group) {
-    Group known = groups.get(group);
-    return known == null ? List.of() : Collections.unmodifiableList(known.members);
+    return Collections.unmodifiableList(index.members.get(group));
   }
 
-  /** The VMs of a spread group, gone ones too. */
-  List<String> spreadMembers(String group) {
-    return Collections.unmodifiableList(spreadGroups.get(group));
-  }
-
-  public Collection<SplitState> splits() {
-    return Collections.unmodifiableCollection(splits.values());
-  }
-
-  /** The splits that would go on if their {@link #awaitReturn awaited} members ran. */
-  Collection<SplitState> suspendedSplits() {
-    return Collections.unmodifiableCollection(suspended.values());
-  }
-
-  /** When the split reaches its limit. */
-  long endsEpochMs(SplitState split) {
-    return split.getSinceEpochMs() + Math.round(1e3 * site.limits().maxSplitS());
-  }
-
-  /** The splits, suspended ones too. */
-  List<SplitState> openSplits() {
-    return Stream.concat(splits.values().stream(), suspended.values().stream()).toList();
-  }
-
-  private @Nullable SplitState openSplit(String group) {
-    return splits.getOrDefault(group, suspended.get(group));
-  }
-
-  /** Whether an entry of that time would end the wait for a member. */
-  public boolean hasSpentSuspension(long epochMs) {
-    return openSplits().stream()
-        .anyMatch(split -> split.getAwaitedCount() > 0 && endsEpochMs(split) <= epochMs);
-  }
-
-  /** Gives up the members whose time is up, and says whether that ended a suspended split. */
-  boolean endSuspensions(long epochMs) {
-    splits.replaceAll((_, split) ->
-        split.getAwaitedCount() > 0 && endsEpochMs(split) <= epochMs
-            ? split.toBuilder().clearAwaited().build()
-            : split);
-    return suspended
-        .values()
-        .removeIf(split -> endsEpochMs(split) <= epochMs || !wouldSpanHalls(split.getGroup()));
-  }
-
-  /**
-   * Call it before a VM goes. It may only be rebooting, so a group that is crossing counts it where
-   * it last ran, for the rest of {@code max_split_s}.
-   */
-  void awaitReturn(String vm) {
-    Tracked member = get(vm);
-    if (inPlay(member) && isCrossing(member.group())) {
-      (isSplit(member.group()) ? splits : suspended)
-          .computeIfPresent(member.group(), (_, split) -> split.toBuilder().addAwaited(vm).build());
+  /** These VMs, and the other members of their groups. */
+  List<Tracked> withMates(Collection<Tracked> some) {
+    Set<String> names = new LinkedHashSet<>();
+    Set<String> groups = new HashSet<>();
+    for (Tracked vm : some) {
+      names.add(vm.name());
+      if (groups.add(vm.group())) {
+        names.addAll(members(vm.group()));
+      }
     }
+    return get(names);
   }
 
-  /**
-   * Whether its group must reckon with it: it runs in one of the two halls, or is awaited there.
-   */
-  boolean takesPart(Tracked vm) {
-    return isInEitherHall(vm)
-        && (vm.present()
-            || (openSplit(vm.group()) instanceof SplitState split
-                && split.getAwaitedList().contains(vm.name())));
+  FleetIndex index() {
+    return index;
   }
 
-  private Stream<Tracked> takingPart(String group) {
-    return members(group).stream().map(this::get).filter(this::takesPart);
+  Drains drains() {
+    return drains;
   }
 
-  private boolean wouldSpanHalls(String group) {
-    return takingPart(group).map(vm -> vm.host().hall()).distinct().count() > 1;
+  Splits groups() {
+    return splits;
   }
 
-  void suspend(SplitState split) {
-    suspended.put(split.getGroup(), split.toBuilder().clearRetreating().build());
+  /** The groups that run in both halls. */
+  public Collection<SplitState> splits() {
+    return splits.open().stream().filter(split -> isSplit(split.getGroup())).toList();
   }
 
   public boolean isSplit(String group) {
-    return splits.containsKey(group);
+    return splits.of(group).isSplit();
   }
 
   /** Whether moves have left the group split, or would have if its awaited members ran. */
   public boolean isCrossing(String group) {
-    return openSplit(group) != null && takingPart(group).anyMatch(Tracked::hasLeftAHost);
+    return splits.of(group).isCrossing();
   }
 
-  /** The VMs with a move ahead that a cancel has named. */
-  List<Tracked> calledOff() {
-    return calledOff.isEmpty() ? List.of() : calledOff.stream().map(this::get).toList();
-  }
-
-  /** The VMs that have left this host while their group is split. It keeps their room. */
-  Stream<Tracked> awayFrom(String host) {
-    return leavers.get(host).stream().map(this::get).filter(vm -> takesPart(vm) && isAway(vm));
-  }
-
-  /** Whether its group has been split ever since it crossed, and so has kept the host it left. */
-  boolean crossedInThisSplit(Tracked vm) {
-    return isAway(vm)
-        && openSplit(vm.group()) instanceof SplitState split
-        && vm.state().getSwitchedEpochMs() >= split.getSinceEpochMs();
-  }
-
-  /** Whether it has crossed, and the rest of its group has not. */
-  boolean isAway(Tracked vm) {
-    SplitState split = openSplit(vm.group());
-    return split != null && !split.getFromHall().equals(vm.host().hall());
-  }
-
-  /**
-   * By host, a split group that needs it to turn back. A group that was found split has no such
-   * hosts.
-   */
-  Map<String, String> waysBack() {
-    Map<String, String> groupByHost = new TreeMap<>();
-    for (SplitState split : openSplits()) {
-      String group = split.getGroup();
-      List<String> way =
-          takingPart(group)
-              .filter(vm -> vm.present() || !isAway(vm) || vm.hasLeftAHost())
-              .map(vm -> isAway(vm) ? vm.state().getLeftHost() : vm.host().name())
-              .toList();
-      if (!way.contains("")) {
-        way.forEach(host -> groupByHost.put(host, group));
-      }
-    }
-    return groupByHost;
-  }
-
-  /** The VMs that are {@link Tracked#missing}. */
-  List<Tracked> missing() {
-    return missing.stream().map(this::get).toList();
-  }
-
-  /** The VMs outside the hall that is being emptied which were asked to be in it, gone or not. */
-  Set<String> returning() {
-    return Collections.unmodifiableSet(returning);
+  /** Whether an entry of that time would end the wait for a VM. */
+  public boolean hasSpentWait(long epochMs) {
+    return !index.awaited.isEmpty() && index.awaited.keySet().first() <= epochMs;
   }
 
   /** The host's VMs for which its resume program has yet to succeed. */
   public List<String> programsOwed(String host) {
-    return residents(host).stream().filter(owingPrograms::contains).toList();
+    return residents(host).stream().filter(index.owingPrograms::contains).toList();
   }
 
   /** The VMs for which the resume program last failed, by name. */
   public List<Tracked> programsFailed() {
-    return owingPrograms.stream()
-        .map(this::get)
-        .filter(vm -> !vm.state().getProgramFailure().isEmpty())
+    return get(index.owingPrograms).stream()
+        .filter(vm -> !vm.observed().getProgramFailure().isEmpty())
         .toList();
   }
 
   public int vmsLeft() {
-    return vmsLeft;
+    return index.vmsLeft;
   }
 
   public long bytesLeft() {
-    return bytesLeft;
+    return index.bytesLeft;
   }
 
   /** Where the VM has to go now: where it was asked to be, unless its group is moving back. */
   public @Nullable Goal goal(Tracked tracked) {
-    return goal(tracked, splits);
+    return tracked.goal();
   }
 
   /** Whether the VM has a move ahead of it, now or once its group has turned back. */
   public boolean isToMove(String vm) {
-    Tracked known = find(vm);
-    return known != null && (known.due() || goal(known) != null);
+    return find(vm) instanceof Tracked known && (known.due() || known.goal() != null);
   }
 
-  /** The same as {@link #goal}, for any thread and as the groups are split now. */
-  Function<Tracked, @Nullable Goal> goals() {
-    Map<String, SplitState> frozen = new HashMap<>(splits);
-    return tracked -> goal(tracked, frozen);
-  }
-
-  private @Nullable Goal goal(Tracked tracked, Map<String, SplitState> splits) {
-    if (!tracked.requested()) {
-      return null;
-    }
-    VmState state = tracked.state();
-    SplitState split = splits.get(tracked.group());
-    boolean retreating = split != null && split.getRetreating();
-    String hall = split != null && retreating ? split.getFromHall() : state.getGoalHall();
-    if (hall.equals(tracked.host().hall())) {
-      return null;
-    }
-    boolean returning = state.hasOriginalHost() && hall.equals(inventory.getToHall());
-    String home = returning ? state.getOriginalHost() : state.getHome();
-    var goal = new Goal(hall, retreating ? tracked.cameFrom() : home, state.getPriority());
-    return state.hasPublished() && !retreating && hall.equals(inventory.getToHall())
-        ? goal.like(state.getPublished().getHost(), state.getPublished().getSwitchS())
-        : goal;
-  }
-
-  /** Whether the VM is in one of the evacuation's two halls. */
+  /** Whether the VM runs in one of the evacuation's two halls. */
   public boolean inPlay(Tracked tracked) {
-    return tracked.present() && isInEitherHall(tracked);
+    return tracked.inPlay();
   }
 
-  private boolean isInEitherHall(Tracked tracked) {
-    String hall = tracked.host().hall();
-    return hall.equals(inventory.getFromHall()) || hall.equals(inventory.getToHall());
+  long lastId() {
+    return lastId;
   }
 
-  void add(Vm listed, VmState state) {
-    if (!listed.spreadGroup().isEmpty()) {
-      spreadGroups.put(listed.spreadGroup(), listed.name());
+  /** The caller then declares again each VM whose row or host these files change. */
+  void setFiles(SiteIndex next) {
+    files = next;
+  }
+
+  /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
+  void declare(Vm row, Source source) {
+    Tracked old = find(row.name());
+    long id = old == null ? ++lastId : old.id();
+    declare(
+        id,
+        row,
+        source,
+        old == null ? ObservedVm.getDefaultInstance() : old.observed(),
+        old == null ? RequestedVm.getDefaultInstance() : old.request());
+  }
+
+  /** The same, with its rows in the other two tables. A new VM must have the highest id. */
+  void declare(long id, Vm row, Source source, ObservedVm observed, RequestedVm request) {
+    var declared = DeclaredVm.newBuilder().setId(id).setName(row.name()).setSource(source);
+    if (source != Source.FILES) {
+      declared.setRow(Inventories.encode(row));
     }
-    if (!listed.affinityGroup().isEmpty()) {
-      groups.computeIfAbsent(listed.affinityGroup(), _ -> new Group()).members.add(listed.name());
-    }
-    Tracked tracked = Tracked.of(listed, owner(state), state);
-    places.put(tracked.name(), vms.size());
-    vms.add(tracked);
-    count(tracked, 1);
-    house(tracked);
+    put(declared.build(), row, observed, request);
   }
 
-  /** A VM that is gone may outlast its host, of which only the name is then known. */
-  private Host owner(VmState state) {
-    return state.getGone() && !hosts.containsKey(state.getHost())
-        ? new Host(state.getHost(), "", "", 0, 0, 0)
-        : host(state.getHost());
+  void setLastId(long id) {
+    lastId = id;
   }
 
-  /** Changes a VM's state. After a change of owner, call {@link #review} for its group. */
-  void update(String vm, Consumer<VmState.Builder> change) {
-    int place = requireNonNull(places.get(vm), vm);
-    VmState.Builder state = vms.get(place).state().toBuilder();
-    change.accept(state);
-    put(place, state.build());
-  }
-
-  /** Replaces the state of the VM at this place in {@link #all}. */
-  void put(int place, VmState state) {
-    Tracked old = vms.get(place);
-    boolean stays = old.host().name().equals(state.getHost());
-    replace(place, Tracked.of(old.listed(), stays ? old.host() : owner(state), state));
-  }
-
-  /** Gives other rules to a VM that is in no inventory. Its groups must stay as they are. */
-  void setRules(String vm, VmRules rules) {
+  /** After a change of owner or presence, have {@link Splits} review the VM's group. */
+  void observe(String vm, Consumer<ObservedVm.Builder> change) {
     Tracked old = get(vm);
-    Vm listed = old.listed().withRules(rules);
-    VmState state = old.state().toBuilder().setFound(Inventories.encode(listed)).build();
-    replace(requireNonNull(places.get(vm), vm), Tracked.of(listed, old.host(), state));
-    house(get(vm));
+    ObservedVm.Builder row = old.observed().toBuilder().setId(old.id());
+    change.accept(row);
+    put(old.declared(), old.listed(), row.build(), old.request());
   }
 
-  /** Takes the other's hosts and records where they are the same, before this fleet is in use. */
-  void reuse(Copy other) {
-    other.hosts.forEach(host -> hosts.replace(host.name(), host, host));
-    site = site.withHosts(site.hosts().stream().map(host -> host(host.name())).toList());
-    other.vms.forEach(this::reuse);
+  void changeJourney(String vm, Consumer<Journey.Builder> change) {
+    observe(vm, row -> change.accept(row.getJourneyBuilder()));
   }
 
-  /** Takes the record if its VM and its owner are listed here just as there. */
-  private void reuse(Tracked known) {
-    Integer place = places.get(known.name());
-    if (place != null
-        && !known.state().hasFound()
-        && (known.seen() || known.host().name().equals(known.listed().host()))
-        && known.listed().equals(vms.get(place).listed())
-        && known.host().equals(findHost(known.host().name()))) {
-      replace(place, known);
+  void request(String vm, Consumer<RequestedVm.Builder> change) {
+    Tracked old = get(vm);
+    RequestedVm.Builder row = old.request().toBuilder().setId(old.id());
+    change.accept(row);
+    put(old.declared(), old.listed(), old.observed(), row.build());
+  }
+
+  void assign(String vm, Consumer<Assignment.Builder> change) {
+    request(vm, row -> change.accept(row.getAssignmentBuilder()));
+  }
+
+  /** Derives the VM's state again, after a change of its group's state or of the drains. */
+  Tracked refresh(Tracked vm) {
+    Tracked next = derive(vm.declared(), vm.listed(), vm.observed(), vm.request());
+    if (!next.equals(vm)) {
+      replace(next);
     }
+    return next;
   }
 
-  /** Whether the record at this place is the very one that the other fleet has at that. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean shares(int place, Fleet other, int otherPlace) {
-    return otherPlace < other.vms.size() && vms.get(place) == other.vms.get(otherPlace);
+  /** After a change of the hosts that are to be empty, which these VMs must keep off. */
+  void refreshAskedBack() {
+    get(index.askedBack).forEach(this::refresh);
   }
 
-  private void replace(int place, Tracked next) {
-    Tracked old = vms.set(place, next);
-    count(old, -1);
-    count(next, 1);
-    if (old.present() != next.present() || !old.host().name().equals(next.host().name())) {
-      neighbours(old).remove(old.name());
-      house(next);
-    }
+  Tracked derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
+    GroupState group = splits.of(listed.affinityGroup());
+    return VmStates.derive(declared, listed, observed, request, files, drains, group);
   }
 
-  private Map<String, Vm> neighbours(Tracked tracked) {
-    return residents.computeIfAbsent(tracked.host().name(), _ -> new TreeMap<>());
+  private void put(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
+    replace(derive(declared, listed, observed, request));
   }
 
-  private void house(Tracked tracked) {
-    if (tracked.present()) {
-      neighbours(tracked).put(tracked.name(), tracked.listed());
-    }
-  }
-
-  private static void list(Set<String> names, Tracked tracked, int sign) {
-    if (sign > 0) {
-      names.add(tracked.name());
+  private void replace(Tracked next) {
+    Tracked old = byName.put(next.name(), next);
+    if (old == null) {
+      vms.add(next);
     } else {
-      names.remove(tracked.name());
+      vms.set(place(old), next);
     }
+    index.follow(old, next, files.fromHall());
+    drains.reassigned(old == null ? 0 : old.assignment().getDrain(), next.assignment().getDrain());
   }
 
-  private void count(Tracked tracked, int sign) {
-    if (tracked.present() && tracked.state().getProgramOwed()) {
-      list(owingPrograms, tracked, sign);
+  /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
+  void remove(List<Tracked> leaving) {
+    int first = leaving.stream().mapToInt(this::place).min().orElse(vms.size());
+    for (Tracked vm : leaving) {
+      Tracked old = requireNonNull(byName.remove(vm.name()));
+      index.follow(old, null, files.fromHall());
+      drains.reassigned(old.assignment().getDrain(), 0);
     }
-    if (tracked.missing()) {
-      list(missing, tracked, sign);
-    }
-    if (tracked.state().getCalledOff() && tracked.pending()) {
-      list(calledOff, tracked, sign);
-    }
-    String hall = inventory.getFromHall();
-    if (Inbound.isAskedInto(tracked, hall) && tracked.pending()) {
-      list(returning, tracked, sign);
-    }
-    if (tracked.due()) {
-      vmsLeft += sign;
-      bytesLeft += sign * tracked.vm().memoryBytes();
-    }
-    Group group = groups.get(tracked.group());
-    if (group == null) {
-      return;
-    }
-    list(leavers.get(tracked.state().getLeftHost()), tracked, sign);
-    if (!inPlay(tracked)) {
-      return;
-    }
-    if (tracked.host().hall().equals(inventory.getFromHall())) {
-      group.inFromHall += sign;
-    } else {
-      group.inToHall += sign;
-    }
-    if (group.inFromHall > 0 && group.inToHall > 0) {
-      spanningHalls.add(tracked.group());
-    } else {
-      spanningHalls.remove(tracked.group());
-    }
+    Set<Long> ids = leaving.stream().map(Tracked::id).collect(toSet());
+    vms.subList(first, vms.size()).removeIf(vm -> ids.contains(vm.id()));
   }
 
-  /**
-   * Notes whether a group is split now, and returns whether that ended a retreat.
-   *
-   * @param fromHall the hall that it is leaving, should this be the start of a split
-   */
-  boolean review(String group, String fromHall, long epochMs) {
-    SplitState open = openSplit(group);
-    boolean goesOn = open != null && (spanningHalls.contains(group) || wouldSpanHalls(group));
-    splits.remove(group);
-    suspended.remove(group);
-    if (open == null) {
-      if (spanningHalls.contains(group)) {
-        putSplit(
-            SplitState.newBuilder()
-                .setGroup(group)
-                .setSinceEpochMs(epochMs)
-                .setFromHall(fromHall)
-                .build());
-      }
-      return false;
-    }
-    List<String> awaited =
-        open.getAwaitedList().stream()
-            .filter(vm -> find(vm) instanceof Tracked known && !known.present())
-            .toList();
-    SplitState now = open.toBuilder().clearAwaited().addAllAwaited(awaited).build();
-    if (spanningHalls.contains(group)) {
-      putSplit(now);
-      return false;
-    } else if (goesOn) {
-      suspend(now);
-    }
-    return open.getRetreating();
-  }
-
-  /**
-   * The same after a change that was no move. If that splits the group, its members lose their way
-   * back to the hosts that they left, which may have been called safe since. A suspended split has
-   * kept those, and goes on.
-   */
-  void reviewFound(String group, long epochMs) {
-    if (spanningHalls.contains(group) && openSplit(group) == null) {
-      members(group).forEach(vm -> update(vm, VmState.Builder::clearLeftHost));
-    }
-    review(group, inventory.getFromHall(), epochMs);
-  }
-
-  void reviewAll(long epochMs) {
-    openSplits().forEach(split -> reviewFound(split.getGroup(), epochMs));
-    List.copyOf(spanningHalls).forEach(group -> reviewFound(group, epochMs));
-  }
-
-  void putSplit(SplitState split) {
-    splits.put(split.getGroup(), split);
-  }
-
-  boolean isRetreating(String group) {
-    return splits.get(group) instanceof SplitState split && split.getRetreating();
-  }
-
-  /**
-   * Notes the hall that a split group is now to leave, which a later request may have changed.
-   * Returns false if it is on its way nowhere.
-   */
-  boolean faceItsGoal(String group) {
-    SplitState split = splits.get(group);
-    Optional<Tracked> due =
-        members(group).stream().map(this::get).filter(vm -> vm.due() && inPlay(vm)).findFirst();
-    if (split == null || due.isEmpty()) {
-      return false;
-    }
-    putSplit(split.toBuilder().setFromHall(due.get().host().hall()).build());
-    return true;
-  }
-
-  void setRetreating(String group, boolean retreating) {
-    splits.computeIfPresent(
-        group, (_, split) -> split.toBuilder().setRetreating(retreating).build());
-  }
-
-  /** What a host may spend on compression: nothing, if the inventory lacks it. */
-  public double migrationCores(String host) {
-    return findHost(host) instanceof Host known ? known.migrationCores() : 0;
+  private int place(Tracked vm) {
+    return Collections.binarySearch(vms, vm, comparingLong(Tracked::id));
   }
 }

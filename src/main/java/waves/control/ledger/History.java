@@ -43,13 +43,6 @@ public final class History {
     }
   }
 
-  /** Drops old commands while their replies name too many VMs in all. */
-  void trim() {
-    while (namesInReplies > MOST_NAMES_IN_REPLIES) {
-      dropOldest();
-    }
-  }
-
   /** Drops the names from old replies while they are too many. The commands' ids stay taken. */
   void shortenReplies() {
     for (Map.Entry<String, Action> kept : actions.entrySet()) {

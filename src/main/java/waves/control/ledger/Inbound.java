@@ -23,32 +23,42 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
   /** A commit may yet be reverted, which renews its VM's request and splits its group. */
   public static Inbound of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
-    String hall = fleet.inventory().getFromHall();
-    Tracked returning = fleet.returning().stream().findFirst().map(fleet::get).orElse(null);
+    String hall = fleet.files().fromHall();
+    Tracked returning =
+        fleet.index().askedBack.stream()
+            .map(fleet::get)
+            .filter(vm -> isAskedInto(fleet, vm, hall))
+            .findFirst()
+            .orElse(null);
     Set<String> groups = new TreeSet<>();
-    fleet.openSplits().forEach(split -> groups.add(split.getGroup()));
+    fleet.groups().open().forEach(split -> groups.add(split.getGroup()));
     for (Attempt attempt : ledger.attempts().all()) {
       if (attempt.getOutcome() == Outcome.COMMITTED) {
         Tracked vm = fleet.get(attempt.getVm());
         groups.add(vm.group());
-        returning = returning == null && isAskedInto(vm, hall) ? vm : returning;
+        returning = returning == null && isAskedInto(fleet, vm, hall) ? vm : returning;
       }
     }
     Map<String, String> groupByHost = new TreeMap<>();
     for (String group : groups) {
       for (String name : fleet.members(group)) {
         Tracked member = fleet.get(name);
-        if (!member.host().hall().equals(hall) && !member.state().getLeftHost().isEmpty()) {
-          groupByHost.put(member.state().getLeftHost(), group);
+        if (!member.host().hall().equals(hall) && !member.leftHost().isEmpty()) {
+          groupByHost.put(member.leftHost(), group);
         }
       }
     }
     return new Inbound(returning, groupByHost);
   }
 
-  /** Whether a request stands, or would if the VM were found to run, for it to be in the hall. */
-  static boolean isAskedInto(Tracked vm, String hall) {
-    return vm.state().getGoalHall().equals(hall) && !vm.state().getExcluded();
+  /**
+   * Whether a request for it to be in the hall stands, or would if it or a member of its group were
+   * found to run.
+   */
+  private static boolean isAskedInto(Fleet fleet, Tracked vm, String hall) {
+    return vm.askedHall().equals(hall)
+        && !vm.excluded()
+        && (!vm.cancelled() || fleet.isCrossing(vm.group()));
   }
 
   /**
@@ -57,15 +67,14 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
    */
   public static boolean mayEnter(Ledger ledger, Tracked vm, Host host) {
     Fleet fleet = ledger.fleet();
-    String hall = fleet.inventory().getFromHall();
+    String hall = fleet.files().fromHall();
     return !host.hall().equals(hall)
-        || isAskedInto(vm, hall)
-        || host.name().equals(vm.state().getLeftHost())
-        || fleet.residents(host.name()).stream()
-            .anyMatch(other -> !ledger.format().atLeast(Format.V3) || neverLeft(fleet.get(other)));
+        || isAskedInto(fleet, vm, hall)
+        || host.name().equals(vm.leftHost())
+        || fleet.residents(host.name()).stream().anyMatch(other -> neverLeft(fleet.get(other)));
   }
 
   private static boolean neverLeft(Tracked vm) {
-    return !vm.state().getTurnedUp() && vm.state().getSwitchedEpochMs() == 0;
+    return !vm.journey().getTurnedUp() && vm.journey().getSwitchedEpochMs() == 0;
   }
 }

@@ -1,62 +1,43 @@
 package waves.control.ledger;
 
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
 import waves.site.Host;
+import waves.site.Vm;
 
 /**
- * The part of taking an inventory that needs no ledger. It costs as much as the hall is large, so
- * any thread may do it beforehand. It serves one ledger, once.
+ * Turns an inventory into the few changes that it makes. That costs as much as the site is large
+ * and needs no ledger, so any thread may do it beforehand.
  */
 public final class Intake {
-  /** How this inventory compares with another, which is known again by its identity. */
-  private record Comparison(Inventory other, boolean same, boolean keepsHosts) {}
+  /**
+   * How an inventory differs from the one before it.
+   *
+   * @param next is {@code old} if the two are the same
+   * @param rows the VMs whose rows were added, changed or dropped
+   * @param hosts the same for hosts
+   */
+  record Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts) {
+    boolean isNone() {
+      return old.equals(next);
+    }
 
-  final Fleet fleet;
-  private @Nullable Comparison comparison;
+    /** Whether it goes on with the same evacuation. */
+    boolean keepsHalls() {
+      return old.fromHall().equals(next.fromHall()) && old.toHall().equals(next.toHall());
+    }
+  }
+
+  private SiteIndex files;
+  private @Nullable Difference difference;
 
   Intake(Inventory inventory) {
-    fleet = Fleet.asListed(inventory);
-  }
-
-  /**
-   * Compares the inventories, and takes over the records of the VMs that this one leaves as they
-   * are, so that the ledger need not. The copy may be from any earlier moment: the result is the
-   * same, only later.
-   */
-  public void reuse(Fleet.Copy known) {
-    if (!repeats(known.inventory())) {
-      fleet.reuse(known);
-    }
-  }
-
-  boolean repeats(Inventory other) {
-    return compare(other).same;
-  }
-
-  /** Whether every host of the other is here, in the same hall. */
-  boolean keepsHostsOf(Inventory other) {
-    return compare(other).keepsHosts;
-  }
-
-  boolean keeps(String host, String hall) {
-    Host here = fleet.findHost(host);
-    return here != null && here.hall().equals(hall);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private Comparison compare(Inventory other) {
-    if (comparison == null || comparison.other != other) {
-      comparison =
-          new Comparison(
-              other,
-              other.equals(fleet.inventory()),
-              other.getHostsList().stream()
-                  .allMatch(host -> keeps(host.getName(), host.getHall())));
-    }
-    return comparison;
+    files = new SiteIndex(inventory);
   }
 
   /** Null for a command that brings no inventory. */
@@ -66,5 +47,41 @@ public final class Intake {
     }
     Evacuate evacuate = command.getEvacuate();
     return evacuate.hasInventory() ? new Intake(evacuate.getInventory()) : null;
+  }
+
+  /** Compares ahead of the ledger. If that has other files by then, it compares again. */
+  public void compareWith(SiteIndex old) {
+    from(old);
+  }
+
+  Difference from(SiteIndex old) {
+    if (difference == null || !difference.old().equals(old)) {
+      files = files.inventory().equals(old.inventory()) ? old : files.sharing(old);
+      difference =
+          new Difference(
+              old,
+              files,
+              changed(old.site().vms(), files.site().vms(), Vm::name, old::row, files::row),
+              changed(
+                  old.site().hosts(),
+                  files.site().hosts(),
+                  Host::name,
+                  old::findHost,
+                  files::findHost));
+    }
+    return difference;
+  }
+
+  private static <T> List<String> changed(
+      List<T> before,
+      List<T> after,
+      Function<T, String> name,
+      Function<String, @Nullable T> findBefore,
+      Function<String, @Nullable T> findAfter) {
+    return Stream.concat(
+            after.stream().filter(one -> !one.equals(findBefore.apply(name.apply(one)))),
+            before.stream().filter(one -> findAfter.apply(name.apply(one)) == null))
+        .map(name)
+        .toList();
   }
 }

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
-import waves.control.proto.SplitState;
 import waves.site.Constraint;
 
 /**
@@ -69,7 +68,6 @@ public final class Invariants {
     } else if (undecided && !hasItsAgents(ledger, attempt)) {
       return "has outlived an agent";
     } else if (undecided
-        && ledger.format().atLeast(Format.V2)
         && Admissions.broken(ledger, vm, ledger.fleet().host(attempt.getDestination()))
             instanceof Constraint rule) {
       return "breaks " + rule.words(vm.vm());
@@ -91,6 +89,9 @@ public final class Invariants {
     int due = 0;
     for (Tracked vm : fleet.all()) {
       due += vm.due() ? 1 : 0;
+      if (!vm.equals(fleet.derive(vm.declared(), vm.listed(), vm.observed(), vm.request()))) {
+        breaches.add("the state of %s does not follow from its rows".formatted(vm.name()));
+      }
       if (fleet.residents(vm.host().name()).contains(vm.name()) != vm.present()) {
         breaches.add("%s and its host %s disagree".formatted(vm.name(), vm.host().name()));
       }
@@ -101,19 +102,13 @@ public final class Invariants {
   }
 
   private static void checkSplits(Fleet fleet, Collection<String> breaches) {
-    Set<String> groups = new HashSet<>();
-    fleet.all().forEach(vm -> groups.add(vm.group()));
-    fleet.splits().stream().map(SplitState::getGroup).forEach(groups::add);
+    Set<String> groups = new HashSet<>(fleet.index().members.keySet());
+    fleet.groups().open().forEach(split -> groups.add(split.getGroup()));
     for (String group : groups) {
-      long halls =
-          fleet.members(group).stream()
-              .map(fleet::get)
-              .filter(fleet::inPlay)
-              .map(vm -> vm.host().hall())
-              .distinct()
-              .count();
-      if (fleet.isSplit(group) != halls > 1) {
-        breaches.add("group %s is in %d halls, against its record".formatted(group, halls));
+      GroupState state = fleet.groups().of(group);
+      if (state.isSplit() != fleet.groups().runsInBothHalls(group)
+          || !state.equals(fleet.groups().derive(group, state.split()))) {
+        breaches.add("the state of group %s does not follow from its members".formatted(group));
       }
     }
   }

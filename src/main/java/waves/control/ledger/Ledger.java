@@ -1,41 +1,40 @@
 package waves.control.ledger;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Drain;
 import waves.control.proto.Entry;
 import waves.control.proto.Era;
 import waves.control.proto.Reply;
+import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.planner.Backlog;
 import waves.planner.Controls;
-import waves.planner.Goal;
 import waves.site.Host;
-import waves.site.Site;
-import waves.site.Vm;
 
 /**
  * All that outlives a leader. Only {@link #apply} changes it, and that checks each record against
  * the state that it finds, so the first decision stands whatever a leader believed.
  */
 public final class Ledger {
-  /** Of the log entries and snapshots that this release writes. */
-  public static final int FORMAT_VERSION = Format.CURRENT.version();
+  /**
+   * Of the log entries and snapshots that this release writes. Any change in what replay does needs
+   * a new one, which an older replica refuses, since it would otherwise differ from its peers.
+   */
+  public static final int FORMAT_VERSION = 4;
 
   private Attempts attempts = new Attempts();
   private History history = new History();
@@ -44,13 +43,14 @@ public final class Ledger {
   private Map<String, AgentState> agents = new LinkedHashMap<>();
   private Map<String, Long> excessBytes = new TreeMap<>();
   private WithdrawnRows withdrawn = new WithdrawnRows();
-  private @Nullable Fleet fleet;
+  private Fleet fleet = new Fleet();
+  private boolean hasInventory;
   private @Nullable Checkpoint checkpoint;
-  private boolean beforeFormat3;
+
   private Settings settings = Settings.getDefaultInstance();
   private Era era = Era.getDefaultInstance();
   private Controls controls = Controls.NONE;
-  private Format format = Format.CURRENT;
+  private @Nullable Scope emptying;
   private long revision;
   private long workRevision;
   private int assumingMtu;
@@ -70,72 +70,43 @@ public final class Ledger {
   }
 
   /**
-   * Throws only for an entry of a later release. Any other would throw on every replica and at
-   * every replay, so it is undone, its fault is returned and the ledger is repaired.
+   * Throws only for an entry of another format. Any other would throw on every replica and at every
+   * replay, so it is undone, its fault is returned and the ledger is repaired.
    *
    * @param intake of the entry's command, if the caller has made it already
    */
   public Applied apply(Entry entry, @Nullable Intake intake) {
-    format = Format.of(entry.getVersion(), "log entry");
-    if (format.atLeast(Format.V3) && beforeFormat3) {
-      Upgrade.toFormat3(this);
-    }
-    boolean older = !format.atLeast(Format.V3);
-    beforeFormat3 = false;
-    Checkpoint undo = older ? null : checkpoint != null ? checkpoint : new Checkpoint(this);
-    Fleet before = fleet;
-    Applied applied =
-        format.atLeast(Format.V2)
-            ? attempt(entry, intake, undo)
-            : attempt(Format1.asItsWriterReadIt(entry), null, undo);
-    setBeforeFormat3(older);
-    boolean plain = applied.faults().isEmpty() && Objects.equals(before, fleet);
-    checkpoint = undo != null && plain && undo.extend(entry) ? undo : null;
-    format = Format.CURRENT;
-    return applied;
-  }
-
-  /**
-   * @param undo null for the formats in which an entry that fails keeps what it has done
-   */
-  private Applied attempt(Entry entry, @Nullable Intake intake, @Nullable Checkpoint undo) {
+    requireFormat(entry.getVersion(), "log entry");
+    Checkpoint undo = checkpoint != null ? checkpoint : new Checkpoint(this);
+    SiteIndex files = fleet.files();
     List<Attempt> changed = new ArrayList<>();
     List<RuntimeException> faults = new ArrayList<>(0);
-    var told = new EventRecords(this, entry.getEpochMs());
-    MoveRecords moves = new MoveRecords(this, entry.getEpochMs(), changed, told);
-    Fleet before = fleet;
-    Reply reply = null;
+    Reply reply;
     try {
-      if (!entry.hasCommand()) {
-        told.beginIfDue();
-      }
-      reply = carryOut(entry, intake, moves, told);
+      reply = carryOut(entry, intake, changed);
     } catch (RuntimeException e) {
       faults.add(new IllegalStateException("a " + entry.getBodyCase() + " entry failed", e));
-      reply = entry.hasCommand() ? Commands.failed(entry) : null;
-      revise();
-    }
-    try {
-      tellRest(entry, reply, before, told);
-    } catch (RuntimeException e) {
-      faults.add(
-          new IllegalStateException("the events of a " + entry.getBodyCase() + " entry failed", e));
-    }
-    if (undo != null && !faults.isEmpty()) {
       become(undo.replay());
       changed.clear();
-      moves =
-          new MoveRecords(
-              this, entry.getEpochMs(), changed, new EventRecords(this, entry.getEpochMs()));
       reply = entry.hasCommand() ? Commands.failed(entry) : null;
     }
-    boolean local = faults.isEmpty() && Objects.equals(before, fleet);
+    boolean local = faults.isEmpty() && files.equals(fleet.files());
+    long epochMs = entry.getEpochMs();
     Repairs.check(
         this,
-        moves,
+        new MoveRecords(this, epochMs, changed, new EventRecords(this, epochMs)),
         local ? changed : attempts.all(),
         breach -> faults.add(new IllegalStateException(breach)));
+    checkpoint = local && faults.isEmpty() && undo.extend(entry) ? undo : null;
     return new Applied(changed, reply, faults);
+  }
+
+  static void requireFormat(int version, String what) {
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "a %s has format version %d, and this release reads up to version %d; upgrade this scheduler"
+              .formatted(what, version, FORMAT_VERSION));
+    }
   }
 
   /** Takes over all that a snapshot holds. */
@@ -148,6 +119,7 @@ public final class Ledger {
     excessBytes = other.excessBytes;
     withdrawn = other.withdrawn;
     fleet = other.fleet;
+    hasInventory = other.hasInventory;
     settings = other.settings;
     era = other.era;
     controls = other.controls;
@@ -155,43 +127,22 @@ public final class Ledger {
     revise();
   }
 
-  /**
-   * Adds the events that follow from an entry as a whole. No step of an attempt but a revert can
-   * open a safe rack.
-   */
-  private void tellRest(
-      Entry entry, @Nullable Reply reply, @Nullable Fleet before, EventRecords told) {
-    if (before != null && !before.equals(fleet)) {
-      told.ofInventory(before);
-    }
-    if (reply != null && reply.getResult() == Reply.Result.ACCEPTED) {
-      told.beginIfDue();
-    }
-    if (entry.hasCommand()
-        || entry.hasReconcile()
-        || entry.hasRevert()
-        || entry.hasRuling()
-        || entry.hasRetreat()
-        || entry.hasAdvance()) {
-      told.review();
-    }
-  }
-
-  private @Nullable Reply carryOut(
-      Entry entry, @Nullable Intake intake, MoveRecords moves, EventRecords told) {
-    HostRecords hosts = new HostRecords(this, moves, told, entry.getEpochMs());
+  private @Nullable Reply carryOut(Entry entry, @Nullable Intake intake, List<Attempt> changed) {
+    long epochMs = entry.getEpochMs();
+    long workBefore = workRevision;
+    var told = new EventRecords(this, epochMs);
+    var presences = new Presences(this, told, epochMs);
+    var moves = new MoveRecords(this, epochMs, changed, told);
+    var hosts = new HostRecords(this, moves, presences);
+    presences.expire();
     Reply reply = null;
     switch (entry.getBodyCase()) {
-      case COMMAND -> {
-        if (Senders.refusal(this, entry) instanceof Reply refusal) {
-          return refusal;
-        }
-        Intake taken = intake != null ? intake : Intake.of(entry.getCommand());
-        reply = new Commands(this, moves, hosts, entry.getEpochMs()).apply(entry, taken);
-        if (!format.atLeast(Format.V2)) {
-          completeFormat1();
-        }
-      }
+      case COMMAND ->
+          reply =
+              Senders.refusal(this, entry) instanceof Reply refusal
+                  ? refusal
+                  : new Commands(this, moves, hosts, epochMs)
+                      .apply(entry, intake != null ? intake : Intake.of(entry.getCommand()));
       case PROOF -> {
         entry.getProof().getAllowancesList().forEach(moves::allow);
         entry.getProof().getCostsList().forEach(moves::noteCost);
@@ -211,29 +162,38 @@ public final class Ledger {
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
-    if (fleet != null && fleet.endSuspensions(entry.getEpochMs())) {
+    if (fleet.groups().takeGoalsChanged()) {
       revise();
+      moves.abortUnwanted("its group is no longer to move that way");
     }
-    if (fleet != null && new Requests(this).carryOutCancels()) {
-      moves.abortUnwanted("its move was cancelled");
+    fleet.drains().dropUnused();
+    if (entry.hasCommand() || entry.hasReconcile() || workRevision != workBefore) {
+      told.review();
     }
     return reply;
   }
 
-  /**
-   * That of the entry that is being applied, and between entries that of the next to be written.
-   */
-  Format format() {
-    return format;
-  }
-
   public boolean hasInventory() {
-    return fleet != null;
+    return hasInventory;
   }
 
-  /** Only once there is an inventory. A new inventory makes a new fleet. */
+  /** Only once there is an inventory. */
   public Fleet fleet() {
-    return requireNonNull(fleet, "there is no inventory yet");
+    Preconditions.checkState(hasInventory, "there is no inventory yet");
+    return fleet;
+  }
+
+  /** The same, and empty before the first inventory. */
+  Fleet tables() {
+    return fleet;
+  }
+
+  /** All the hosts that drains are to empty. */
+  public Scope emptying() {
+    if (emptying == null) {
+      emptying = fleet.drains().union(fleet.files());
+    }
+    return emptying;
   }
 
   public Attempts attempts() {
@@ -298,44 +258,7 @@ public final class Ledger {
 
   /** The work that is left now. Another thread may gather it, at any later time. */
   public Supplier<Backlog> backlog(long epochMs) {
-    List<Tracked> all = fleet().copyOfAll();
-    Function<Tracked, @Nullable Goal> goalOf = fleet().goals();
-    Site site = lessExcess(assumesMtu() ? fleet().site().withAssumedMtu() : fleet().site());
-    Controls controlsNow = controls;
-    Set<String> emptying =
-        settings().getWholeHall() ? Set.of() : Set.copyOf(settings().getEmptyingHostsList());
-    Map<String, String> inFlight = new LinkedHashMap<>();
-    attempts.all().stream()
-        .filter(MoveRecords::undecided)
-        .forEach(attempt -> inFlight.put(attempt.getVm(), attempt.getDestination()));
-    return () -> {
-      List<Vm> vms = new ArrayList<>();
-      Map<String, Goal> goals = new LinkedHashMap<>();
-      for (Tracked tracked : all) {
-        Goal goal = goalOf.apply(tracked);
-        if (tracked.present()) {
-          // A group that turns back is exempt on the hosts that it left. Admission guards the rest.
-          boolean turnsBack = goal != null && !goal.hall().equals(tracked.state().getGoalHall());
-          vms.add(turnsBack ? tracked.vm().withoutConstraints() : tracked.vm());
-        }
-        if (goal != null) {
-          boolean ofEvacuation =
-              tracked.state().getGoalHall().equals(site.evacuation().to())
-                  && (emptying.isEmpty()
-                      || emptying.contains(tracked.host().name())
-                      || emptying.contains(tracked.state().getHome()));
-          goals.put(tracked.name(), ofEvacuation ? goal : goal.forRequest("moves"));
-        }
-      }
-      return new Backlog(site.withVms(vms), goals, inFlight, controlsNow, epochMs);
-    };
-  }
-
-  private Site lessExcess(Site site) {
-    return excessBytes.isEmpty()
-        ? site
-        : site.withHosts(
-            site.hosts().stream().map(host -> host.withMemory(memoryBytes(host))).toList());
+    return Backlogs.of(this, epochMs);
   }
 
   /** The memory that the host has for the VMs that the ledger counts there. */
@@ -353,23 +276,20 @@ public final class Ledger {
     revise();
   }
 
-  boolean isBeforeFormat3() {
-    return beforeFormat3;
-  }
-
   WithdrawnRows withdrawn() {
     return withdrawn;
   }
 
   /**
-   * Whether a pause or the start time keeps this group, or a lone VM, from moving. No pause holds a
+   * Whether a pause or the start time keeps this VM and its group from moving. No pause holds a
    * group that is seen to be split, and nothing holds one that moves have split. While a split is
    * suspended it is held, and goes on by itself if its member runs again.
    */
-  public boolean holds(String group, long epochMs) {
-    return controls.holds(epochMs)
-        && !(fleet().isSplit(group) && fleet().isCrossing(group))
-        && (epochMs < controls.startEpochMs() || !isSeenSplit(group));
+  public boolean holds(Tracked vm, long epochMs) {
+    Drain drain = fleet.drains().get(vm.assignment().getDrain());
+    long startMs = drain.getId() == 0 ? settings.getStartEpochMs() : drain.getStartEpochMs();
+    return !fleet.groups().of(vm.group()).mustGoOn()
+        && (epochMs < startMs || (settings.getPaused() && !isSeenSplit(vm.group())));
   }
 
   /**
@@ -381,36 +301,23 @@ public final class Ledger {
         && fleet().members(group).stream()
                 .map(fleet()::get)
                 .filter(vm ->
-                    fleet().inPlay(vm) && vm.seen() && agent(vm.host().name()).getNonce() != 0)
+                    fleet().inPlay(vm) && vm.confirmed() && agent(vm.host().name()).getNonce() != 0)
                 .map(vm -> vm.host().hall())
                 .distinct()
                 .count()
             > 1;
   }
 
-  void setBeforeFormat3(boolean before) {
-    beforeFormat3 = before && hasInventory();
-  }
-
-  void setFleet(Fleet next) {
-    fleet = next;
+  void setFiles(SiteIndex next) {
+    fleet.setFiles(next);
+    hasInventory = true;
     excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
-    withdrawn.forgetThoseOf(next);
     revise();
   }
 
   void setClock(EvacuationClock clock) {
     changeSettings(clock::writeTo);
-  }
-
-  /**
-   * Works out what format 1 did not record. It goes by the state alone, so that a replica that
-   * replays entries agrees with one that restores a snapshot.
-   */
-  void completeFormat1() {
-    if (fleet != null) {
-      setClock(clock().guessingWhoSetTheDeadline(fleet.site().evacuation()));
-    }
+    fleet.drains().reschedule(clock.startEpochMs(), clock.deadlineEpochMs());
   }
 
   void putAgent(AgentState agent) {
@@ -452,5 +359,6 @@ public final class Ledger {
   void revise() {
     revision++;
     workRevision++;
+    emptying = null;
   }
 }

@@ -1,110 +1,76 @@
 package waves.control.ledger;
 
-import waves.control.proto.VmSpec;
-import waves.control.proto.VmState;
+import java.util.Collection;
+import java.util.List;
+import waves.control.proto.DeclaredVm.Source;
 import waves.site.Limits;
 import waves.site.Vm;
 import waves.site.VmRules;
 
-/** Which VMs the ledger keeps though the next inventory leaves them out, and as what. */
-final class LeftOut {
+/** Which VMs the ledger keeps though these files have no row for them, and as what. */
+record LeftOut(Ledger ledger, SiteIndex files) {
   /** The ledger grows to twice the VMs that are listed, and this many more, at most. */
   static final int SPARE_VMS = 10_000;
 
-  private final Ledger ledger;
-  private final Fleet next;
-  private final boolean sameHalls;
-
-  LeftOut(Ledger ledger, Fleet next, boolean sameHalls) {
-    this.ledger = ledger;
-    this.next = next;
-    this.sameHalls = sameHalls;
-  }
-
   /** Or a series of inventories, each within the limits, could fill any memory. */
-  void requireBounded(Fleet old) throws Refusal {
-    int listed = next.all().size();
-    if (old.all().size() <= listed + SPARE_VMS) {
+  void requireBounded() throws Refusal {
+    int listed = files.site().vms().size();
+    Collection<Tracked> known = ledger.fleet().all();
+    if (known.size() <= listed + SPARE_VMS) {
       return;
     }
-    long kept = old.all().stream().filter(this::keeps).count();
-    if (kept > listed + SPARE_VMS && listed + kept > old.all().size()) {
+    long kept = known.stream().filter(vm -> files.row(vm.name()) == null && keeps(vm)).count();
+    if (kept > listed + SPARE_VMS && listed + kept > known.size()) {
       throw new Refusal(
           "the files leave out %,d VMs that run, have moved, have rules, or that a command named; list them"
               .formatted(kept));
     }
   }
 
-  static boolean wasTried(VmState state) {
-    return state.getAttempts() > 0 || state.getTriedEarlier();
-  }
-
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
   static boolean matters(Tracked vm) {
-    VmState state = vm.state();
-    return vm.due() || wasTried(state) || isSingledOut(state);
+    return vm.due() || vm.observed().getTried() || isSingledOut(vm);
   }
 
-  private static boolean isSingledOut(VmState state) {
-    return state.getExcluded()
-        || state.getCancelled()
-        || state.getCalledOff()
-        || state.hasMaxDowntimeS()
-        || state.hasMaxThrottle();
+  private static boolean isSingledOut(Tracked vm) {
+    return vm.excluded()
+        || vm.assignment().getCancelled()
+        || vm.request().hasMaxDowntimeS()
+        || vm.request().hasMaxThrottle();
   }
 
-  boolean keeps(Tracked known) {
-    if (next.find(known.name()) != null) {
-      return false;
+  /** Whether it runs or may, a command has named it, or this evacuation's record needs it. */
+  boolean keeps(Tracked vm) {
+    SiteIndex now = ledger.fleet().files();
+    boolean goesOn = now.fromHall().equals(files.fromHall()) && now.toHall().equals(files.toHall());
+    boolean hasHost = files.findHost(vm.host().name()) != null;
+    return isSingledOut(vm)
+        || !ledger.attempts().ofVm(vm.name()).isEmpty()
+        || (hasHost && (vm.due() || (vm.seen() && (vm.present() || vm.awaited()))))
+        || (goesOn && (vm.journey().getAttempts() > 0 || (vm.seen() && vm.pending())));
+  }
+
+  /** Takes VMs out of the ledger. A row with rules counts again if a guest of its name is found. */
+  void forget(List<Tracked> vms) {
+    ledger.fleet().remove(vms);
+    for (Tracked vm : vms) {
+      if (hasOwnRules(row(vm))) {
+        ledger.withdrawn().add(Inventories.encode(row(vm)));
+      }
     }
-    boolean hasHost = next.findHost(known.host().name()) != null;
-    if (ledger.format().atLeast(Format.V3)
-        && known.seen()
-        && ((known.present() && hasHost) || isMoreThanAHypervisorTells(known))) {
-      return true;
-    }
-    return (matters(known) || runsUnderRules(known)) && (hasHost || outlastsItsHost(known));
   }
 
-  /** Whether a VM that is not kept leaves a row that would matter if it ran after all. */
-  boolean withdraws(Tracked known) {
-    return ledger.format().atLeast(Format.V3)
-        && next.find(known.name()) == null
-        && needsItsRow(known);
+  /** Its last row, which follows the site's limits as far as it had none of its own. */
+  Vm row(Tracked vm) {
+    Limits now = files.site().limits();
+    return vm.declared().getSource() == Source.AGENT
+        ? vm.listed().withLimits(now.maxDowntimeS(), now.maxThrottle())
+        : tightened(vm.listed());
   }
 
-  private boolean isMoreThanAHypervisorTells(Tracked known) {
-    return needsItsRow(known) || (sameHalls && known.pending());
-  }
-
-  private boolean needsItsRow(Tracked known) {
-    Vm vm = asKept(known).listed();
-    return hasOwnRules(vm) || vm.coldMoveReason() != null;
-  }
-
-  /** It is gone if its host is, and follows the site's limits as far as it had none of its own. */
-  Tracked asKept(Tracked known) {
-    if (!ledger.format().atLeast(Format.V3)) {
-      return known;
-    }
-    Vm vm = known.listed();
-    Limits now = next.site().limits();
-    Vm limited =
-        known.state().getNeverListed()
-            ? vm.withLimits(now.maxDowntimeS(), now.maxThrottle())
-            : tightened(vm);
-    boolean gone = !known.present() || next.findHost(known.host().name()) == null;
-    return Tracked.of(limited, known.host(), known.state().toBuilder().setGone(gone).build());
-  }
-
-  /** A row that earlier files dropped follows the site's limits as a kept VM does. */
-  VmSpec asWithdrawn(VmSpec row) {
-    return Inventories.encode(tightened(Inventories.decode(row)));
-  }
-
-  private Vm tightened(Vm vm) {
+  Vm tightened(Vm vm) {
     Limits before = ledger.fleet().site().limits();
-    Limits now = next.site().limits();
+    Limits now = files.site().limits();
     return vm.withLimits(
         tightened(vm.maxDowntimeS(), before.maxDowntimeS(), now.maxDowntimeS()),
         tightened(vm.maxThrottle(), before.maxThrottle(), now.maxThrottle()));
@@ -115,37 +81,14 @@ final class LeftOut {
     return own == sitesBefore ? Math.min(own, sitesNow) : own;
   }
 
-  /**
-   * Whether a VM that is gone has costs to report, or would be treated otherwise if it ran again
-   * and had been forgotten.
-   */
-  private boolean outlastsItsHost(Tracked gone) {
-    return ledger.format().atLeast(Format.V2)
-        && (isSingledOut(gone.state())
-            || !ledger.attempts().ofVm(gone.name()).isEmpty()
-            || hasOwnRules(gone.listed())
-            || (ledger.format().atLeast(Format.V3)
-                && (gone.listed().coldMoveReason() != null
-                    || (sameHalls && gone.state().getAttempts() > 0))));
-  }
-
   private boolean hasOwnRules(Vm vm) {
-    Limits usual = next.site().limits();
+    Limits usual = files.site().limits();
     return !vm.affinityGroup().isEmpty()
         || !vm.spreadGroup().isEmpty()
         || vm.maxDowntimeS() != usual.maxDowntimeS()
         || vm.maxThrottle() != usual.maxThrottle()
         || !vm.compression().allowed()
+        || vm.coldMoveReason() != null
         || !vm.rules().equals(VmRules.NONE);
-  }
-
-  /** Its agent would find it again at once, and it would then be moved with no rules. */
-  private boolean runsUnderRules(Tracked known) {
-    Vm vm = known.listed();
-    return ledger.format().atLeast(Format.V2)
-        && known.present()
-        && known.seen()
-        && next.findHost(known.host().name()) != null
-        && !(vm.rules().equals(VmRules.NONE) && vm.spreadGroup().isEmpty());
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Tracked.Absentee;
 import waves.control.proto.Abort;
 import waves.control.proto.Admitted;
 import waves.control.proto.AgentState;
@@ -15,6 +16,8 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.Journey;
+import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
 import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
@@ -74,12 +77,15 @@ final class MoveRecords {
             .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
             .setStaged(staged));
     told.ofMove(Kind.ADMITTED, changed.getLast(), "");
-    fleet.update(
+    fleet.observe(
         tracked.name(),
-        state -> {
-          state.setAttempts(state.getAttempts() + 1);
-          if (state.getStartedEpochMs() == 0) {
-            state.setStartedEpochMs(epochMs);
+        row -> {
+          // From here on, files alone no longer say where it is.
+          Journey.Builder journey =
+              row.setHost(tracked.host().name()).setTried(true).getJourneyBuilder();
+          journey.setAttempts(journey.getAttempts() + 1);
+          if (journey.getStartedEpochMs() == 0) {
+            journey.setStartedEpochMs(epochMs);
           }
         });
   }
@@ -96,7 +102,7 @@ final class MoveRecords {
   /** Keeps an attempt's running totals, in case its source and the leader are both lost. */
   void noteCost(Cost cost) {
     Attempt attempt = attempts.find(cost.getAttempt());
-    if (ledger.format().atLeast(Format.V3) && attempt != null && undecided(attempt)) {
+    if (attempt != null && undecided(attempt)) {
       Cost most = withSoFar(attempt, cost);
       attempts.put(
           attempt.toBuilder()
@@ -149,25 +155,26 @@ final class MoveRecords {
   /** Gives the VM to the attempt's destination. */
   private void switchOver(Attempt attempt, Commit commit) {
     Fleet fleet = ledger.fleet();
+    Tracked vm = fleet.get(attempt.getVm());
     boolean leaves =
-        fleet.isBeingEmptied(attempt.getSource())
-            && !fleet.isRetreating(fleet.get(attempt.getVm()).group());
-    fleet.update(
-        attempt.getVm(),
-        state -> {
-          if (ledger.format().atLeast(Format.V3) && state.getSwitchedEpochMs() == 0) {
-            state.setFirstHost(state.getHome());
+        fleet.files().isBeingEmptied(attempt.getSource())
+            && fleet.groups().of(vm.group()).retreatsTo() == null;
+    fleet.observe(
+        vm.name(),
+        row -> {
+          row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
+          Journey.Builder journey = row.setSeen(true).clearPresumed().getJourneyBuilder();
+          if (journey.getSwitchedEpochMs() == 0) {
+            journey.setFirstHost(vm.home());
           }
-          state.setEarlierSwitchedEpochMs(state.getSwitchedEpochMs());
-          state.setHost(attempt.getDestination()).setSwitchedEpochMs(epochMs).clearFinalCopyS();
-          if (ledger.format().atLeast(Format.V2)) {
-            state.setLeftHost(attempt.getSource());
-          }
-          if (ledger.format().atLeast(Format.V3) && leaves) {
-            state.setHome(attempt.getSource());
-          }
+          journey
+              .setHome(leaves ? attempt.getSource() : vm.home())
+              .setLeftHost(attempt.getSource())
+              .setEarlierSwitchedEpochMs(journey.getSwitchedEpochMs())
+              .setSwitchedEpochMs(epochMs)
+              .clearFinalCopyS();
           if (commit.hasFinalCopyS()) {
-            state.setFinalCopyS(commit.getFinalCopyS());
+            journey.setFinalCopyS(commit.getFinalCopyS());
           }
         });
     told.ofMove(Kind.SWITCHOVER, attempt, "");
@@ -195,7 +202,7 @@ final class MoveRecords {
     } else if (attempts.ofVm(attempt.getVm()).stream().noneMatch(Invariants::isLive)) {
       put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.COMMITTED));
       Fleet fleet = ledger.fleet();
-      fleet.update(attempt.getVm(), state -> state.clearGone().clearLastFailure());
+      fleet.changeJourney(attempt.getVm(), Journey.Builder::clearLastFailure);
       switchOver(attempt, Commit.getDefaultInstance());
       review(fleet.get(attempt.getVm()).group(), attempt);
       ledger.revise();
@@ -210,9 +217,7 @@ final class MoveRecords {
         .allowsCommit(epochMs)) {
       return "its switchover would have fallen outside its window";
     }
-    return ledger.format().atLeast(Format.V3)
-            && named.stream()
-                .anyMatch(attempt -> ledger.holds(fleet.get(attempt.getVm()).group(), epochMs))
+    return named.stream().anyMatch(attempt -> ledger.holds(fleet.get(attempt.getVm()), epochMs))
         ? "the evacuation was held back during its switchover"
         : null;
   }
@@ -244,15 +249,12 @@ final class MoveRecords {
       if (attempt != null && undecided(attempt)) {
         Cost whole = withSoFar(attempt, cost);
         Attempt.Builder next = noting(attempt, whole);
-        if (cost.getStopped() && ledger.format().atLeast(Format.V3)) {
+        if (cost.getStopped()) {
           next.setStoppedEpochMs(epochMs);
         }
         abort(next, abort.getReason());
         charge(attempt, whole);
-      } else if (attempt != null
-          && ledger.format().atLeast(Format.V3)
-          && cost.getStopped()
-          && lacksStop(attempt)) {
+      } else if (attempt != null && cost.getStopped() && lacksStop(attempt)) {
         put(attempt.toBuilder().setStoppedEpochMs(epochMs));
       }
     }
@@ -273,7 +275,7 @@ final class MoveRecords {
     put(attempt.setOutcome(Outcome.ABORTED));
     told.ofMove(Kind.ABORTED, changed.getLast(), reason);
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
-    ledger.fleet().update(attempt.getVm(), state -> state.setLastFailure(brief));
+    ledger.fleet().changeJourney(attempt.getVm(), journey -> journey.setLastFailure(brief));
   }
 
   /** Aborts every attempt that a change of requests or settings has left unwanted. */
@@ -285,9 +287,11 @@ final class MoveRecords {
       }
       Tracked vm = fleet.get(attempt.getVm());
       Host destination = fleet.host(attempt.getDestination());
-      if (!Admissions.isWanted(ledger, vm, destination, attempt.getStaged())) {
+      if (vm.heldBy() instanceof Absentee mate) {
+        abort(attempt, "%s, of its group, is not seen to run".formatted(mate.vm()));
+      } else if (!Admissions.isWanted(ledger, vm, destination, attempt.getStaged())) {
         abort(attempt, reason);
-      } else if (ledger.format().atLeast(Format.V3) && !hasRoom(attempt, vm, destination)) {
+      } else if (!hasRoom(attempt, vm, destination)) {
         abort(attempt, "%s no longer has room for it: %s".formatted(destination.name(), reason));
       }
     }
@@ -322,9 +326,9 @@ final class MoveRecords {
           told.ofMove(Kind.RESUMED, attempt, "");
           ledger
               .fleet()
-              .update(
+              .observe(
                   attempt.getVm(),
-                  state -> state.setProgramOwed(agent.getHasResumeProgram()).clearProgramFailure());
+                  row -> row.setProgramOwed(agent.getHasResumeProgram()).clearProgramFailure());
         }
       }
       put(next);
@@ -341,9 +345,8 @@ final class MoveRecords {
     if (attempt == null) {
       return;
     }
-    boolean explained = ledger.format().atLeast(Format.V3) && !revert.getReason().isEmpty();
     String reason =
-        explained
+        !revert.getReason().isEmpty()
             ? Ascii.truncate(revert.getReason(), MOST_REASON_CHARS, "...")
             : attempt.getDestination() + " lost the guest before resuming it";
     revert(attempt, revert, reason);
@@ -360,7 +363,7 @@ final class MoveRecords {
   }
 
   void revert(Attempt attempt, Revert record, String reason) {
-    if (ledger.format().atLeast(Format.V3) && record.getGone()) {
+    if (record.getGone()) {
       revert(attempt, attempt.getDestination(), true, reason);
     } else {
       revert(attempt, reason);
@@ -374,17 +377,17 @@ final class MoveRecords {
   private void revert(Attempt attempt, String host, boolean gone, String reason) {
     Fleet fleet = ledger.fleet();
     put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.REVERTED));
-    if (gone && ledger.format().atLeast(Format.V3)) {
-      fleet.awaitReturn(attempt.getVm());
+    if (gone) {
+      new Presences(ledger, told, epochMs)
+          .lose(fleet.get(attempt.getVm()), Presence.GONE, !ledger.agent(host).getOff());
     }
-    fleet.update(
+    fleet.observe(
         attempt.getVm(),
-        state ->
-            state
-                .setHost(host)
-                .setGone(gone)
+        row ->
+            row.setHost(host)
                 .setUnlanded(host.equals(attempt.getDestination()))
-                .setSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
+                .getJourneyBuilder()
+                .setSwitchedEpochMs(row.getJourney().getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));
     told.ofMove(Kind.REVERTED, attempt, reason);
@@ -398,17 +401,15 @@ final class MoveRecords {
   }
 
   void retreat(String group) {
-    if (ledger.format().atLeast(Format.V3) && !ledger.fleet().faceItsGoal(group)) {
-      return;
+    if (ledger.fleet().groups().retreat(group)) {
+      ledger.revise();
+      abortUnwanted("its group is moving back, having stalled while split");
     }
-    ledger.fleet().setRetreating(group, true);
-    ledger.revise();
-    abortUnwanted("its group is moving back, having stalled while split");
   }
 
   void advance(String group) {
-    if (ledger.format().atLeast(Format.V3) && ledger.fleet().isRetreating(group)) {
-      ledger.fleet().setRetreating(group, false);
+    if (ledger.fleet().groups().of(group).retreatsTo() != null) {
+      ledger.fleet().groups().endRetreat(group);
       ledger.revise();
       abortUnwanted("its group is going on, having stalled on its way back");
     }
@@ -416,9 +417,7 @@ final class MoveRecords {
 
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
-    if (fleet.review(group, fleet.host(cause.getSource()).hall(), epochMs)) {
-      ledger.revise();
-    }
+    fleet.groups().reviewMoved(group, fleet.host(cause.getSource()).hall(), epochMs);
     if (cause.getStaged() && !fleet.isSplit(group)) {
       abortUnwanted("its group is whole again");
     }
@@ -427,9 +426,7 @@ final class MoveRecords {
   /** A decision may come before its leader has heard the source, so it notes what it charged. */
   private Attempt.Builder noting(Attempt attempt, Cost cost) {
     Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS());
-    if (ledger.format().atLeast(Format.V2)) {
-      next.setChargedBytes(cost.getSentBytes()).setChargedWireBytes(cost.getWireBytes());
-    }
+    next.setChargedBytes(cost.getSentBytes()).setChargedWireBytes(cost.getWireBytes());
     return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
   }
 
@@ -464,17 +461,16 @@ final class MoveRecords {
   }
 
   private void noteGaps(Attempt attempt, Cost cost) {
-    if (ledger.format().atLeast(Format.V3)
-        && (cost.getPauseUnknown() || cost.getCopyUndercounted())) {
+    if (cost.getPauseUnknown() || cost.getCopyUndercounted()) {
       ledger
           .fleet()
-          .update(
+          .changeJourney(
               attempt.getVm(),
-              state ->
-                  state
-                      .setPauseUnknown(state.getPauseUnknown() || cost.getPauseUnknown())
+              journey ->
+                  journey
+                      .setPauseUnknown(journey.getPauseUnknown() || cost.getPauseUnknown())
                       .setCopyUndercounted(
-                          state.getCopyUndercounted() || cost.getCopyUndercounted()));
+                          journey.getCopyUndercounted() || cost.getCopyUndercounted()));
     }
   }
 
@@ -482,14 +478,14 @@ final class MoveRecords {
     if (cost.getSentBytes() > 0 || cost.getThrottleS() > 0 || cost.getPauseS() > 0) {
       ledger
           .fleet()
-          .update(
+          .changeJourney(
               attempt.getVm(),
-              state ->
-                  state
-                      .setSentBytes(state.getSentBytes() + cost.getSentBytes())
-                      .setWireBytes(state.getWireBytes() + cost.getWireBytes())
-                      .setThrottleS(state.getThrottleS() + cost.getThrottleS())
-                      .setPauseS(Math.max(state.getPauseS(), cost.getPauseS())));
+              journey ->
+                  journey
+                      .setSentBytes(journey.getSentBytes() + cost.getSentBytes())
+                      .setWireBytes(journey.getWireBytes() + cost.getWireBytes())
+                      .setThrottleS(journey.getThrottleS() + cost.getThrottleS())
+                      .setPauseS(Math.max(journey.getPauseS(), cost.getPauseS())));
     }
   }
 

@@ -1,134 +1,120 @@
 package waves.control.ledger;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.proto.Settings;
+import waves.control.ledger.Tracked.Standing;
+import waves.control.proto.Assignment;
+import waves.control.proto.Journey;
 import waves.site.Host;
 
 /**
- * Gives a request to a VM that has turned up, or has joined a declared group. A group moves as one,
+ * Assigns a drain to a VM that has turned up, or has joined a declared group. A group moves as one,
  * so it must be asked for as one. {@link Conflicts} has refused the files that make that
  * impossible.
  */
-final class Newcomers {
-  private final Ledger ledger;
-  private final Fleet fleet;
-  private final Set<String> names;
-
-  private Newcomers(Ledger ledger, Set<String> names) {
-    this.ledger = ledger;
-    this.names = names;
-    fleet = ledger.fleet();
-  }
+record Newcomers(Fleet fleet, Set<String> names) {
 
   /**
    * A VM that is found on a host, or that files put there, begins the evacuation where it is. It
-   * has no way back, unless one has been kept for it all along. A move back that it had finished
-   * before is over. In neither hall its request rests, since no link leads there.
+   * has no way back, unless one has been kept for it all along.
    *
    * @param before as the ledger had it until now, if it did
    */
-  static void turnUp(Fleet fleet, String vm, @Nullable Tracked before) {
-    String host = fleet.get(vm).host().name();
-    boolean hasNotCrossed =
-        fleet.findHost(fleet.get(vm).state().getHome()) instanceof Host home
-            && home.hall().equals(fleet.get(vm).host().hall());
-    boolean wasBack =
-        before != null
-            && !before.pending()
-            && before.state().getGoalHall().equals(fleet.inventory().getFromHall());
-    Tracked now = fleet.get(vm);
-    boolean isElsewhere = now.present() && !fleet.inPlay(now);
+  static void turnUp(Fleet fleet, String name, @Nullable Tracked before) {
+    Tracked vm = fleet.get(name);
+    Host host = vm.host();
+    boolean isNewHome =
+        fleet.files().isBeingEmptied(host.name())
+            || fleet.files().hasHostIn(host.hall(), vm.home());
     boolean keepsWayBack =
         before != null
-            && before.host().hall().equals(fleet.get(vm).host().hall())
-            && fleet.crossedInThisSplit(before);
-    fleet.update(
-        vm,
-        state -> {
-          state
-              .setTurnedUp(true)
-              .clearUnlanded()
-              .setThirdHall(isElsewhere ? now.host().hall() : "");
+            && before.host().hall().equals(host.hall())
+            && fleet.groups().crossedInThisSplit(before);
+    fleet.observe(
+        name,
+        row -> {
+          Journey.Builder journey = row.clearUnlanded().getJourneyBuilder().setTurnedUp(true);
           if (!keepsWayBack) {
-            state.clearLeftHost();
+            journey.clearLeftHost();
           }
-          if (fleet.isBeingEmptied(host) || hasNotCrossed) {
-            state.setHome(host);
-          }
-          if (wasBack && !fleet.isBeingEmptied(host)) {
-            state.clearGoalHall();
+          if (isNewHome) {
+            journey.clearHome();
           }
         });
-  }
-
-  static void takeIn(Ledger ledger, List<String> vms) {
-    var newcomers = new Newcomers(ledger, Set.copyOf(vms));
-    vms.forEach(vm -> newcomers.takeIn(ledger.fleet().get(vm)));
-  }
-
-  private void takeIn(Tracked vm) {
-    List<Tracked> mates =
-        fleet.members(vm.group()).stream()
-            .filter(name -> !name.equals(vm.name()))
-            .map(fleet::get)
-            .toList();
-    List<Tracked> all = Stream.concat(mates.stream(), Stream.of(vm)).toList();
-    if (all.stream().anyMatch(one -> one.state().getExcluded())) {
-      all.forEach(one -> fleet.update(one.name(), state -> state.setExcluded(true)));
-    }
-    boolean calledOff = all.stream().anyMatch(one -> one.state().getCalledOff());
-    boolean unasked = vm.state().getGoalHall().isEmpty() && !vm.state().getCancelled();
-    if (all.stream().anyMatch(one -> one.state().getCancelled())) {
-      // A request that was met, and is unmet again only since a VM has turned up, gives way.
-      all.stream()
-          .filter(one -> one.pending() || (unasked && one.name().equals(vm.name())))
-          .forEach(one -> fleet.update(one.name(), Requests::cancel));
-    } else if (first(all, one -> one.pending() && isMovable(one)) instanceof Tracked asked) {
-      ask(all, asked.state().getGoalHall(), calledOff);
-      Emptying.share(fleet, all);
-    } else if (unasked && first(mates, mate -> leads(mate, vm)) instanceof Tracked moved) {
-      ask(List.of(vm), moved.state().getGoalHall(), calledOff);
-    } else if (unasked && isOnAHostToEmpty(vm)) {
-      ask(all, fleet.inventory().getToHall(), calledOff);
+    if (before != null && endsMoveBack(fleet, before, host)) {
+      fleet.assign(name, Assignment.Builder::clearDrain);
     }
   }
 
   /**
-   * A VM follows a group that has moved, but never into racks that may have been called safe, nor
-   * to stay on a host that is to be empty.
+   * A move back that is over does not fetch its VM again. It shelters the VM only from the drain
+   * that it overruled by landing where it did.
    */
-  private boolean leads(Tracked mate, Tracked vm) {
-    String hall = mate.state().getGoalHall();
-    return mate.present()
-        && !names.contains(mate.name())
-        && (hall.equals(fleet.inventory().getToHall())
-            || (hall.equals(vm.host().hall()) && !isOnAHostToEmpty(vm)));
+  private static boolean endsMoveBack(Fleet fleet, Tracked before, Host host) {
+    String hall = fleet.files().fromHall();
+    return before.standing() == Standing.MET
+        && before.askedHall().equals(hall)
+        && (!host.hall().equals(hall)
+            || fleet.drains().emptying(host) != fleet.drains().emptying(before.host()));
   }
 
-  private boolean isOnAHostToEmpty(Tracked vm) {
-    Settings settings = ledger.settings();
-    return fleet.isBeingEmptied(vm.host().name())
-        && (settings.getWholeHall() || settings.getEmptyingHostsList().contains(vm.host().name()));
+  static void takeIn(Fleet fleet, Collection<String> vms) {
+    var newcomers = new Newcomers(fleet, Set.copyOf(vms));
+    vms.forEach(vm -> newcomers.takeIn(fleet.get(vm)));
   }
 
-  private boolean isMovable(Tracked vm) {
-    return fleet.inPlay(vm) || !vm.present();
-  }
-
-  /** A cancel that waits for any of them then waits for all. */
-  private void ask(List<Tracked> vms, String hall, boolean calledOff) {
-    for (Tracked vm : vms) {
-      if (isMovable(vm)) {
-        fleet.update(vm.name(), state -> state.setGoalHall(hall).setCalledOff(calledOff));
-      }
+  private void takeIn(Tracked vm) {
+    List<Tracked> all = fleet.withMates(List.of(vm));
+    if (all.stream().anyMatch(Tracked::excluded)) {
+      all.stream()
+          .filter(one -> !one.excluded())
+          .forEach(one -> fleet.request(one.name(), row -> row.setExcluded(true)));
+    }
+    boolean cancelled = all.stream().anyMatch(one -> one.assignment().getCancelled());
+    long own = vm.assignment().getDrain();
+    long unmet = latestDrain(all, one -> one.unmet() && Requests.isMovable(one));
+    long left = latestDrain(all, this::hasLeft);
+    long stays = latestDrain(all, this::staysInHall);
+    long emptying = fleet.drains().emptying(vm.host());
+    if (unmet != 0) {
+      ask(all, unmet, cancelled);
+    } else if (own == 0 && left != 0) {
+      // It follows a group that has moved, but never into racks that may have been called safe.
+      ask(List.of(vm), left, cancelled);
+    } else if (stays > Math.max(own, emptying) && fleet.files().isBeingEmptied(vm.host().name())) {
+      ask(List.of(vm), stays, cancelled);
+    } else if (emptying > own) {
+      ask(all, emptying, cancelled);
     }
   }
 
-  private static @Nullable Tracked first(List<Tracked> vms, Predicate<Tracked> test) {
-    return vms.stream().filter(test).findFirst().orElse(null);
+  private boolean hasLeft(Tracked mate) {
+    return mate.present()
+        && !names.contains(mate.name())
+        && mate.goalHall().equals(fleet.files().toHall());
+  }
+
+  private boolean staysInHall(Tracked mate) {
+    return mate.goalHall().equals(fleet.files().fromHall());
+  }
+
+  private static long latestDrain(List<Tracked> vms, Predicate<Tracked> test) {
+    return vms.stream().filter(test).mapToLong(vm -> vm.assignment().getDrain()).max().orElse(0);
+  }
+
+  /** A cancel of any of them is one of all. */
+  private void ask(List<Tracked> vms, long drain, boolean cancelled) {
+    for (Tracked vm : vms) {
+      Assignment now = vm.assignment();
+      if (Requests.isMovable(vm) && (now.getDrain() != drain || now.getCancelled() != cancelled)) {
+        fleet.assign(vm.name(), next -> next.setDrain(drain).setCancelled(cancelled));
+      }
+    }
+    if (cancelled) {
+      fleet.groups().followCancel(vms.getFirst().group());
+    }
   }
 }

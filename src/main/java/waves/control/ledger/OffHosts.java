@@ -15,9 +15,7 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
    * hosts that are off, may wait for ever.
    */
   static List<Attempt> underWay(Ledger ledger) {
-    return ledger.attempts().all().stream()
-        .filter(attempt -> !ledger.format().atLeast(Format.V3) || !isDormant(ledger, attempt))
-        .toList();
+    return ledger.attempts().all().stream().filter(attempt -> !isDormant(ledger, attempt)).toList();
   }
 
   private static boolean isDormant(Ledger ledger, Attempt attempt) {
@@ -32,7 +30,7 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
    *
    * @param fromFiles it is the operator's word, and not made from the log's own
    */
-  String follow(Fleet before, boolean fromFiles) {
+  String follow(SiteIndex before, boolean fromFiles) {
     for (Attempt attempt : List.copyOf(ledger.attempts().all())) {
       if (isDormant(ledger, attempt)
           && !(isKept(attempt.getSource(), before) && isKept(attempt.getDestination(), before))) {
@@ -54,17 +52,16 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
                 Shell.command("waves resolve --host-off", rows.getFirst().host()));
   }
 
-  private boolean isKept(String name, Fleet before) {
+  private boolean isKept(String name, SiteIndex before) {
     return ledger.fleet().findHost(name) instanceof Host host
         && before.findHost(name) instanceof Host earlier
         && host.hall().equals(earlier.hall());
   }
 
   /** Files that go on listing a VM on a host that it has left say nothing of that host. */
-  private boolean isPutOnOffHost(Vm row, Fleet before) {
+  private boolean isPutOnOffHost(Vm row, SiteIndex before) {
     return ledger.agent(row.host()).getOff()
         && (ledger.fleet().get(row.name()).host().name().equals(row.host())
-            || !(before.find(row.name()) instanceof Tracked known
-                && known.listed().host().equals(row.host())));
+            || !(before.row(row.name()) instanceof Vm known && known.host().equals(row.host())));
   }
 }

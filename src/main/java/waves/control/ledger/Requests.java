@@ -1,76 +1,82 @@
 package waves.control.ledger;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import waves.control.ledger.Tracked.Standing;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
+import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
-import waves.control.proto.VmState;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
 final class Requests {
   private static final int MOST_NAMED = 1_000;
 
   private final Ledger ledger;
+  private final Fleet fleet;
 
   Requests(Ledger ledger) {
     this.ledger = ledger;
+    fleet = ledger.tables();
+  }
+
+  /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
+  static boolean isMovable(Tracked vm) {
+    return vm.inPlay() || !vm.present();
   }
 
   /** The VMs to ask for, if these hosts are to be empty. */
-  List<Tracked> onOrBoundFor(Set<String> scope) {
-    return ledger.fleet().all().stream().filter(vm -> isOnOrBoundFor(scope, vm)).toList();
+  List<Tracked> onOrBoundFor(Set<String> hosts) {
+    // A move back that was asked for earlier would fill those hosts again.
+    Stream<Tracked> bound =
+        fleet.get(fleet.index().askedBack).stream()
+            .filter(vm -> isFrom(hosts, vm) || isCopiedTo(hosts, vm))
+            .filter(vm -> vm.pending() || fleet.isCrossing(vm.group()));
+    return Stream.concat(hosts.stream().flatMap(host -> fleet.allOn(host).stream()), bound)
+        .toList();
   }
 
-  /** A move back that was asked for earlier would fill those hosts again. */
-  private boolean isOnOrBoundFor(Set<String> scope, Tracked vm) {
-    if (scope.contains(vm.host().name())) {
-      return true;
-    }
-    Fleet fleet = ledger.fleet();
-    return ledger.format().atLeast(Format.V3)
-        && vm.pending()
-        && vm.state().getGoalHall().equals(fleet.inventory().getFromHall())
-        && (cameFrom(scope, vm)
-            || ledger.attempts().ofVm(vm.name()).stream()
-                .anyMatch(attempt ->
-                    MoveRecords.undecided(attempt) && scope.contains(attempt.getDestination())));
+  private boolean isCopiedTo(Set<String> hosts, Tracked vm) {
+    return ledger.attempts().ofVm(vm.name()).stream()
+        .anyMatch(one -> MoveRecords.undecided(one) && hosts.contains(one.getDestination()));
   }
 
-  private boolean cameFrom(Set<String> scope, Tracked vm) {
-    return scope.size() == ledger.fleet().racksToEmpty().size()
-        || scope.contains(vm.state().getHome());
+  private boolean isFrom(Set<String> hosts, Tracked vm) {
+    return hosts.size() == fleet.racksToEmpty().size() || hosts.contains(vm.home());
   }
 
   /**
-   * After {@link #send}. The VMs that have left these hosts are to move again if they come back,
+   * After {@link #ask}. The VMs that have left these hosts are to move again if they come back,
    * whatever was cancelled before. A group's cancel stands while it holds a member in the hall.
    */
-  void liftCancels(Set<String> scope) {
-    Fleet fleet = ledger.fleet();
+  void liftCancels(Set<String> hosts) {
     for (Tracked vm : fleet.copyOfAll()) {
-      if (!isUnderCancel(vm)) {
+      if (!vm.assignment().getCancelled()) {
         continue;
       }
-      List<Tracked> group = withAllMates(List.of(vm));
-      if (group.stream().anyMatch(one -> hasLeft(scope, one))
-          && group.stream()
-              .noneMatch(one -> isUnderCancel(one) && fleet.isBeingEmptied(one.host().name()))) {
-        fleet.update(vm.name(), state -> state.clearCancelled().clearCalledOff());
+      List<Tracked> group = fleet.withMates(List.of(vm));
+      if (group.stream().anyMatch(one -> hasLeft(hosts, one))
+          && group.stream().noneMatch(this::isCancelledInHall)) {
+        long drain = vm.cancelled() ? 0 : vm.assignment().getDrain();
+        fleet.assign(vm.name(), next -> next.clearCancelled().setDrain(drain));
       }
     }
   }
 
-  private boolean hasLeft(Set<String> scope, Tracked vm) {
-    return cameFrom(scope, vm)
+  private boolean isCancelledInHall(Tracked vm) {
+    return vm.assignment().getCancelled() && vm.host().hall().equals(fleet.files().fromHall());
+  }
+
+  private boolean hasLeft(Set<String> hosts, Tracked vm) {
+    return isFrom(hosts, vm)
         || ledger.attempts().ofVm(vm.name()).stream()
-            .anyMatch(attempt -> mayRevert(attempt) && scope.contains(attempt.getSource()));
+            .anyMatch(attempt -> mayRevert(attempt) && hosts.contains(attempt.getSource()));
   }
 
   private static boolean mayRevert(Attempt attempt) {
@@ -81,94 +87,70 @@ final class Requests {
     return ledger.attempts().ofVm(vm).stream().anyMatch(Requests::mayRevert);
   }
 
-  private static boolean isUnderCancel(Tracked vm) {
-    return vm.state().getCancelled() || vm.state().getCalledOff();
+  /**
+   * Opens a drain, and assigns these VMs and their groups to it. The request of an excluded one
+   * waits until it is included. Returns them as they then are.
+   */
+  List<Tracked> ask(List<Tracked> vms, Drain.Builder asked) {
+    EvacuationClock clock = ledger.clock();
+    asked.setStartEpochMs(clock.startEpochMs()).setDeadlineEpochMs(clock.deadlineEpochMs());
+    Drain drain = fleet.drains().open(asked);
+    List<String> assigned = new ArrayList<>();
+    for (Tracked vm : fleet.withMates(vms)) {
+      if (!isMovable(vm)) {
+        fleet.assign(vm.name(), next -> next.clearDrain().clearCancelled());
+        continue;
+      }
+      assigned.add(vm.name());
+      boolean sameWay = vm.goalHall().equals(drain.getToHalls(0));
+      if (!(sameWay && isAhead(vm, drain))) {
+        long windowsFromMs = sameWay ? vm.assignment().getWindowsFromEpochMs() : 0;
+        fleet.assign(
+            vm.name(),
+            next ->
+                next.setDrain(drain.getId()).clearCancelled().setWindowsFromEpochMs(windowsFromMs));
+      }
+    }
+    fleet.refreshAskedBack();
+    return fleet.get(assigned);
   }
 
-  /**
-   * Asks for these VMs to leave the hall, with their groups. The request of an excluded one waits
-   * until it is included.
-   */
-  Reply.Builder send(List<Tracked> leaving) {
-    Fleet fleet = ledger.fleet();
-    List<Tracked> named =
-        withMates(leaving).stream()
-            .filter(vm -> !excluded(vm) || ledger.format().atLeast(Format.V3))
-            .toList();
-    request(named, fleet.site().evacuation().to(), 0);
-    return Reply.newBuilder()
-        .setVms((int) named.stream().filter(vm -> fleet.get(vm.name()).due()).count());
+  /** A VM that was put first on its way out stays first. */
+  private boolean isAhead(Tracked vm, Drain drain) {
+    return !vm.assignment().getCancelled()
+        && vm.askedHall().equals(fleet.files().toHall())
+        && fleet.drains().get(vm.assignment().getDrain()).getPriority() > drain.getPriority();
   }
 
   Reply.Builder move(MoveVms request) throws Refusal {
-    Fleet fleet = ledger.fleet();
-    List<Tracked> asked = lookUp(request.getVmsList());
-    for (Tracked vm : asked) {
-      if (excluded(vm)) {
+    List<Tracked> named = lookUp(request.getVmsList());
+    for (Tracked vm : named) {
+      if (vm.excluded()) {
         throw new Refusal(vm.name() + " is excluded; include it again first");
-      }
-      if (!fleet.inPlay(vm)) {
+      } else if (!vm.inPlay()) {
         throw new Refusal(
             vm.name() + (vm.present() ? " is in neither hall" : " is no longer running"));
       }
     }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
-    List<Tracked> named = withMates(asked);
-    String hall =
-        request.getBack() ? fleet.site().evacuation().from() : fleet.site().evacuation().to();
-    named.forEach(vm -> fleet.setRetreating(vm.group(), false));
-    request(named, hall, priority);
-    return Reply.newBuilder().setVms(named.size());
+    String hall = request.getBack() ? fleet.files().fromHall() : fleet.files().toHall();
+    named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
+    Drain.Builder drain = Drain.newBuilder().addToHalls(hall).setPriority(priority);
+    return Reply.newBuilder().setVms(ask(named, drain).size());
   }
 
-  private void request(List<Tracked> vms, String hall, int priority) {
-    if (ledger.format().atLeast(Format.V3)) {
-      // A mate in neither hall follows its group if it turns up, and not an earlier command.
-      Fleet fleet = ledger.fleet();
-      for (Tracked vm : withAllMates(vms)) {
-        if (vm.present() && !fleet.inPlay(vm)) {
-          fleet.update(vm.name(), state -> state.clearGoalHall().clearCancelled().clearCalledOff());
-        }
-      }
-    }
-    for (Tracked vm : vms) {
-      ledger
-          .fleet()
-          .update(
-              vm.name(),
-              state -> {
-                if (!state.getGoalHall().equals(hall)) {
-                  state.clearWindowsFromEpochMs();
-                }
-                state
-                    .setGoalHall(hall)
-                    .clearCancelled()
-                    .clearCalledOff()
-                    .clearEmptiedHosts()
-                    .setPriority(Math.max(priority, state.getPriority()));
-              });
-    }
-  }
-
-  /**
-   * A group that is crossing goes on, since stopping it would leave it split. For it, and for a VM
-   * that may yet be taken back to its source, the cancel waits.
-   */
-  Reply.Builder cancel(Cancel request, boolean excludedToo) throws Refusal {
-    Fleet fleet = ledger.fleet();
+  /** It marks the VMs. {@link VmStates} says when that holds them, and when they must go on. */
+  Reply.Builder cancel(Cancel request) throws Refusal {
     List<Tracked> named =
-        request.getEverything() ? List.copyOf(fleet.all()) : withGroups(lookUp(namedBy(request)));
+        request.getEverything()
+            ? fleet.all().stream().filter(vm -> vm.standing() != Standing.UNASKED).toList()
+            : fleet.withMates(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
-    List<String> stopping = new ArrayList<>();
+    boolean stopsAny = false;
     for (Tracked vm : named) {
-      String goal = vm.state().getGoalHall();
-      // The request of a VM that is gone or excluded would stand again when it came back.
-      boolean dormant =
-          !vm.present() || (excludedToo && excluded(vm) && !goal.equals(vm.host().hall()));
-      boolean pending = vm.due() || (dormant && !goal.isEmpty());
-      if (pending && !goesOn(vm.group())) {
-        stopping.add(vm.name());
+      if (!fleet.groups().of(vm.group()).mustGoOn()) {
+        stopsAny |= vm.pending();
         reply.setVms(reply.getVms() + (vm.due() ? 1 : 0));
       } else if (vm.due() && reply.getContinuingCount() < MOST_NAMED) {
         reply.addContinuing(vm.name());
@@ -176,64 +158,19 @@ final class Requests {
     }
     if (reply.getContinuingCount() > 0) {
       String why = "a declared group that is split finishes crossing; it can be moved back instead";
-      if (stopping.isEmpty() && !request.getEverything()) {
+      if (!stopsAny && !request.getEverything()) {
         throw new Refusal(why);
       }
       reply.setMessage(why);
-    } else if (stopping.isEmpty()) {
+    } else if (!stopsAny) {
       reply.setMessage("no move was called off, since none was due; what has crossed stays");
     }
-    if (ledger.format().atLeast(Format.V3)) {
-      named.stream()
-          .filter(vm -> excludedToo || !excluded(vm))
-          .filter(vm -> !request.getEverything() || !vm.state().getGoalHall().isEmpty())
-          .forEach(vm -> fleet.update(vm.name(), state -> state.setCalledOff(true)));
-      endRetreats(named);
-    }
-    stopping.forEach(vm -> fleet.update(vm, Requests::cancel));
     if (request.getEverything()) {
-      ledger.changeSettings(Emptying::forget);
+      fleet.drains().stopEmptying();
     }
+    named.forEach(vm -> fleet.assign(vm.name(), next -> next.setCancelled(true)));
+    named.stream().map(Tracked::group).distinct().forEach(fleet.groups()::followCancel);
     return reply;
-  }
-
-  static void cancel(VmState.Builder state) {
-    state.clearGoalHall().clearPriority().clearCalledOff().setCancelled(true);
-  }
-
-  /**
-   * Carries out the cancels that had to wait and no longer must, and says whether there were any.
-   */
-  boolean carryOutCancels() {
-    Fleet fleet = ledger.fleet();
-    List<Tracked> ready = fleet.calledOff().stream().filter(vm -> !goesOn(vm.group())).toList();
-    if (ready.isEmpty()) {
-      return false;
-    }
-    ready.forEach(vm -> fleet.update(vm.name(), Requests::cancel));
-    endRetreats(ready);
-    ledger.revise();
-    return true;
-  }
-
-  /** To turn back is a move too, which a group that was found split need not make. */
-  private void endRetreats(List<Tracked> cancelled) {
-    cancelled.stream()
-        .map(Tracked::group)
-        .distinct()
-        .filter(group -> !goesOn(group))
-        .forEach(group -> ledger.fleet().setRetreating(group, false));
-  }
-
-  /** Only a group that runs in both halls outlasts a cancel, as a gone member may never return. */
-  private boolean goesOn(String group) {
-    return ledger.fleet().isSplit(group) && mayBeLeftSplit(group);
-  }
-
-  private boolean mayBeLeftSplit(String group) {
-    return ledger.format().atLeast(Format.V3)
-        ? ledger.fleet().isCrossing(group)
-        : ledger.fleet().isSplit(group);
   }
 
   private List<String> namedBy(Cancel request) throws Refusal {
@@ -245,7 +182,7 @@ final class Requests {
   }
 
   List<String> members(String group) throws Refusal {
-    List<String> members = ledger.fleet().members(group);
+    List<String> members = fleet.members(group);
     if (members.isEmpty()) {
       throw new Refusal("the inventory has no affinity group " + group);
     }
@@ -253,70 +190,33 @@ final class Requests {
   }
 
   Reply.Builder exclude(Exclude request) throws Refusal {
-    Fleet fleet = ledger.fleet();
-    List<Tracked> asked = lookUp(request.getVmsList());
-    // A VM in neither hall may be in the next one to be emptied.
-    List<Tracked> named =
-        ledger.format().atLeast(Format.V2) ? withAllMates(asked) : withMates(asked);
-    for (Tracked vm : named) {
-      if (request.getExcluded() && mayBeLeftSplit(vm.group())) {
+    List<Tracked> named = fleet.withMates(lookUp(request.getVmsList()));
+    for (Tracked vm : request.getExcluded() ? named : List.<Tracked>of()) {
+      if (fleet.isCrossing(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
-      } else if (request.getExcluded() && maySplitItsGroup(vm)) {
+      } else if (fleet.members(vm.group()).size() > 1 && mayBeReverted(ledger, vm.name())) {
         throw new Refusal(
             "%s is switching over, and group %s is split if that fails; exclude it once it runs"
                 .formatted(vm.name(), vm.group()));
       }
     }
-    named.forEach(vm -> fleet.update(vm.name(), state -> state.setExcluded(request.getExcluded())));
+    named.forEach(vm -> fleet.request(vm.name(), row -> row.setExcluded(request.getExcluded())));
+    if (!request.getExcluded()) {
+      Newcomers.takeIn(fleet, named.stream().map(Tracked::name).toList());
+    }
     return Reply.newBuilder().setVms(named.size());
-  }
-
-  private boolean maySplitItsGroup(Tracked vm) {
-    return ledger.format().atLeast(Format.V3)
-        && ledger.fleet().members(vm.group()).size() > 1
-        && mayBeReverted(ledger, vm.name());
-  }
-
-  private static boolean excluded(Tracked vm) {
-    return vm.state().getExcluded();
   }
 
   List<Tracked> lookUp(List<String> names) throws Refusal {
     if (names.isEmpty()) {
       throw new Refusal("no VM was named");
     }
-    List<Tracked> found = new ArrayList<>();
-    for (String name : new LinkedHashSet<>(names)) {
-      Tracked vm = ledger.fleet().find(name);
-      if (vm == null) {
+    for (String name : names) {
+      if (fleet.find(name) == null) {
         throw new Refusal("the inventory has no VM " + name);
       }
-      found.add(vm);
     }
-    return found;
-  }
-
-  private List<Tracked> withGroups(List<Tracked> vms) {
-    return ledger.format().atLeast(Format.V3) ? withAllMates(vms) : withMates(vms);
-  }
-
-  /** Without those that run in neither hall. */
-  private List<Tracked> withMates(List<Tracked> vms) {
-    Fleet fleet = ledger.fleet();
-    return withAllMates(vms).stream().filter(vm -> fleet.inPlay(vm) || !vm.present()).toList();
-  }
-
-  List<Tracked> withAllMates(List<Tracked> vms) {
-    Fleet fleet = ledger.fleet();
-    Set<String> names = new LinkedHashSet<>();
-    Set<String> groups = new HashSet<>();
-    for (Tracked vm : vms) {
-      names.add(vm.name());
-      if (groups.add(vm.group())) {
-        names.addAll(fleet.members(vm.group()));
-      }
-    }
-    return names.stream().map(fleet::get).toList();
+    return fleet.get(new LinkedHashSet<>(names));
   }
 }

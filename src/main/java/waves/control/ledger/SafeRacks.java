@@ -22,7 +22,7 @@ public final class SafeRacks {
   public SafeRacks(Ledger ledger) {
     this.ledger = ledger;
     rule = PowerOff.of(ledger, false);
-    ledger.fleet().missing().forEach(vm -> unseen.add(vm.host().name()));
+    ledger.fleet().get(ledger.fleet().index().missing).forEach(vm -> unseen.add(vm.host().name()));
   }
 
   public Inbound inbound() {

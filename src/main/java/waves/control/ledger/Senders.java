@@ -15,8 +15,7 @@ final class Senders {
   static @Nullable Reply refusal(Ledger ledger, Entry entry) {
     Command command = entry.getCommand();
     String sender = "operator:" + command.getUser();
-    if (!ledger.format().atLeast(Format.V3)
-        || !command.hasUserIssuedEpochMs()
+    if (!command.hasUserIssuedEpochMs()
         || command.getUserIssuedEpochMs()
             > ledger.settings().getRevokedEpochMsOrDefault(sender, Long.MIN_VALUE)) {
       return null;

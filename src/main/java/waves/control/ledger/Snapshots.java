@@ -1,11 +1,18 @@
 package waves.control.ledger;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import waves.control.proto.DeclaredTable;
+import waves.control.proto.DeclaredVm;
+import waves.control.proto.ObservedTable;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.RequestedTable;
+import waves.control.proto.RequestedVm;
 import waves.control.proto.Snapshot;
-import waves.control.proto.VmState;
-import waves.site.Vm;
+import waves.control.proto.SplitState;
 
 /** A whole ledger as one message, and back. */
 public final class Snapshots {
@@ -13,66 +20,92 @@ public final class Snapshots {
 
   /** Cheap, since it shares the ledger's immutable parts. */
   public static Snapshot take(Ledger ledger) {
-    Snapshot.Builder out =
-        Snapshot.newBuilder()
-            .setVersion(Ledger.FORMAT_VERSION)
-            .addAllAgents(ledger.agents())
-            .addAllAttempts(ledger.attempts().all())
-            .setLastAttempt(ledger.attempts().lastId())
-            .addAllAllowances(ledger.attempts().allAllowances())
-            .setSettings(ledger.settings())
-            .addAllActions(ledger.history().actions())
-            .addAllUsage(ledger.history().usage())
-            .addAllPast(ledger.archive().records())
-            .setBeforeFormat3(ledger.isBeforeFormat3())
-            .putAllExcessBytes(ledger.excessBytes())
+    Fleet fleet = ledger.tables();
+    var declared =
+        DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())
-            .setEvents(ledger.events().save());
-    if (ledger.era().getFoundedEpochMs() != 0) {
-      out.setEra(ledger.era());
-    }
+            .setLastVmId(fleet.lastId());
     if (ledger.hasInventory()) {
-      Fleet fleet = ledger.fleet();
-      out.setInventory(fleet.inventory())
-          .addAllSplits(fleet.splits())
-          .addAllSuspendedSplits(fleet.suspendedSplits());
-      fleet.all().forEach(tracked -> out.addVms(tracked.state()));
+      declared.setInventory(fleet.files().inventory());
     }
-    return out.build();
+    var observed =
+        ObservedTable.newBuilder()
+            .addAllAgents(ledger.agents())
+            .addAllSplits(fleet.groups().open())
+            .putAllExcessBytes(ledger.excessBytes());
+    var requested =
+        RequestedTable.newBuilder()
+            .addAllDrains(fleet.drains().all())
+            .setLastDrainId(fleet.drains().lastId())
+            .setSettings(ledger.settings());
+    for (Tracked vm : fleet.all()) {
+      declared.addVms(vm.declared());
+      if (vm.observed().getId() != 0) {
+        observed.addVms(vm.observed());
+      }
+      if (vm.request().getId() != 0) {
+        requested.addVms(vm.request());
+      }
+    }
+    return Snapshot.newBuilder()
+        .setVersion(Ledger.FORMAT_VERSION)
+        .setDeclared(declared)
+        .setObserved(observed)
+        .setRequested(requested)
+        .addAllAttempts(ledger.attempts().all())
+        .setLastAttempt(ledger.attempts().lastId())
+        .addAllAllowances(ledger.attempts().allAllowances())
+        .addAllActions(ledger.history().actions())
+        .addAllUsage(ledger.history().usage())
+        .addAllPast(ledger.archive().records())
+        .setEvents(ledger.events().save())
+        .setEra(ledger.era())
+        .build();
   }
 
   public static Ledger restore(Snapshot in) {
-    Format format = Format.of(in.getVersion(), "snapshot");
+    Ledger.requireFormat(in.getVersion(), "snapshot");
     Ledger ledger = new Ledger();
-    in.getAgentsList().forEach(ledger::putAgent);
+    if (in.getDeclared().hasInventory()) {
+      ledger.setFiles(new SiteIndex(in.getDeclared().getInventory()));
+      restoreVms(in, ledger.fleet());
+    }
+    in.getDeclared().getWithdrawnList().forEach(ledger.withdrawn()::add);
+    in.getObserved().getAgentsList().forEach(ledger::putAgent);
+    in.getObserved().getExcessBytesMap().forEach(ledger::setExcessBytes);
+    ledger.changeSettings(settings -> settings.mergeFrom(in.getRequested().getSettings()));
     in.getAttemptsList().forEach(ledger.attempts()::put);
     ledger.attempts().setLastId(in.getLastAttempt());
     in.getAllowancesList().forEach(ledger.attempts()::allow);
-    ledger.changeSettings(settings -> settings.mergeFrom(in.getSettings()));
     in.getActionsList().forEach(ledger.history()::add);
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
     in.getPastList().forEach(ledger.archive()::add);
-    in.getExcessBytesMap().forEach(ledger::setExcessBytes);
-    in.getWithdrawnList().forEach(ledger.withdrawn()::add);
-    if (in.hasInventory()) {
-      Fleet fleet = new Fleet(in.getInventory());
-      Map<String, Vm> listed = new HashMap<>();
-      fleet.site().vms().forEach(vm -> listed.put(vm.name(), vm));
-      for (VmState state : in.getVmsList()) {
-        Vm vm = state.hasFound() ? Inventories.decode(state.getFound()) : listed.get(state.getVm());
-        fleet.add(Objects.requireNonNull(vm, state.getVm()), state);
-      }
-      in.getSplitsList().forEach(fleet::putSplit);
-      in.getSuspendedSplitsList().forEach(fleet::suspend);
-      ledger.setFleet(fleet);
-    }
-    ledger.setBeforeFormat3(in.getBeforeFormat3() || !format.atLeast(Format.V3));
-    if (!format.atLeast(Format.V2)) {
-      ledger.completeFormat1();
-      Repairs.keepVmsOfAttempts(ledger);
-    }
     return ledger;
+  }
+
+  private static void restoreVms(Snapshot in, Fleet fleet) {
+    RequestedTable requests = in.getRequested();
+    fleet.drains().restore(requests.getDrainsList(), requests.getLastDrainId());
+    fleet.setLastId(in.getDeclared().getLastVmId());
+    var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
+    var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);
+    for (DeclaredVm vm : in.getDeclared().getVmsList()) {
+      fleet.declare(
+          vm.getId(),
+          vm.hasRow()
+              ? Inventories.decode(vm.getRow())
+              : requireNonNull(fleet.files().row(vm.getName()), vm.getName()),
+          vm.getSource(),
+          requireNonNullElse(observed.get(vm.getId()), ObservedVm.getDefaultInstance()),
+          requireNonNullElse(requested.get(vm.getId()), RequestedVm.getDefaultInstance()));
+    }
+    var splits = Maps.uniqueIndex(in.getObserved().getSplitsList(), SplitState::getGroup);
+    for (String group : List.copyOf(fleet.index().members.keySet())) {
+      fleet.groups().update(group, splits.get(group));
+    }
+    fleet.groups().takeGoalsChanged();
+    fleet.drains().dropUnused();
   }
 }

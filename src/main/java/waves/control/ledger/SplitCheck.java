@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.SplitState;
-import waves.control.proto.VmState;
 import waves.planner.PauseBudget;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -25,16 +24,18 @@ import waves.site.Vm;
 final class SplitCheck {
   private final Ledger ledger;
   private final Fleet old;
-  private final Fleet next;
+  private final SiteIndex next;
+  private final Splits groups;
   private final LeftOut leftOut;
   private final long epochMs;
 
-  SplitCheck(Ledger ledger, Fleet next, LeftOut leftOut, long epochMs) {
-    this.leftOut = leftOut;
+  SplitCheck(Ledger ledger, SiteIndex next, long epochMs) {
     this.ledger = ledger;
     this.next = next;
     this.epochMs = epochMs;
     old = ledger.fleet();
+    groups = old.groups();
+    leftOut = new LeftOut(ledger, next);
   }
 
   /** A member that has crossed needs a pause in which to turn back. */
@@ -51,9 +52,9 @@ final class SplitCheck {
   static void requireBudget(Ledger ledger, Link changed, double bytesPerS, long epochMs)
       throws Refusal {
     Fleet fleet = ledger.fleet();
-    for (SplitState split : fleet.openSplits()) {
+    for (SplitState split : fleet.groups().open()) {
       if (fleet.isCrossing(split.getGroup())
-          && epochMs < fleet.endsEpochMs(split)
+          && epochMs < fleet.groups().endsEpochMs(split)
           && bytesPerS == 0
           && fleet.site().crossings().stream()
               .filter(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
@@ -65,29 +66,29 @@ final class SplitCheck {
   }
 
   private static boolean hasCrossed(Fleet fleet, Tracked vm) {
-    return fleet.takesPart(vm) && fleet.isAway(vm) && vm.hasLeftAHost();
+    return Splits.takesPart(vm) && fleet.groups().isAway(vm) && vm.hasLeftAHost();
   }
 
   void ofFiles() throws Refusal {
-    for (SplitState split : old.openSplits()) {
+    for (SplitState split : groups.open()) {
       String group = split.getGroup();
       if (!old.isCrossing(group)) {
         continue;
       }
-      for (String vm : next.members(group)) {
-        if (!old.members(group).contains(vm)) {
-          throw refusal(group, "the files add " + vm + " to it");
+      for (Vm row : next.site().vms()) {
+        if (row.affinityGroup().equals(group) && !old.members(group).contains(row.name())) {
+          throw refusal(group, "the files add " + row.name() + " to it");
         }
       }
       for (String vm : old.members(group)) {
-        if (old.takesPart(old.get(vm))) {
+        if (Splits.takesPart(old.get(vm))) {
           check(split, old.get(vm));
         }
       }
       if (!old.isSplit(group)) {
         requireSameRacks(group);
       }
-      if (epochMs < old.endsEpochMs(split) && lowered(group) instanceof String what) {
+      if (epochMs < groups.endsEpochMs(split) && lowered(group) instanceof String what) {
         throw refusal(group, "the files lower " + what + ", on which it was staged");
       } else if (takenAway(group) instanceof String what) {
         throw refusal(group, "the files " + what);
@@ -98,9 +99,11 @@ final class SplitCheck {
   /** Or a host could be reserved for a suspended split in a rack that was called safe. */
   private void requireSameRacks(String group) throws Refusal {
     for (String vm : old.members(group)) {
-      String host = old.get(vm).state().getLeftHost();
+      String host = old.get(vm).leftHost();
       if (next.isBeingEmptied(host)
-          && !(old.isBeingEmptied(host) && old.host(host).rack().equals(next.host(host).rack()))) {
+          && old.findHost(host) != null
+          && !(old.files().isBeingEmptied(host)
+              && old.host(host).rack().equals(next.host(host).rack()))) {
         throw refusal(group, "the files put %s, which %s left, in a new rack".formatted(host, vm));
       }
     }
@@ -112,7 +115,7 @@ final class SplitCheck {
     Limits now = next.site().limits();
     if (now.maxSplitS() < was.maxSplitS()) {
       return "max_split_s";
-    } else if (budgetBytesPerS(next) < budgetBytesPerS(old)) {
+    } else if (budgetBytesPerS(next) < budgetBytesPerS(old.files())) {
       return "the budgets of the links, as they are named now";
     } else if (now.streamBytesPerS() < was.streamBytesPerS()
         || now.rackBudgetBytesPerS() < was.rackBudgetBytesPerS()) {
@@ -121,12 +124,12 @@ final class SplitCheck {
     for (String name : old.members(group)) {
       Tracked member = old.get(name);
       Vm vm = row(member);
-      if ((vm.maxThrottle() < member.listed().maxThrottle() && !member.state().hasMaxThrottle())
+      if ((vm.maxThrottle() < member.listed().maxThrottle() && !member.request().hasMaxThrottle())
           || (vm.maxDowntimeS() < member.listed().maxDowntimeS()
-              && !member.state().hasMaxDowntimeS())) {
+              && !member.request().hasMaxDowntimeS())) {
         return "the limits of " + name;
       }
-      for (String host : List.of(member.host().name(), member.state().getLeftHost())) {
+      for (String host : List.of(member.host().name(), member.leftHost())) {
         if (old.findHost(host) instanceof Host before
             && next.findHost(host) instanceof Host after
             && after.migrationBytesPerS() < before.migrationBytesPerS()) {
@@ -145,7 +148,7 @@ final class SplitCheck {
     for (String name : old.members(group)) {
       Tracked member = old.get(name);
       boolean compressed = old.site().mayCompress(member.vm());
-      if (compressed && next.find(name) == null && old.takesPart(member)) {
+      if (compressed && next.row(name) == null && Splits.takesPart(member)) {
         return "leave out %s, which would then not be compressed".formatted(name);
       } else if (compressed && !next.site().mayCompress(row(member))) {
         return "end the compression allowed for " + name;
@@ -185,7 +188,7 @@ final class SplitCheck {
   }
 
   /** Of the links that are in use. Nothing says that the agents can reach one of a new name. */
-  private double budgetBytesPerS(Fleet files) {
+  private double budgetBytesPerS(SiteIndex files) {
     List<String> inUse = old.site().crossings().stream().map(Link::name).toList();
     return files.site().crossings().stream()
         .filter(link -> inUse.contains(link.name()))
@@ -195,9 +198,7 @@ final class SplitCheck {
 
   /** The VM as the files would have it. */
   private Vm row(Tracked known) {
-    return next.find(known.name()) instanceof Tracked listed
-        ? listed.listed()
-        : leftOut.asKept(known).listed();
+    return next.row(known.name()) instanceof Vm row ? row : leftOut.row(known);
   }
 
   private void check(SplitState split, Tracked member) throws Refusal {
@@ -214,14 +215,14 @@ final class SplitCheck {
     } else if (vm.coldMoveReason() != null && was.coldMoveReason() == null) {
       throw refusal(
           group, "the files say that " + vm.name() + ", which has crossed, cannot move live");
-    } else if (vm.maxDowntimeS() != was.maxDowntimeS() && !member.state().hasMaxDowntimeS()) {
+    } else if (vm.maxDowntimeS() != was.maxDowntimeS() && !member.request().hasMaxDowntimeS()) {
       requireKeepable(old, member, vm.maxDowntimeS());
     }
-    String host = member.state().getLeftHost();
-    if (!ledger.agent(host).getOff() && hasRoom(old, host) && !hasRoom(next, host)) {
+    String host = member.leftHost();
+    if (!ledger.agent(host).getOff() && hasRoom(old.files(), host) && !hasRoom(next, host)) {
       throw refusal(group, "the files leave " + host + " no room to take " + vm.name() + " back");
     } else if (barred(next, member, host) instanceof Constraint rule
-        && barred(old, member, host) == null) {
+        && barred(old.files(), member, host) == null) {
       throw refusal(
           group,
           "by the files %s could not turn back to %s without breaking %s"
@@ -230,42 +231,42 @@ final class SplitCheck {
   }
 
   /** The rule of these files, if any, that keeps the member off the host. */
-  private @Nullable Constraint barred(Fleet files, Tracked member, String name) {
-    Vm vm = requireNonNullElse(files.find(member.name()), member).listed();
+  private @Nullable Constraint barred(SiteIndex files, Tracked member, String name) {
+    Vm vm = requireNonNullElse(files.row(member.name()), member.listed());
     List<Placed> mates = new ArrayList<>();
-    for (String mate : files.spreadMembers(vm.spreadGroup())) {
-      Tracked now = requireNonNullElse(old.find(mate), files.get(mate));
-      String place = old.isAway(now) ? now.state().getLeftHost() : now.host().name();
-      if (now.present() && files.findHost(place) instanceof Host host) {
-        mates.add(new Placed(files.get(mate).listed(), host));
+    for (Vm mate : vm.spreadGroup().isEmpty() ? List.<Vm>of() : files.site().vms()) {
+      Tracked now = old.find(mate.name());
+      String place =
+          now == null ? mate.host() : groups.isAway(now) ? now.leftHost() : now.host().name();
+      if ((now == null || now.present()) && files.findHost(place) instanceof Host host) {
+        mates.add(new Placed(mate, host));
       }
     }
-    VmState state = member.state();
+    Vm returning = vm.withOwnHosts(member.home(), member.assignment().getOriginalHost());
     return files.findHost(name) instanceof Host host
-        ? Constraint.broken(vm.withOwnHosts(state.getHome(), state.getOriginalHost()), host, mates)
+        ? Constraint.broken(returning, host, mates)
         : null;
   }
 
   /** Whether the row's window is open from now until the split has to end. */
   private boolean staysOpen(SplitState split, Tracked member, Vm row) {
-    long pinnedMs = member.state().getWindowsFromEpochMs();
+    long pinnedMs = member.assignment().getWindowsFromEpochMs();
     var window =
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());
     return window.allowsCommit(epochMs)
-        && window.allowsCommit(Math.max(epochMs, old.endsEpochMs(split)));
+        && window.allowsCommit(Math.max(epochMs, groups.endsEpochMs(split)));
   }
 
   /** Whether the host, as these files have it, holds its VMs and those that it keeps room for. */
-  private boolean hasRoom(Fleet files, String name) {
-    List<Vm> vms =
-        Stream.of(
-                old.residents(name).stream().map(old::get),
-                old.awayFrom(name),
-                files.residents(name).stream().filter(vm -> old.find(vm) == null).map(files::get))
-            .flatMap(some -> some)
-            .map(vm -> requireNonNullElse(files.find(vm.name()), vm).listed())
-            .toList();
+  private boolean hasRoom(SiteIndex files, String name) {
+    Stream<Vm> known =
+        Stream.concat(old.get(old.residents(name)).stream(), groups.awayFrom(name))
+            .map(vm -> requireNonNullElse(files.row(vm.name()), vm.listed()));
+    Stream<Vm> added =
+        files.site().vms().stream()
+            .filter(vm -> vm.host().equals(name) && old.find(vm.name()) == null);
+    List<Vm> vms = Stream.concat(known, added).toList();
     return files.findHost(name) instanceof Host host
         && Admissions.holds(host, files.site().limits(), vms);
   }

@@ -1,38 +1,75 @@
 package waves.control.ledger;
 
-import waves.control.proto.VmState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.Assignment;
+import waves.control.proto.DeclaredVm;
+import waves.control.proto.DeclaredVm.Source;
+import waves.control.proto.Journey;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.ObservedVm.Presence;
+import waves.control.proto.RequestedVm;
+import waves.planner.Goal;
+import waves.planner.Obstacle;
 import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Vm;
 
 /**
- * One VM as the ledger has it at one moment.
+ * One VM at one moment: its row in each of the three tables, and the state that {@link
+ * VmStates#derive} makes of them.
  *
- * @param listed as the inventory gave it
- * @param vm on its owner, with the operator's changes to its limits, and the hosts that it began on
+ * @param listed its declared row
+ * @param vm that row on its owner, with all that commands have changed of its limits and rules
+ * @param host its owner, or its last. Of a host that files have dropped, only the name is known
+ * @param inEitherHall whether that host is in one of the evacuation's two halls
+ * @param askedHall where its drain sends it, or empty
+ * @param goal where it has to go now, which is back if its group has turned
+ * @param heldBy the absent member for which its group waits
  */
-public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
-  static Tracked of(Vm listed, Host host, VmState state) {
-    boolean asListed =
-        host.name().equals(listed.host()) && !state.hasMaxDowntimeS() && !state.hasMaxThrottle();
-    Vm vm =
-        asListed
-            ? listed
-            : listed
-                .on(host.name())
-                .withLimits(
-                    state.hasMaxDowntimeS() ? state.getMaxDowntimeS() : listed.maxDowntimeS(),
-                    state.hasMaxThrottle() ? state.getMaxThrottle() : listed.maxThrottle());
-    if (state.getWindowsFromEpochMs() != 0) {
-      vm = vm.withRules(vm.rules().onTheClock(state.getWindowsFromEpochMs()));
+public record Tracked(
+    DeclaredVm declared,
+    ObservedVm observed,
+    RequestedVm request,
+    Vm listed,
+    Vm vm,
+    Host host,
+    boolean inEitherHall,
+    Standing standing,
+    String askedHall,
+    @Nullable Goal goal,
+    @Nullable Absentee heldBy) {
+
+  /** How far the VM's request has come. */
+  public enum Standing {
+    UNASKED,
+    /** It is not where it was asked to be, though it may be gone or excluded. */
+    PENDING,
+    /** The same, and a cancel holds it there. */
+    CANCELLED,
+    MET
+  }
+
+  /**
+   * A member of a declared group that is not seen to run, and still counts.
+   *
+   * @param unknown no time limit ends the wait for it
+   */
+  public record Absentee(String vm, String hall, boolean unknown) {
+    /** Why its mates wait. */
+    public Obstacle obstacle() {
+      String why =
+          unknown
+              ? "%s, of its group, has never been seen, and may be running. Let its agent reach it,"
+                  + " or say that it is gone"
+              : "%s, of its group, has just stopped, and may be rebooting. The group waits a while"
+                  + " for it, unless you say that it is gone";
+      return new Obstacle(why.formatted(vm), Shell.option("waves resolve --gone", vm));
     }
-    if (state.hasFound()) {
-      vm = vm.withCompression(vm.compression().withoutRow());
-    }
-    if (state.getEmptiedHostsCount() > 0) {
-      vm = vm.withRules(vm.rules().withEmptiedHosts(state.getEmptiedHostsList()));
-    }
-    return new Tracked(
-        listed, vm.withOwnHosts(state.getHome(), state.getOriginalHost()), host, state);
+  }
+
+  public long id() {
+    return declared.getId();
   }
 
   public String name() {
@@ -43,8 +80,65 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
     return vm.affinityGroup();
   }
 
+  /** Whether the latest files have its row. */
+  public boolean inFiles() {
+    return declared.getSource() == Source.FILES;
+  }
+
   public boolean present() {
-    return !state.getGone();
+    return observed.getPresence() == Presence.PRESENT;
+  }
+
+  /** Whether its host does not list it and none ever did, so that it may yet run there. */
+  public boolean missing() {
+    return observed.getPresence() == Presence.UNKNOWN;
+  }
+
+  /** Whether it went so lately that it may only be rebooting. */
+  public boolean awaited() {
+    return observed.getAwaitedUntilEpochMs() != 0;
+  }
+
+  /** Whether it is not seen to run, and yet keeps its room, its rules and its group. */
+  public boolean keepsPlace() {
+    return missing() || awaited();
+  }
+
+  /** Whether a hypervisor has listed it, or taken it in. */
+  boolean seen() {
+    return observed.getSeen();
+  }
+
+  /** Whether more than files say that it runs. */
+  boolean confirmed() {
+    return seen() && !observed.getPresumed();
+  }
+
+  boolean inPlay() {
+    return present() && inEitherHall;
+  }
+
+  /** The addresses from which its disks are served. */
+  public List<String> diskServers() {
+    return observed.getDiskServersList();
+  }
+
+  public Journey journey() {
+    return observed.getJourney();
+  }
+
+  /** The host that a return takes it to. */
+  public String home() {
+    return journey().getHome().isEmpty() ? host.name() : journey().getHome();
+  }
+
+  /** The host that it last left, or empty if it has no way back. */
+  String leftHost() {
+    return journey().getLeftHost();
+  }
+
+  boolean hasLeftAHost() {
+    return !leftHost().isEmpty() && !leftHost().equals(host.name());
   }
 
   /**
@@ -52,42 +146,45 @@ public record Tracked(Vm listed, Vm vm, Host host, VmState state) {
    * from its own.
    */
   public String cameFrom() {
-    if (!state.getLeftHost().isEmpty()) {
-      return state.getLeftHost();
+    if (!leftHost().isEmpty()) {
+      return leftHost();
     }
-    return state.getSwitchedEpochMs() == 0 ? host.name() : state.getHome();
+    return journey().getSwitchedEpochMs() == 0 ? host.name() : home();
   }
 
-  boolean hasLeftAHost() {
-    return !state.getLeftHost().isEmpty() && !state.getLeftHost().equals(host.name());
+  public Assignment assignment() {
+    return request.getAssignment();
   }
 
-  /** Whether it is not where it was asked to be, though it may be gone or excluded. */
+  public boolean excluded() {
+    return request.getExcluded();
+  }
+
+  public boolean cancelled() {
+    return standing == Standing.CANCELLED;
+  }
+
   boolean pending() {
-    return !state.getGoalHall().isEmpty()
-        && (state.getUnlanded() || !state.getGoalHall().equals(host.hall()));
+    return standing == Standing.PENDING;
   }
 
-  /** Whether a hypervisor has listed it, or taken it in. */
-  boolean seen() {
-    return state.getSeen() || state.getSwitchedEpochMs() != 0;
+  /** Whether it is not where its drain sends it, cancelled or not. */
+  boolean unmet() {
+    return pending() || cancelled();
   }
 
-  /** Whether its host does not list it and none ever did, so that it may yet run there. */
-  public boolean missing() {
-    return state.getGone() && state.getMissing();
+  /** The hall that it is asked to be in, or empty. */
+  public String goalHall() {
+    return cancelled() ? "" : askedHall;
   }
 
-  /** Whether a request for it stands, met or not. */
+  /** Whether a request for it stands, met or not. In neither hall a request rests. */
   public boolean requested() {
-    return present()
-        && !state.getExcluded()
-        && !state.getGoalHall().isEmpty()
-        && !state.getThirdHall().equals(host.hall());
+    return inPlay() && !excluded() && !goalHall().isEmpty();
   }
 
   /** Whether a request for it is still to be met. */
   public boolean due() {
-    return requested() && !state.getGoalHall().equals(host.hall());
+    return requested() && pending();
   }
 }

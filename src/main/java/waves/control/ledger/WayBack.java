@@ -11,7 +11,6 @@ import java.util.Set;
 import waves.control.proto.Inventory;
 import waves.control.proto.Settings;
 import waves.control.proto.VmSpec;
-import waves.control.proto.VmState;
 
 /**
  * The evacuation that undoes the present one.
@@ -27,32 +26,27 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    */
   public static WayBack of(
       Inventory out, Collection<Tracked> vms, Settings settings, long epochMs) {
-    return of(out, vms, settings, epochMs, Format.CURRENT);
-  }
-
-  static WayBack of(
-      Inventory out, Collection<Tracked> vms, Settings settings, long epochMs, Format format) {
     Map<String, String> halls = new HashMap<>();
     out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
     Map<String, String> hosts = new LinkedHashMap<>();
     Set<String> groups = new HashSet<>();
     for (Tracked vm : vms) {
-      VmState state = vm.state();
-      String began = halls.get(state.getHome());
+
+      String began = halls.get(vm.home());
       // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
           began == null
-              ? state.getGoalHall().equals(out.getToHall())
-                  || state.getSwitchedEpochMs() > 0
-                  || state.getOwedHome()
+              ? vm.goalHall().equals(out.getToHall())
+                  || vm.journey().getSwitchedEpochMs() > 0
+                  || vm.journey().getOwedHome()
               : began.equals(out.getFromHall());
       // They may also have put such a host in another hall.
       boolean movedOut =
           vm.hasLeftAHost()
-              && state.getLeftHost().equals(state.getHome())
+              && vm.leftHost().equals(vm.home())
               && vm.host().hall().equals(out.getToHall());
-      if (left || (movedOut && format.atLeast(Format.V3))) {
-        hosts.put(vm.name(), state.getHome());
+      if (left || movedOut) {
+        hosts.put(vm.name(), vm.home());
         groups.add(vm.group());
       }
     }
@@ -64,7 +58,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
       }
       if (hosts.containsKey(vm.name())
           && vm.present()
-          && !vm.state().getExcluded()
+          && !vm.excluded()
           && vm.host().hall().equals(out.getToHall())) {
         moving.add(vm.name());
       }
@@ -74,7 +68,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
 
   /** Whether the present evacuation is a way back. */
   public static boolean hasBegun(Collection<Tracked> vms) {
-    return vms.stream().anyMatch(vm -> vm.state().hasOriginalHost());
+    return vms.stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
   }
 
   /**

@@ -7,10 +7,11 @@ import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.VmSpec;
+import waves.site.Vm;
 
 /**
- * The rows with rules that files dropped before any hypervisor had listed their VM. Such a row may
- * be a mistyped name, so nothing shows it. It counts again if a guest of that name is found.
+ * The rows with rules of VMs that neither run nor are in the files. Such a VM was deleted, or its
+ * name was mistyped, so nothing shows it. Its row counts again if a guest of that name is found.
  */
 final class WithdrawnRows {
   private final SequencedMap<String, VmSpec> rows = new LinkedHashMap<>();
@@ -23,16 +24,12 @@ final class WithdrawnRows {
     }
   }
 
-  void replaceAll(UnaryOperator<VmSpec> change) {
-    rows.replaceAll((_, row) -> change.apply(row));
+  void replaceAll(UnaryOperator<Vm> change) {
+    rows.replaceAll((_, row) -> Inventories.encode(change.apply(Inventories.decode(row))));
   }
 
   @Nullable VmSpec take(String vm) {
     return rows.remove(vm);
-  }
-
-  void forgetThoseOf(Fleet fleet) {
-    rows.keySet().removeIf(vm -> fleet.find(vm) != null);
   }
 
   Collection<VmSpec> all() {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
-import waves.control.proto.VmState;
+import waves.control.proto.DeclaredVm.Source;
 import waves.site.CompressionPolicy;
 import waves.site.Limits;
 import waves.site.Vm;
@@ -43,11 +43,11 @@ public record Terms(
     /** No files have listed the VM, so it follows the site's. */
     UNLISTED;
 
-    private static Origin of(boolean commanded, VmState state, boolean usual) {
+    private static Origin of(boolean commanded, Tracked vm, boolean usual) {
       if (commanded) {
         return COMMAND;
       }
-      return state.getNeverListed() ? UNLISTED : usual ? SITE : ROW;
+      return vm.declared().getSource() == Source.AGENT ? UNLISTED : usual ? SITE : ROW;
     }
 
     private double withoutRow(double now, double sites) {
@@ -62,17 +62,23 @@ public record Terms(
   /** Null if they are the usual ones. */
   public static @Nullable Terms of(Tracked tracked, Limits site) {
     Vm vm = tracked.listed();
-    VmState state = tracked.state();
+    long windowsFromMs = tracked.assignment().getWindowsFromEpochMs();
     var terms =
         new Terms(
-            Origin.of(state.hasMaxDowntimeS(), state, vm.maxDowntimeS() == site.maxDowntimeS()),
-            Origin.of(state.hasMaxThrottle(), state, vm.maxThrottle() == site.maxThrottle()),
+            Origin.of(
+                tracked.request().hasMaxDowntimeS(),
+                tracked,
+                vm.maxDowntimeS() == site.maxDowntimeS()),
+            Origin.of(
+                tracked.request().hasMaxThrottle(),
+                tracked,
+                vm.maxThrottle() == site.maxThrottle()),
             vm.spreadGroup(),
             vm.rules(),
             tracked.vm().compression(),
             vm.dirtyBytesPerS(),
             vm.hotBytes(),
-            state.getWindowsFromEpochMs() == 0 ? null : state.getWindowsFromEpochMs());
+            windowsFromMs == 0 ? null : windowsFromMs);
     return terms.equals(USUAL) ? null : terms;
   }
 

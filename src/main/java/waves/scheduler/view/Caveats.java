@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import waves.control.proto.Settings;
+import waves.control.proto.Scope;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
@@ -35,11 +35,11 @@ final class Caveats {
     this.state = state;
     this.vms = vms;
     hall = sheet.hosts().stream().filter(host -> isInHall(host.hall())).toList();
-    Settings settings = facts.settings();
+    Scope emptying = facts.emptying();
     toEmpty =
-        settings.getWholeHall() || vms.staying() == 0
+        emptying.getWholeHall() || vms.staying() == 0
             ? _ -> true
-            : Set.copyOf(settings.getEmptyingHostsList())::contains;
+            : Set.copyOf(emptying.getHostsList())::contains;
   }
 
   /** {@code givenUp} of the VMs that stay were cancelled. */

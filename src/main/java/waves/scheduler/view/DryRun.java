@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.SiteIndex;
 
 /** Makes a status from any replica's ledger, only to warm up the code of a read. */
 public final class DryRun {
@@ -14,7 +14,7 @@ public final class DryRun {
 
   private final VmIndex index = new VmIndex();
   private LeaderFacts leaderFacts = LeaderFacts.NONE;
-  private @Nullable Fleet factsOf;
+  private @Nullable SiteIndex factsOf;
 
   /** On the decision loop. Empty unless a large hall has moves under way. */
   public Optional<StatusSnapshot> snapshot(Ledger ledger, long epochMs) {
@@ -23,10 +23,10 @@ public final class DryRun {
         || ledger.fleet().all().size() < LEAST_VMS) {
       return Optional.empty();
     }
-    if (!ledger.fleet().equals(factsOf)) {
-      factsOf = ledger.fleet();
+    if (!ledger.fleet().files().equals(factsOf)) {
+      factsOf = ledger.fleet().files();
       List<HostFacts> hosts =
-          factsOf.site().hosts().stream()
+          ledger.fleet().site().hosts().stream()
               .map(host -> new HostFacts(host, ledger.agent(host.name()), true, null))
               .toList();
       leaderFacts = LeaderFacts.of(hosts);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import waves.control.ledger.Tracked;
+import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus.State;
@@ -25,19 +26,18 @@ record Errand(
     int coldMoves,
     boolean blocked,
     boolean unheard) {
-  static Errand of(Settings settings, List<Tracked> vms, VmRows rows, VmCounts tally) {
+  static Errand of(
+      Settings settings, Scope emptying, List<Tracked> vms, VmRows rows, VmCounts tally) {
     boolean asked = settings.getAcknowledgedEpochMs() != 0;
-    Set<String> hosts =
-        settings.getWholeHall() ? Set.of() : Set.copyOf(settings.getEmptyingHostsList());
+    Set<String> hosts = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
     int cold = 0;
     if (asked && settings.getStartEpochMs() <= rows.epochMs()) {
       for (Tracked vm : tally.cold) {
-        cold += vm.due() || settings.getWholeHall() || hosts.contains(vm.host().name()) ? 1 : 0;
+        cold += vm.due() || emptying.getWholeHall() || hosts.contains(vm.host().name()) ? 1 : 0;
       }
     }
     Status.Counts counts = tally.counts();
-    Predicate<Tracked> own =
-        vm -> isOf(hosts, vm) && !vm.state().getGoalHall().equals(rows.fromHall());
+    Predicate<Tracked> own = vm -> isOf(hosts, vm) && !vm.goalHall().equals(rows.fromHall());
     boolean all = hosts.isEmpty() && counts.returning() == 0;
     boolean blocked =
         counts.blocked() > 0
@@ -64,10 +64,10 @@ record Errand(
       if (isOf(hosts, vm)) {
         State state = rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());
-        left += state.underWay() && !vm.state().getGoalHall().equals(rows.fromHall()) ? 1 : 0;
+        left += state.underWay() && !vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
         givenUp += state == State.CANCELLED && inHall ? 1 : 0;
         if (state == State.MOVED && !inHall) {
-          lastSwitchEpochMs = Math.max(lastSwitchEpochMs, vm.state().getSwitchedEpochMs());
+          lastSwitchEpochMs = Math.max(lastSwitchEpochMs, vm.journey().getSwitchedEpochMs());
         }
       }
     }
@@ -75,8 +75,6 @@ record Errand(
   }
 
   private static boolean isOf(Set<String> hosts, Tracked vm) {
-    return hosts.isEmpty()
-        || hosts.contains(vm.host().name())
-        || hosts.contains(vm.state().getHome());
+    return hosts.isEmpty() || hosts.contains(vm.host().name()) || hosts.contains(vm.home());
   }
 }

@@ -9,7 +9,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
-import waves.control.proto.Settings;
+import waves.control.proto.Scope;
 import waves.planner.Controls;
 import waves.scheduler.api.Groundwork;
 import waves.site.Host;
@@ -23,7 +23,7 @@ final class GroundworkReport {
   static Supplier<Groundwork> of(LiveState view, List<HostFacts> facts) {
     Fleet fleet = view.ledger().fleet();
     Controls controls = view.ledger().controls();
-    Settings settings = view.ledger().settings();
+    Scope emptying = view.ledger().emptying();
     Site site = fleet.site();
     List<Host> hosts = controls.cordoned().isEmpty() ? List.of() : site.hosts();
     List<Groundwork.Outgrown> outgrown = outgrown(view, facts);
@@ -32,8 +32,8 @@ final class GroundworkReport {
             controls.off().isEmpty() ? "" : Groundwork.digest(site),
             hosts.stream().map(host -> new Groundwork.Place(host.name(), host.rackKey())).toList(),
             outgrown,
-            settings.getEmptyingRacksList(),
-            settings.getEmptyingHostsList());
+            emptying.getRacksList(),
+            emptying.getHostsList());
   }
 
   private static List<Groundwork.Outgrown> outgrown(LiveState view, List<HostFacts> hosts) {

@@ -2,7 +2,6 @@ package waves.scheduler.view;
 
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
-import waves.site.Shell;
 
 /**
  * Why a VM is where it is, and the command that would free it.
@@ -42,10 +41,5 @@ record Reason(String text, @Nullable String fix, boolean routine) {
             ? Character.toUpperCase(clause.charAt(0)) + clause.substring(1)
             : clause;
     return begun.endsWith(".") || begun.contains("waves ") ? begun : begun + ".";
-  }
-
-  /** A command that ends with an option and a user's name for something, safe to paste. */
-  static String option(String start, String name) {
-    return start + (name.startsWith("-") ? "=" : " ") + Shell.word(name);
   }
 }

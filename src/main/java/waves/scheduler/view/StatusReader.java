@@ -77,6 +77,7 @@ public final class StatusReader {
             leader,
             stocked ? ledger.fleet().site() : null,
             ledger.settings(),
+            ledger.emptying(),
             vms,
             rows(flights(_ -> true), vms),
             leaderFacts.hosts(),
@@ -226,7 +227,7 @@ public final class StatusReader {
     if (attempt.getOutcome() == Outcome.COMMITTED) {
       Tracked vm = ledger.fleet().get(attempt.getVm());
       // A new leader has watched for less time than the log shows.
-      stoppedForS = Math.max(stoppedForS, (epochMs - vm.state().getSwitchedEpochMs()) / 1000.0);
+      stoppedForS = Math.max(stoppedForS, (epochMs - vm.journey().getSwitchedEpochMs()) / 1000.0);
     } else if (stoppedForS > 0 && attempt.getStoppedEpochMs() != 0) {
       stoppedForS = Math.max(stoppedForS, (epochMs - attempt.getStoppedEpochMs()) / 1000.0);
     }

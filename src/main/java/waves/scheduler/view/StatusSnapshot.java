@@ -13,6 +13,7 @@ import waves.control.ledger.Inventories;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.control.ledger.WayBack;
+import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;
 import waves.planner.Goal;
@@ -39,6 +40,7 @@ public final class StatusSnapshot {
       String leader,
       @Nullable Site site,
       Settings settings,
+      Scope emptying,
       List<Tracked> vms,
       VmRows rows,
       List<HostFacts> hosts,
@@ -87,11 +89,11 @@ public final class StatusSnapshot {
   private @Nullable WayBack restOfWayBack(Site site) {
     List<Tracked> away =
         facts.vms().stream()
-            .filter(vm -> vm.state().hasOriginalHost() && vm.present() && !vm.state().getExcluded())
+            .filter(vm -> vm.assignment().hasOriginalHost() && vm.present() && !vm.excluded())
             .filter(vm -> vm.host().hall().equals(site.evacuation().from()))
             .toList();
     Map<String, String> homes = new LinkedHashMap<>();
-    away.forEach(vm -> homes.put(vm.name(), vm.state().getOriginalHost()));
+    away.forEach(vm -> homes.put(vm.name(), vm.assignment().getOriginalHost()));
     return away.stream().allMatch(Tracked::due)
         ? null
         : new WayBack(Inventories.encode(site), homes, homes.keySet());
@@ -154,7 +156,7 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Errand errand = Errand.of(settings, facts.vms(), rows, tally);
+    Errand errand = Errand.of(settings, facts.emptying(), facts.vms(), rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;
@@ -218,7 +220,7 @@ public final class StatusSnapshot {
             .limit(Status.MOST_LISTED)
             .map(vm ->
                 new Status.FailedProgram(
-                    vm.name(), vm.host().name(), vm.state().getProgramFailure()))
+                    vm.name(), vm.host().name(), vm.observed().getProgramFailure()))
             .toList(),
         hostSummary(tally),
         hosts.get().summary());
@@ -230,7 +232,7 @@ public final class StatusSnapshot {
     }
     Settings settings = facts.settings();
     boolean asked =
-        counts.due() > 0 || settings.getWholeHall() || settings.getEmptyingHostsCount() > 0;
+        counts.due() > 0 || facts.emptying().getWholeHall() || facts.emptying().getHostsCount() > 0;
     if (asked && counts.moved() == counts.due() && !isFindingGuests()) {
       return State.DONE;
     } else if (settings.getPaused()) {

@@ -167,7 +167,7 @@ final class VmCounts {
       cold.add(vm);
       list(coldMoves, vm);
     }
-    returningVms += state.underWay() && vm.state().getGoalHall().equals(rows.fromHall()) ? 1 : 0;
+    returningVms += state.underWay() && vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
     switch (state) {
       case WAITING, MOVING, STOPPED -> unheardVms += rows.unheard(vm) != null ? 1 : 0;
       default -> {}
@@ -182,7 +182,7 @@ final class VmCounts {
         list(unknown, vm);
       }
       case STAYING, EXCLUDED, CANCELLED, MOVED ->
-          countSettled(state, vm.host().hall(), bytes, vm.state().getSwitchedEpochMs());
+          countSettled(state, vm.host().hall(), bytes, vm.journey().getSwitchedEpochMs());
       case WAITING -> enqueue(queue(rows.waiting(vm), vm), bytes);
       case BLOCKED -> {
         blockedVms++;

@@ -26,6 +26,7 @@ final class VmIndex {
   private final Multiset<String> unknown = HashMultiset.create();
   private Set<String> recounted = new HashSet<>();
   private @Nullable HostRows hostRows;
+  private final BitSet held = new BitSet();
   private State[] states = {};
   private String[] hosts = {};
   private String[] halls = {};
@@ -42,7 +43,7 @@ final class VmIndex {
         tally.countOnSilentHost(vms.get(i));
       }
       boolean returning = states[i] == State.WAITING && !halls[i].equals(rows.fromHall());
-      if (notable.get(i) || returning || !isResident(states[i])) {
+      if (notable.get(i) || held.get(i) || returning || !isResident(states[i])) {
         tally.count(vms.get(i));
       } else if (states[i] == State.WAITING) {
         tally.countQueued(vms.get(i), bytes[i]);
@@ -97,10 +98,11 @@ final class VmIndex {
         unknown.add(vm.host().name(), vm.missing() ? 1 : 0);
         recounted.add(vm.host().name());
         states[i] = VmRows.atRest(vm);
+        held.set(i, vm.heldBy() != null);
         hosts[i] = vm.host().name();
         halls[i] = vm.host().hall();
         bytes[i] = vm.vm().memoryBytes();
-        switchedEpochMs[i] = vm.state().getSwitchedEpochMs();
+        switchedEpochMs[i] = vm.journey().getSwitchedEpochMs();
       }
     }
     vms = latest;

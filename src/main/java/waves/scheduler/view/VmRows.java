@@ -8,9 +8,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
+import waves.control.ledger.Tracked.Absentee;
+import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
 import waves.control.proto.Step;
-import waves.control.proto.VmState;
 import waves.planner.Controls;
 import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
@@ -68,12 +69,12 @@ record VmRows(
       return vm.missing() ? State.UNKNOWN : State.GONE;
     } else if (vm.due()) {
       return State.WAITING;
-    } else if (vm.state().getExcluded()) {
+    } else if (vm.excluded()) {
       return State.EXCLUDED;
-    } else if (vm.state().getCancelled()) {
+    } else if (vm.cancelled()) {
       return State.CANCELLED;
     }
-    return vm.state().getSwitchedEpochMs() != 0 ? State.MOVED : State.STAYING;
+    return vm.journey().getSwitchedEpochMs() != 0 ? State.MOVED : State.STAYING;
   }
 
   State state(Tracked vm) {
@@ -108,7 +109,7 @@ record VmRows(
     }
     boolean inQueue = state == State.WAITING && reason.routine();
     int wave = inQueue ? waits.wave().applyAsInt(vm.name()) : 0;
-    VmState logged = vm.state();
+    Journey logged = vm.journey();
     OpenAttempt flight = flights.get(vm.name());
     boolean flying = flight != null && (flight.undecided() || flight.stopped());
     return new VmStatus(
@@ -116,12 +117,12 @@ record VmRows(
         state,
         vm.host().name(),
         vm.host().hall(),
-        logged.getFirstHost().isEmpty() ? logged.getHome() : logged.getFirstHost(),
+        logged.getFirstHost().isEmpty() ? vm.home() : logged.getFirstHost(),
         vm.vm().app(),
         vm.group(),
         vm.vm().memoryBytes(),
         vm.vm().vcpus(),
-        vm.requested() ? logged.getGoalHall() : null,
+        vm.requested() ? vm.goalHall() : null,
         logged.getAttempts(),
         orNull(logged.getStartedEpochMs()),
         orNull(logged.getSwitchedEpochMs()),
@@ -148,6 +149,9 @@ record VmRows(
   /** An impediment counts at once, while the plan that takes it in is still being made. */
   private @Nullable Obstacle obstacle(Tracked vm) {
     Obstacle own = impediments.holding(vm.name());
+    if (own == null && vm.heldBy() instanceof Absentee mate && mate.unknown()) {
+      return mate.obstacle();
+    }
     return own != null ? own : blocked.get(vm.name());
   }
 
@@ -167,6 +171,9 @@ record VmRows(
     Reason held = held(vm);
     if (held != null) {
       return held;
+    }
+    if (vm.heldBy() instanceof Absentee mate) {
+      return Reason.of(mate.obstacle());
     }
     OpenAttempt earlier = flights.get(vm.name());
     if (earlier != null && silent.contains(earlier.attempt().getDestination())) {
@@ -265,7 +272,7 @@ record VmRows(
           new Reason(
               "The inventory puts it on %s, whose agent has never seen it. If it runs there, let the agent reach it. If it runs nowhere, say so."
                   .formatted(host),
-              Reason.option("waves resolve --gone", vm.name()));
+              Shell.option("waves resolve --gone", vm.name()));
       case MOVING -> moving(vm, requireNonNull(flight));
       case STOPPED -> stopped(requireNonNull(flight));
       case IN_DOUBT -> inDoubt(vm, requireNonNull(flight));
@@ -375,6 +382,6 @@ record VmRows(
   }
 
   private static String hostOff(String host) {
-    return Reason.option("waves resolve --host-off", host);
+    return Shell.option("waves resolve --host-off", host);
   }
 }

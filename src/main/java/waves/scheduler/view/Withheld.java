@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Listing;
+import waves.site.Shell;
 
 /** Tells of the VMs whose autostart a move has left off, since no boot will start them. */
 final class Withheld {
@@ -27,7 +28,7 @@ final class Withheld {
                   + " will start it. If it should run, check that no host runs it, then start it on"
                   + " %s.")
               .formatted(reason.text(), host, host),
-          Reason.option("virsh start --domain", vm.name()));
+          Shell.option("virsh start --domain", vm.name()));
     } else if (vm.present() && hosts.contains(last)) {
       return new Reason(
           reason.text()

@@ -9,11 +9,13 @@ import static waves.control.ledger.LedgerFixture.host;
 import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
+import static waves.control.ledger.LedgerFixture.without;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
@@ -45,7 +47,7 @@ class AwaitedMemberTest {
     log.cross("spare", "b2", true);
     assertRefused(cordon("a1"), "needs a1");
     log.list("b1", row("db1"));
-    assertThat(log.get("db1").state().getLeftHost()).isEqualTo("a1");
+    assertThat(log.get("db1").journey().getLeftHost()).isEqualTo("a1");
     assertThat(log.ledger.fleet().splits()).containsExactlyElementsOf(began);
   }
 
@@ -55,7 +57,7 @@ class AwaitedMemberTest {
     log.cross("spare", "b2", true);
     assertThat(Inbound.of(log.ledger).groupByHost()).containsOnlyKeys("a1", "a2");
     log.list("a2", row("db2"));
-    assertThat(log.get("db1").state().getLeftHost()).isEqualTo("a1");
+    assertThat(log.get("db1").journey().getLeftHost()).isEqualTo("a1");
     assertThat(log.ledger.fleet().splits()).containsExactlyElementsOf(began);
   }
 
@@ -68,7 +70,6 @@ class AwaitedMemberTest {
   }
 
   @Test
-  @KnownBug(value = "waiting-cancel-fires-in-reboot", failsWith = "the mate follows")
   void aCancelGoesOnWaiting() {
     log.cancel();
     log.list("b1");
@@ -91,7 +92,6 @@ class AwaitedMemberTest {
   void itsWaysStayOpen() {
     log.list("b1");
     assertRefused(log.exclude("db2", true), "split");
-    assertRefused(cordon("a1"), "needs a1");
     var none = SetBudget.newBuilder().setLink("link").setBytesPerS(0);
     assertRefused(log.command(Command.newBuilder().setSetBudget(none)), "no link");
     assertRefused(log.survey(with(THREE, vm("db1", "a1", "", "apart"))), "take db1 out");
@@ -100,6 +100,43 @@ class AwaitedMemberTest {
     assertAccepted(log.survey(with(THREE, host("b3", "new"))));
     log.list("b1", row("db1"));
     assertThat(log.ledger.fleet().splits()).containsExactlyElementsOf(began);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b1", "a2"})
+  void aCordonFreesItsOldHostWhileItRunsInOneHall(String emptied) {
+    log.list(emptied);
+    assertThat(Inbound.of(log.ledger).groupByHost()).containsKey("a1");
+    assertAccepted(cordon("a1"));
+  }
+
+  @Test
+  void aCancelThatCameWhileTheMemberWasDownLetsItFollowItsMates() {
+    log.cross("spare", "b2", true);
+    log.list("a2");
+    log.cancel();
+    log.list("a2", row("db2"));
+    assertThat(log.get("db2").due()).isTrue();
+  }
+
+  @Test
+  void aCancelHoldsTheMatesForGoodIfTheMemberStaysDown() {
+    log.cancel();
+    log.list("b1");
+    assertThat(log.admit("db2", "b2", true)).isZero();
+    log.pass(600_000);
+    log.list("b1", row("db1"));
+    assertThat(log.get("db2").cancelled()).isTrue();
+  }
+
+  @Test
+  void trueFilesBringBackTheHostThatItLeftCordoned() {
+    log.list("a2");
+    assertAccepted(log.command(Command.newBuilder().setResolveHostOff("a1")));
+    Site moved = with(THREE, row("db1").on("b1"));
+    assertAccepted(log.survey(without(moved, "a1", "lone")));
+    assertAccepted(log.survey(without(moved, "lone")));
+    assertThat(log.ledger.controls().cordoned()).containsExactly("a1");
   }
 
   private Reply cordon(String host) {

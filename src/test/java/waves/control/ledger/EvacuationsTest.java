@@ -196,21 +196,21 @@ class EvacuationsTest {
   void theWayBackHasARecordOfItsOwnAndTheFirstNightKeepsIts() {
     wholeNight();
     f.apply(Entry.newBuilder().setUsage(Usage.newBuilder().setEpochMs(f.nowMs())));
-    var night = ledger.fleet().get("one").state();
+    var night = ledger.fleet().get("one").journey();
     f.pass(24 * HOUR_MS);
     long askedMs = ask(of(WAY_BACK)).getEpochMs();
 
     assertThat(ledger.clock().deadlineEpochMs()).isEqualTo(askedMs + HOUR_MS);
     assertThat(ledger.history().usage()).isEmpty();
     land("one", "a2");
-    var back = ledger.fleet().get("one").state();
-    assertThat(List.of(back.getHome(), back.getHost())).containsExactly("b1", "a2");
+    var back = ledger.fleet().get("one").journey();
+    assertThat(List.of(back.getHome(), f.hostOf("one"))).containsExactly("b1", "a2");
     assertThat(back.getAttempts()).isEqualTo(1);
     assertThat(back.getStartedEpochMs()).isGreaterThan(askedMs);
 
     assertThat(ledger.settings().getEarlierEvacuations()).isEqualTo(1);
     Ledger first = Archive.open(ledger.archive().records().getFirst());
-    assertThat(first.fleet().get("one").state()).isEqualTo(night);
+    assertThat(first.fleet().get("one").journey()).isEqualTo(night);
     assertThat(first.history().usage()).hasSize(1);
     assertThat(first.history().actions())
         .extracting(Action::getKind)

@@ -82,6 +82,7 @@ class InboundTest {
   void aGroupThatAReturningGuestSplitsKeepsOffTheHostsThatItHadLeft() {
     cross("lone", "a1", "b1");
     list("a2", "spare");
+    log.resolveGone("db2");
     cross("db1", "a1", "b1");
     assertThat(Inbound.of(log.ledger)).isEqualTo(Inbound.NONE);
 
@@ -142,6 +143,10 @@ class InboundTest {
   }
 
   private List<String> missing() {
-    return log.ledger.fleet().missing().stream().map(Tracked::name).toList();
+    return log.ledger.fleet().all().stream()
+        .filter(Tracked::missing)
+        .map(Tracked::name)
+        .sorted()
+        .toList();
   }
 }

@@ -226,6 +226,7 @@ class LaterFilesTest {
   void aGroupThatGainsAMemberInMidCopyBeginsAgain(boolean byFiles) {
     log.evacuate(SITE);
     log.list("a2", row("spare"));
+    log.resolveGone("db2");
     long attempt = log.admit("db1", "b1", false);
     if (byFiles) {
       log.survey(REGROUPED);

@@ -23,7 +23,6 @@ import waves.control.proto.Joined;
 import waves.control.proto.Listing;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
-import waves.control.proto.Proof;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Settle;
@@ -52,35 +51,23 @@ final class LedgerFixture {
 
   final Ledger ledger = new Ledger();
   private long epochMs = 1_000;
-  private Format format;
 
-  /** From before the last entry, so that an inventory reuses some records that are stale. */
-  private Optional<Fleet.Copy> earlier = Optional.empty();
+  /** From before the last entry, so that an inventory is at times compared with stale files. */
+  private Optional<SiteIndex> earlier = Optional.empty();
 
   LedgerFixture() {
     this(
-        Format.CURRENT,
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(SITE))));
   }
 
-  private LedgerFixture(Format format, Command.Builder first) {
-    this.format = format;
+  private LedgerFixture(Command.Builder first) {
     SITE.hosts().forEach(host -> restart(host.name()));
     command(first);
   }
 
   static LedgerFixture surveyed(Site site) {
-    return surveyed(site, Format.CURRENT);
-  }
-
-  static LedgerFixture surveyed(Site site, Format format) {
-    return new LedgerFixture(format, Command.newBuilder().setSurvey(Inventories.encode(site)));
-  }
-
-  void upgrade() {
-    format = Format.CURRENT;
-    apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
+    return new LedgerFixture(Command.newBuilder().setSurvey(Inventories.encode(site)));
   }
 
   long nowMs() {
@@ -100,13 +87,13 @@ final class LedgerFixture {
   }
 
   Ledger.Applied apply(Entry.Builder record) {
-    Entry entry = record.setVersion(format.version()).setEpochMs(epochMs += 1_000).build();
+    Entry entry = record.setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs += 1_000).build();
     Ledger restored = Snapshots.restore(Snapshots.take(ledger));
     Intake intake = Intake.of(entry.getCommand());
     if (intake != null) {
-      earlier.ifPresent(intake::reuse);
+      earlier.ifPresent(intake::compareWith);
     }
-    earlier = ledger.hasInventory() ? Optional.of(ledger.fleet().copy()) : Optional.empty();
+    earlier = ledger.hasInventory() ? Optional.of(ledger.fleet().files()) : Optional.empty();
     Ledger.Applied applied = ledger.apply(entry, intake);
     assertThat(applied.faults()).isEmpty();
     assertThat(Invariants.ofAll(ledger)).isEmpty();
@@ -146,12 +133,14 @@ final class LedgerFixture {
         Command.newBuilder().setExclude(Exclude.newBuilder().addVms(vm).setExcluded(excluded)));
   }
 
-  /** All, if none is named. It is logged as a leader does. */
+  /** All, if none is named. */
   Reply cancel(String... vms) {
     var cancel = Cancel.newBuilder().addAllVms(List.of(vms)).setEverything(vms.length == 0);
-    var command = Command.newBuilder().setId("command-" + epochMs).setCancel(cancel);
-    return Objects.requireNonNull(
-        apply(Entry.newBuilder().setCommand(command).setCancelsExcluded(true)).reply());
+    return command(Command.newBuilder().setCancel(cancel));
+  }
+
+  Reply resolveGone(String vm) {
+    return command(Command.newBuilder().setResolveGone(vm));
   }
 
   /** Takes one VM all the way. */
@@ -222,7 +211,8 @@ final class LedgerFixture {
   }
 
   void restart(String host) {
-    Join.Builder join = Join.newBuilder().setFollows(ledger.agent(host).getIncarnation());
+    Join.Builder join =
+        Join.newBuilder().setNonce(epochMs).setFollows(ledger.agent(host).getIncarnation());
     apply(Entry.newBuilder().setJoined(Joined.newBuilder().setHost(host).setJoin(join)));
   }
 

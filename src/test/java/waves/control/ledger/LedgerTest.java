@@ -57,23 +57,13 @@ class LedgerTest {
     Site all = LedgerFixture.SITE;
     Site without = all.withVms(all.vms().subList(0, 2));
     f.evacuate(without);
-    assertThat(ledger.fleet().get("spare").state().getExcluded()).isTrue();
+    assertThat(ledger.fleet().get("spare").excluded()).isTrue();
     assertThat(ledger.fleet().get("spare").due()).isFalse();
 
     var hosts = all.hosts().stream().filter(host -> !host.name().equals("a2")).toList();
     var smaller =
         new Site(all.links(), all.limits(), all.evacuation(), hosts, without.vms(), List.of());
     assertThat(f.evacuate(smaller).getMessage()).contains("a2", "must stay in the inventory");
-  }
-
-  /** The log may go on to move it, and a replay must end where the VM is. */
-  @Test
-  void aCancelThatAnOlderLeaderLoggedStillPassesOverAnExcludedVm() {
-    var exclude = Exclude.newBuilder().addVms("spare");
-    f.command(Command.newBuilder().setExclude(exclude.setExcluded(true)));
-    cancel("spare");
-    f.command(Command.newBuilder().setExclude(exclude.setExcluded(false)));
-    assertThat(ledger.fleet().get("spare").due()).isTrue();
   }
 
   @Test
@@ -87,8 +77,8 @@ class LedgerTest {
     f.apply(Entry.newBuilder().setSettle(settle.clone().setHost("a2").addAttempts(cost)));
     f.apply(
         Entry.newBuilder().setSettle(settle.setHost("a1").addAttempts(cost.setAttempt(cancelled))));
-    assertThat(ledger.fleet().get("lone").state().getSentBytes()).isEqualTo(5);
-    assertThat(ledger.fleet().get("spare").state().getSentBytes()).isEqualTo(5);
+    assertThat(ledger.fleet().get("lone").journey().getSentBytes()).isEqualTo(5);
+    assertThat(ledger.fleet().get("spare").journey().getSentBytes()).isEqualTo(5);
   }
 
   private static Listing listing(long finished, String... running) {
@@ -229,7 +219,7 @@ class LedgerTest {
     Cost.Builder cost = Cost.newBuilder().setAttempt(f.admit("lone", "b1", false));
     f.apply(
         Entry.newBuilder().setCommit(Commit.newBuilder().addAttempts(cost).setFinalCopyS(0.04)));
-    assertThat(ledger.fleet().get("lone").state().getFinalCopyS()).isEqualTo(0.04);
+    assertThat(ledger.fleet().get("lone").journey().getFinalCopyS()).isEqualTo(0.04);
   }
 
   @Test
@@ -294,14 +284,14 @@ class LedgerTest {
     long there = f.admit("lone", "b1", false);
     f.commit(there);
     f.settle(there, "b1", "a1");
-    long switchedEpochMs = ledger.fleet().get("lone").state().getSwitchedEpochMs();
+    long switchedEpochMs = ledger.fleet().get("lone").journey().getSwitchedEpochMs();
     f.command(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("lone").setBack(true)));
     long back = f.admit("lone", "a1", false);
     f.commit(back);
     f.apply(Entry.newBuilder().setRevert(Revert.newBuilder().setAttempt(back).setIncarnation(1)));
     assertThat(f.outcome(back)).isEqualTo(Outcome.REVERTED);
     assertThat(f.hostOf("lone")).isEqualTo("b1");
-    assertThat(ledger.fleet().get("lone").state().getSwitchedEpochMs())
+    assertThat(ledger.fleet().get("lone").journey().getSwitchedEpochMs())
         .isPositive()
         .isEqualTo(switchedEpochMs);
   }

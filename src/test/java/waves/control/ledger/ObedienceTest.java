@@ -55,10 +55,9 @@ class ObedienceTest {
     }
 
     int run() {
-      var entries = new RandomEntries(seed, ledger, Ledger.FORMAT_VERSION);
+      var entries = new RandomEntries(seed, ledger);
       for (int i = 0; i < ENTRIES; i++) {
-        Entry entry = entries.next();
-        step(entry.toBuilder().setCancelsExcluded(entry.getCommand().hasCancel()).build());
+        step(entries.next());
       }
       return commits;
     }
@@ -101,7 +100,7 @@ class ObedienceTest {
       }
       for (String vm : excluded) {
         check(
-            ledger.fleet().find(vm) instanceof Tracked now && now.state().getExcluded(),
+            ledger.fleet().find(vm) instanceof Tracked now && now.excluded(),
             vm,
             "lost its exclusion",
             entry);
@@ -116,11 +115,7 @@ class ObedienceTest {
       if (vm == null ? !was.seen() : vm.host().hall().equals(hall)) {
         asked.remove(was.name());
       } else if (hall != null) {
-        check(
-            vm != null && vm.state().getGoalHall().equals(hall),
-            was.name(),
-            "lost its request",
-            entry);
+        check(vm != null && vm.goalHall().equals(hall), was.name(), "lost its request", entry);
       }
     }
 
@@ -139,15 +134,18 @@ class ObedienceTest {
                                   + " "
                                   + TextFormat.printer()
                                       .emittingSingleLine(true)
-                                      .printToString(one.state()))
+                                      .printToString(one.observed())
+                                  + " "
+                                  + one.standing()
+                                  + " "
+                                  + one.askedHall())
                           .toList()))
           .isTrue();
     }
 
     private List<String> halls() {
       return ledger.hasInventory()
-          ? List.of(
-              ledger.fleet().inventory().getFromHall(), ledger.fleet().inventory().getToHall())
+          ? List.of(ledger.fleet().files().fromHall(), ledger.fleet().files().toHall())
           : List.of();
     }
 
@@ -174,7 +172,7 @@ class ObedienceTest {
           .keySet()
           .removeIf(vm ->
               ledger.fleet().find(vm) instanceof Tracked now
-                  && !now.state().getGoalHall().equals(halls().getFirst())
+                  && !now.goalHall().equals(halls().getFirst())
                   && asked.get(vm) instanceof String hall
                   && hall.equals(halls().getFirst()));
       boolean wholeHall = request.getHostsCount() + request.getRacksCount() == 0;
@@ -192,23 +190,24 @@ class ObedienceTest {
           fleet.all().stream()
               .filter(vm ->
                   request.getBack()
-                      ? vm.state().hasOriginalHost()
+                      ? vm.assignment().hasOriginalHost()
                       : emptied.contains(vm.host().name()));
       ask(named.map(Tracked::name), halls().getLast());
       // It is also the last word on the VMs that have left those hosts.
       for (Tracked vm : request.getBack() ? List.<Tracked>of() : fleet.all()) {
-        if (!fleet.isBeingEmptied(vm.host().name())
+        if (!fleet.files().isBeingEmptied(vm.host().name())
             && withMates(Stream.of(vm.name()))
                 .noneMatch(one ->
-                    cancelled.contains(one.name()) && fleet.isBeingEmptied(one.host().name()))
+                    cancelled.contains(one.name())
+                        && fleet.files().isBeingEmptied(one.host().name()))
             && (emptied.size() == hall.size()
-                || emptied.contains(vm.state().getHome())
+                || emptied.contains(vm.home())
                 || ledger.attempts().ofVm(vm.name()).stream()
                     .anyMatch(attempt ->
                         attempt.getOutcome() == Outcome.COMMITTED
                             && emptied.contains(attempt.getSource())))) {
           withMates(Stream.of(vm.name()))
-              .filter(one -> !fleet.isBeingEmptied(one.host().name()))
+              .filter(one -> !fleet.files().isBeingEmptied(one.host().name()))
               .forEach(one -> cancelled.remove(one.name()));
         }
       }
@@ -237,8 +236,7 @@ class ObedienceTest {
           .forEach(vm -> {
             asked.remove(vm.name());
             if (before.stream()
-                .anyMatch(
-                    was -> was.name().equals(vm.name()) && !was.state().getGoalHall().isEmpty())) {
+                .anyMatch(was -> was.name().equals(vm.name()) && !was.goalHall().isEmpty())) {
               cancelled.add(vm.name());
             }
           });

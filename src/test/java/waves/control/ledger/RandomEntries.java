@@ -26,34 +26,29 @@ import waves.site.Vm;
  * Draws entries of every kind in any order, as no sane leader would. Most fit the ledger's state,
  * so that moves get far, and the rest are stale or wrong.
  */
-final class RandomEntries {
+public final class RandomEntries {
   private static final List<String> HOSTS = List.of("a1", "a2", "a3", "b1", "b2", "b3", "c1");
   private static final List<String> VMS = IntStream.range(0, 6).mapToObj(i -> "vm" + i).toList();
   private static final List<String> GROUPS = List.of("", "", "", "db", "db", "web");
 
   private final SplittableRandom random;
   private final Ledger ledger;
-  private int version;
+
   private long epochMs = 1_000_000;
   private int commands;
 
   /** It settles nothing, so its attempts stay while all else goes on. */
   private String silent = "";
 
-  RandomEntries(long seed, Ledger ledger, int version) {
+  public RandomEntries(long seed, Ledger ledger) {
     random = new SplittableRandom(seed);
     this.ledger = ledger;
-    this.version = version;
   }
 
-  void upgrade() {
-    version = Ledger.FORMAT_VERSION;
-  }
-
-  Entry next() {
+  public Entry next() {
     epochMs += oneIn(40) ? 1_000_000 : 1_000;
     silent = oneIn(ledger.attempts().awaiting(silent).isEmpty() ? 10 : 100) ? any(HOSTS) : silent;
-    Entry.Builder entry = Entry.newBuilder().setVersion(version).setEpochMs(epochMs);
+    Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
     List<Attempt> open = List.copyOf(ledger.attempts().all());
     int kind = ledger.hasInventory() ? random.nextInt(open.isEmpty() ? 12 : 24) : 0;
     switch (kind) {
@@ -66,7 +61,7 @@ final class RandomEntries {
           findings(entry);
         } else if (oneIn(2)) {
           String group = any(GROUPS);
-          if (ledger.format().atLeast(Format.V3) && ledger.fleet().isRetreating(group)) {
+          if (ledger.fleet().groups().of(group).retreatsTo() != null) {
             entry.setAdvance(group);
           } else {
             entry.setRetreat(group);
@@ -110,10 +105,8 @@ final class RandomEntries {
               .setVm(vm)
               .setDestination(host)
               .setStaged(oneIn(2));
-      if (version >= Format.V3.version()) {
-        move.setAttempt(
-            ledger.attempts().lastId() + entry.getAdmit().getMovesCount() - (oneIn(20) ? 1 : 0));
-      }
+      move.setAttempt(
+          ledger.attempts().lastId() + entry.getAdmit().getMovesCount() - (oneIn(20) ? 1 : 0));
     }
   }
 
@@ -128,8 +121,8 @@ final class RandomEntries {
       case 4 ->
           entry
               .getRevertBuilder()
-              .setReason(version >= 3 && oneIn(2) ? "drawn" : "")
-              .setGone(version >= 3 && oneIn(3))
+              .setReason(oneIn(2) ? "drawn" : "")
+              .setGone(oneIn(3))
               .setAttempt(attempt.getId())
               .setIncarnation(incarnation(attempt.getDestination()));
       case 5 ->
@@ -171,7 +164,7 @@ final class RandomEntries {
     var record = entry.getReconcileBuilder().setHost(host).setIncarnation(incarnation(host));
     record.setFinished(ledger.agent(host).getSettled());
     record.addSeen(any(VMS));
-    if (version >= Format.V3.version() && oneIn(4)) {
+    if (oneIn(4)) {
       record.setExcessBytes(random.nextInt(3) * GIB);
       record.setOccupiedOutsider(record.getExcessBytes() == GIB);
     }
@@ -203,13 +196,13 @@ final class RandomEntries {
       case 18, 19 -> schedule(command);
       default -> setting(command);
     }
-    entry.setCancelsExcluded(command.hasCancel() && !oneIn(5)).setVeto(oneIn(40) ? "no" : "");
+    entry.setVeto(oneIn(40) ? "no" : "");
   }
 
   private void resolve(Entry.Builder entry, String vm) {
     entry.getCommandBuilder().setResolveVm(vm);
     List<Attempt> attempts = ledger.attempts().ofVm(vm);
-    if (version >= 3 && !attempts.isEmpty()) {
+    if (!attempts.isEmpty()) {
       Attempt attempt = any(attempts);
       entry
           .getResolvesBuilder()

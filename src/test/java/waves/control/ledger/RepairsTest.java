@@ -16,7 +16,6 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.SetVmLimits;
-import waves.control.proto.Snapshot;
 import waves.site.Evacuation;
 import waves.site.Site;
 import waves.site.Vm;
@@ -48,7 +47,9 @@ class RepairsTest {
     f.settle(unsettled, "b1");
     Site fewer = SITE.withVms(SITE.vms().subList(1, 3)).withHosts(SITE.hosts().subList(0, 3));
     f.evacuate(fewer);
-    assertThat(ledger.fleet().get("lone").state().getAttempts()).as("for the report").isEqualTo(2);
+    assertThat(ledger.fleet().get("lone").journey().getAttempts())
+        .as("for the report")
+        .isEqualTo(2);
     f.command(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
     Evacuation out = SITE.evacuation();
     f.evacuate(fewer.withEvacuation(new Evacuation(out.to(), out.from(), 3600.0, null)));
@@ -78,7 +79,7 @@ class RepairsTest {
     loseAVmWithItsHost(
         Command.newBuilder().setExclude(Exclude.newBuilder().addVms("lone").setExcluded(true)));
     Tracked found = leaveOutAndFindAgain();
-    assertThat(found.state().getExcluded()).isTrue();
+    assertThat(found.excluded()).isTrue();
     assertThat(found.due()).isFalse();
   }
 
@@ -117,16 +118,6 @@ class RepairsTest {
   }
 
   @Test
-  void aSnapshotOfFormat1ThatLostSuchAVmOpensWhole() {
-    long unsettled = loseAVmAndLeaveItOut();
-    Snapshot.Builder damaged = Snapshots.take(ledger).toBuilder().setVersion(1);
-    assertThat(damaged.getVms(3).getVm()).isEqualTo("lone");
-    Ledger restored = Snapshots.restore(damaged.removeVms(3).build());
-    assertThat(Invariants.ofAll(restored)).isEmpty();
-    assertThat(restored.attempts().find(unsettled)).isNotNull();
-  }
-
-  @Test
   void inventoriesThatLeaveEachOthersVmsOutCannotGrowTheLedgerForEver() {
     for (int round = 0; round < 5; round++) {
       String prefix = "vm" + round + "-";
@@ -156,7 +147,7 @@ class RepairsTest {
   @Test
   void anAttemptThatBreaksAnInvariantIsReportedAndAborted() {
     long attempt = f.admit("lone", "b1", false);
-    ledger.fleet().update("lone", state -> state.setHost("a2"));
+    ledger.fleet().observe("lone", state -> state.setHost("a2"));
     assertThat(Invariants.ofAll(ledger))
         .containsExactly("attempt 1 of lone has it on a1, and the ledger on a2");
     Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);

@@ -39,8 +39,7 @@ class StandingRequestsTest {
   }
 
   private void assertCancelled(String... vms) {
-    assertThat(List.of(vms))
-        .allMatch(vm -> !log.get(vm).due() && log.get(vm).state().getCancelled());
+    assertThat(List.of(vms)).allMatch(vm -> !log.get(vm).due() && log.get(vm).cancelled());
   }
 
   @Test

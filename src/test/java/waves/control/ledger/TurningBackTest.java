@@ -43,7 +43,7 @@ class TurningBackTest {
     log.cross("spare", "b2", true);
     log.list("b1");
     log.list("b1", row("db1"));
-    assertThat(log.get("db1").state().getLeftHost()).isEqualTo("a1");
+    assertThat(log.get("db1").journey().getLeftHost()).isEqualTo("a1");
 
     log.list("b1");
     log.list("b2");
@@ -51,7 +51,7 @@ class TurningBackTest {
     log.pass(600_000);
     log.apply(Entry.newBuilder().setProof(Proof.getDefaultInstance()));
     log.list("b1", row("db1"));
-    assertThat(log.get("db1").state().getLeftHost()).isEmpty();
+    assertThat(log.get("db1").journey().getLeftHost()).isEmpty();
   }
 
   @Test

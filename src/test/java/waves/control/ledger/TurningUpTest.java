@@ -8,13 +8,17 @@ import static waves.control.ledger.LedgerFixture.host;
 import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
+import static waves.control.ledger.LedgerFixture.without;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Reconcile;
 import waves.control.proto.Revert;
 import waves.site.Host;
 import waves.site.Limits;
@@ -57,7 +61,7 @@ class TurningUpTest {
     assertAccepted(
         log.survey(with(with(site, vm("resident", "b2", "web", "")), vm("lone", "a1", "web", ""))));
     assertThat(log.get("resident").due()).isTrue();
-    assertThat(log.get("resident").state().getEmptiedHostsList()).containsExactly("a2");
+    assertThat(log.get("resident").vm().rules().emptiedHosts()).containsExactly("a2");
   }
 
   @Test
@@ -136,5 +140,49 @@ class TurningUpTest {
     assertThat(log.get("late").vm().spreadGroup()).isEqualTo("others");
     assertThat(log.get("late").vm().maxThrottle()).isZero();
     assertThat(log.get("late").vm().maxDowntimeS()).isEqualTo(0.2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVmThatWasOnceMovedBackLeavesARackToEmptyInWhichItIsRestarted(boolean movedSince) {
+    var log =
+        LedgerFixture.surveyed(with(SITE, new Host("a2", "old", "emptied", 64 * GIB, 16, 1e9)));
+    Runnable evacuate = () -> log.evacuate(Evacuate.newBuilder().addRacks("emptied"));
+    if (movedSince) {
+      evacuate.run();
+    }
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    log.cross("lone", "a1", false);
+    if (!movedSince) {
+      evacuate.run();
+    }
+    log.list("a1", row("db1"));
+    log.list("a2", row("db2"), row("spare"), row("lone"));
+    assertThat(log.get("lone").due()).isTrue();
+  }
+
+  @Test
+  void aMemberThatTurnsUpDoesNotUndoItsGroupsMoveBack() {
+    var log = new LedgerFixture();
+    log.move("db1", true);
+    assertAccepted(log.survey(with(SITE, vm("db3", "a2", "db", ""))));
+    assertThat(List.of("db1", "db2", "db3")).noneMatch(vm -> log.get(vm).due());
+  }
+
+  @Test
+  void aMemberThatOnlyFilesBringBackDoesNotMoveItsGroupDuringAPause() {
+    Site site = with(SITE, row("db2").on("b2"));
+    var log = LedgerFixture.surveyed(site);
+    log.apply(Entry.newBuilder().setReconcile(Reconcile.newBuilder().setHost("a1").addSeen("db1")));
+    log.list("b2", row("db2"));
+    log.command(Command.newBuilder().setResolveHostOff("b2"));
+    log.command(Command.newBuilder().setSetPaused(true));
+    log.evacuate(without(site, "spare"));
+    log.restart("b2");
+    assertThat(log.ledger.holds(log.get("db1"), log.nowMs())).isTrue();
+    log.list("b2", row("db2"));
+    assertThat(log.ledger.holds(log.get("db1"), log.nowMs())).isFalse();
   }
 }

@@ -9,6 +9,7 @@ import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 import static waves.control.ledger.LedgerFixture.without;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Evacuate;
 import waves.site.Moment;
@@ -22,7 +23,7 @@ class WayHomeTest {
   private void assertReturnsTo(String vm, String host) {
     assertAccepted(log.evacuate(Evacuate.newBuilder().setBack(true)));
     assertThat(log.get(vm).due()).isTrue();
-    assertThat(log.get(vm).state().getOriginalHost()).isEqualTo(host);
+    assertThat(log.get(vm).assignment().getOriginalHost()).isEqualTo(host);
   }
 
   private void moveOut(String vm) {
@@ -75,6 +76,7 @@ class WayHomeTest {
     assertAccepted(log.survey(with(with(SITE, row("db1").on("a2")), host("a1", "new"))));
     assertReturnsTo("lone", "a1");
     log.list("a2");
+    List.of("db1", "db2", "spare").forEach(log::resolveGone);
     log.cross("lone", "a2", false);
   }
 

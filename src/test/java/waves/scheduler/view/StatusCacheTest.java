@@ -118,7 +118,7 @@ class StatusCacheTest implements SchedulerEffects {
     Command command = Command.newBuilder().setSurvey(Inventories.encode(site)).build();
     Intake intake = Objects.requireNonNull(Intake.of(command));
     if (prepared && core.ledger().hasInventory()) {
-      intake.reuse(core.ledger().fleet().copy());
+      intake.compareWith(core.ledger().fleet().files());
     }
     var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command);
     core.applied(0, entry.build(), intake, 0);

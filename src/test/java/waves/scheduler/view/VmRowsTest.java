@@ -12,15 +12,17 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import waves.control.leader.LeaderView.Hindrance;
+import waves.control.ledger.AskedVms;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Tracked;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Listing;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
-import waves.control.proto.VmState;
 import waves.planner.Controls;
 import waves.planner.Impediments;
 import waves.planner.Obstacle;
@@ -53,8 +55,8 @@ class VmRowsTest {
     Tracked moved = vm("db", DESTINATION);
     assertThat(rows.row(moved).reason()).doesNotContain("autostart");
     assertThat(rows.row(vm("db", SOURCE)).reason()).contains("autostart stays off");
-    VmState state = moved.state().toBuilder().setGone(true).setSeen(true).build();
-    VmStatus gone = rows.row(new Tracked(moved.listed(), moved.vm(), DESTINATION, state));
+    ObservedVm state = moved.observed().toBuilder().setPresence(Presence.GONE).build();
+    VmStatus gone = rows.row(AskedVms.of(moved.listed(), DESTINATION, state));
     assertThat(gone.reason()).contains("its definition on a-1 with autostart off");
     assertThat(gone.fix()).isEqualTo("virsh start --domain db");
   }
@@ -264,8 +266,8 @@ class VmRowsTest {
 
   private static Tracked vm(String name, Host host, String group) {
     var vm = new Vm(name, host.name(), 1, 1, "", group, "", 0.3, 0, null, null, List.of());
-    var state =
-        VmState.newBuilder().setGoalHall("b").setSwitchedEpochMs(host.equals(SOURCE) ? 0 : 1);
-    return new Tracked(vm, vm, host, state.build());
+    var state = ObservedVm.newBuilder();
+    state.getJourneyBuilder().setSwitchedEpochMs(host.equals(SOURCE) ? 0 : 1);
+    return AskedVms.of(vm, host, state.build());
   }
 }

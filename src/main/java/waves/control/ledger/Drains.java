@@ -1,0 +1,176 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.Drain;
+import waves.control.proto.Scope;
+import waves.site.Host;
+
+/** The requests for moves. One is kept while it empties hosts or has a VM assigned to it. */
+final class Drains {
+  /** A whole hall, a rack or a host that a scope names. The other two are empty. */
+  private record Part(String hall, String rack, String host) {}
+
+  private final SortedMap<Long, Drain> byId = new TreeMap<>();
+  private final Map<Scope, Long> byScope = new HashMap<>();
+  private final Map<Part, Long> latestByPart = new HashMap<>();
+  private final Multiset<Long> assigned = HashMultiset.create();
+  private final Set<Long> perhapsUnused = new HashSet<>();
+  private final Map<Long, List<String>> emptiedAfter = new HashMap<>();
+  private @Nullable SiteIndex emptiedIn;
+  private long lastId;
+
+  /** With id 0, one that asks for nothing. */
+  Drain get(long id) {
+    return id == 0 ? Drain.getDefaultInstance() : requireNonNull(byId.get(id));
+  }
+
+  /** Oldest first. */
+  Collection<Drain> all() {
+    return Collections.unmodifiableCollection(byId.values());
+  }
+
+  long lastId() {
+    return lastId;
+  }
+
+  /** Whether a VM on this host is where the drain wants it. */
+  static boolean isMetOn(Drain drain, Host host) {
+    Scope scope = drain.getEmpties();
+    boolean emptied =
+        scope.getHall().equals(host.hall())
+            && (scope.getWholeHall()
+                || scope.getRacksList().contains(host.rack())
+                || scope.getHostsList().contains(host.name()));
+    return !emptied && drain.getToHallsList().contains(host.hall());
+  }
+
+  /** The id of the latest drain that empties the host, or 0. */
+  long emptying(Host host) {
+    return Stream.of(
+            new Part(host.hall(), "", ""),
+            new Part(host.hall(), host.rack(), ""),
+            new Part(host.hall(), "", host.name()))
+        .mapToLong(part -> latestByPart.getOrDefault(part, 0L))
+        .max()
+        .orElseThrow();
+  }
+
+  /** The hosts that later drains empty. The later request outranks the earlier. */
+  List<String> emptiedAfter(Drain drain, SiteIndex files) {
+    if (!files.equals(emptiedIn)) {
+      emptiedIn = files;
+      emptiedAfter.clear();
+    }
+    return emptiedAfter.computeIfAbsent(
+        drain.getId(),
+        id ->
+            files.racksToEmpty().values().stream()
+                .filter(host -> emptying(host) > id)
+                .map(Host::name)
+                .sorted()
+                .toList());
+  }
+
+  /** All that is being emptied, with the hosts that its racks have in these files. */
+  Scope union(SiteIndex files) {
+    Set<String> racks = new TreeSet<>();
+    Set<String> hosts = new TreeSet<>();
+    for (Scope scope : byScope.keySet()) {
+      racks.addAll(scope.getRacksList());
+      hosts.addAll(scope.getHostsList());
+    }
+    racks.forEach(rack -> files.racksToEmpty().get(rack).forEach(host -> hosts.add(host.name())));
+    return Scope.newBuilder()
+        .setHall(files.fromHall())
+        .setWholeHall(byScope.keySet().stream().anyMatch(Scope::getWholeHall))
+        .addAllRacks(racks)
+        .addAllHosts(hosts)
+        .build();
+  }
+
+  /** Gives the drain its id. It takes over from an earlier one with the same scope. */
+  Drain open(Drain.Builder drain) {
+    Drain opened = drain.setId(++lastId).build();
+    put(opened);
+    return opened;
+  }
+
+  void restore(List<Drain> drains, long lastGiven) {
+    drains.forEach(this::put);
+    lastId = lastGiven;
+  }
+
+  private void put(Drain drain) {
+    long id = drain.getId();
+    byId.put(id, drain);
+    perhapsUnused.add(id);
+    if (drain.hasEmpties()) {
+      Scope scope = drain.getEmpties();
+      if (byScope.put(scope, id) instanceof Long earlier) {
+        dropScope(earlier);
+      }
+      if (scope.getWholeHall()) {
+        latestByPart.put(new Part(scope.getHall(), "", ""), id);
+      }
+      scope.getRacksList().forEach(r -> latestByPart.put(new Part(scope.getHall(), r, ""), id));
+      scope.getHostsList().forEach(h -> latestByPart.put(new Part(scope.getHall(), "", h), id));
+      emptiedAfter.clear();
+    }
+  }
+
+  /** No host is to be empty any longer. VMs stay assigned as they are. */
+  void stopEmptying() {
+    byScope.values().forEach(this::dropScope);
+    byScope.clear();
+    latestByPart.clear();
+    emptiedAfter.clear();
+  }
+
+  private void dropScope(long id) {
+    byId.put(id, get(id).toBuilder().clearEmpties().build());
+    perhapsUnused.add(id);
+  }
+
+  void reschedule(long startEpochMs, long deadlineEpochMs) {
+    byId.replaceAll((_, drain) ->
+        drain.toBuilder()
+            .setStartEpochMs(startEpochMs)
+            .setDeadlineEpochMs(deadlineEpochMs)
+            .build());
+  }
+
+  /** Counts a VM's change of drain. Either id may be 0. */
+  void reassigned(long from, long to) {
+    if (from != to && to != 0) {
+      assigned.add(to);
+    }
+    if (from != to && assigned.remove(from, 1) == 1) {
+      perhapsUnused.add(from);
+    }
+  }
+
+  void dropUnused() {
+    for (long id : perhapsUnused) {
+      if (!assigned.contains(id) && !get(id).hasEmpties()) {
+        byId.remove(id);
+        emptiedAfter.remove(id);
+      }
+    }
+    perhapsUnused.clear();
+  }
+}

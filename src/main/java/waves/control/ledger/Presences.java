@@ -1,0 +1,150 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.DeclaredVm.Source;
+import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.Guest;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.ObservedVm.Presence;
+import waves.control.proto.VmSpec;
+import waves.site.Host;
+import waves.site.Limits;
+
+/**
+ * Applies the coming and going of VMs, by one rule. A VM that is not seen to run keeps its room,
+ * its placement rules and its place in its group, until it is seen elsewhere, the operator says
+ * that it is gone, or its time is up. A VM that was never seen has no time limit.
+ */
+record Presences(Ledger ledger, EventRecords told, long epochMs) {
+  /** How long a VM that has ended may only be rebooting. */
+  static final long REBOOT_MS = 120_000;
+
+  /** Its host does not list it. */
+  void vanished(Tracked vm) {
+    lose(vm, vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
+    told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
+    ledger.fleet().groups().review(vm.group(), epochMs);
+  }
+
+  /** The operator says that its host is off. */
+  void poweredOff(Tracked vm) {
+    lose(vm, Presence.GONE, false);
+    if (vm.present()) {
+      told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " was declared off");
+    }
+    ledger.fleet().groups().review(vm.group(), epochMs);
+  }
+
+  /** A crossing group counts the VM where it last ran for the rest of {@code max_split_s}, too. */
+  void lose(Tracked vm, Presence presence, boolean mayReboot) {
+    long untilEpochMs = mayReboot ? epochMs + REBOOT_MS : 0;
+    Splits groups = ledger.fleet().groups();
+    GroupState group = groups.of(vm.group());
+    boolean crossing = group.isCrossing() && Splits.takesPart(vm);
+    long untilMs =
+        crossing
+            ? Math.max(untilEpochMs, groups.endsEpochMs(requireNonNull(group.split())))
+            : untilEpochMs;
+    ledger
+        .fleet()
+        .observe(
+            vm.name(),
+            row -> {
+              row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
+              row.clearProgramOwed().clearProgramFailure();
+              if (!crossing) {
+                row.getJourneyBuilder().clearLeftHost();
+              }
+            });
+    ledger.revise();
+  }
+
+  /** Takes the operator's word that a VM which is not seen to run does not. */
+  void confirmGone(Tracked vm) throws Refusal {
+    if (vm.present()) {
+      throw new Refusal(
+          "%s is not unknown; if it has ended, the agent of %s will say so"
+              .formatted(vm.name(), vm.host().name()));
+    }
+    Fleet fleet = ledger.fleet();
+    fleet.observe(vm.name(), row -> row.setPresence(Presence.GONE).clearAwaitedUntilEpochMs());
+    fleet.groups().review(vm.group(), epochMs);
+  }
+
+  /** Ends the waits whose time is up. A VM of which nothing more is to be known is forgotten. */
+  void expire() {
+    Fleet fleet = ledger.tables();
+    while (fleet.hasSpentWait(epochMs)) {
+      String name = fleet.index().awaited.values().iterator().next();
+      fleet.observe(name, ObservedVm.Builder::clearAwaitedUntilEpochMs);
+      Tracked vm = fleet.get(name);
+      var leftOut = new LeftOut(ledger, fleet.files());
+      if (!vm.inFiles() && !leftOut.keeps(vm)) {
+        leftOut.forget(List.of(vm));
+      }
+      fleet.groups().review(vm.group(), epochMs);
+      ledger.revise();
+    }
+  }
+
+  /** A host runs a guest that the ledger has nowhere. */
+  void found(Guest guest, Host host) {
+    Fleet fleet = ledger.fleet();
+    Tracked before = fleet.find(guest.getVm());
+    if (before == null) {
+      discover(guest, host);
+    }
+    // Only wrong files ever had a VM that was never seen anywhere else.
+    String home = before == null || before.missing() ? host.name() : before.home();
+    fleet.observe(
+        guest.getVm(),
+        row ->
+            row.setHost(host.name())
+                .setSeen(true)
+                .clearPresumed()
+                .getJourneyBuilder()
+                .setHome(home));
+    noteDisks(guest);
+    restore(guest.getVm(), before);
+  }
+
+  void noteDisks(Guest guest) {
+    ledger
+        .fleet()
+        .observe(
+            guest.getVm(),
+            row -> row.clearDiskServers().addAllDiskServers(guest.getDiskServersList()));
+  }
+
+  /** The VM is present again on the host that the ledger has for it. */
+  void restore(String vm, @Nullable Tracked before) {
+    Fleet fleet = ledger.fleet();
+    fleet.observe(vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs());
+    told.ofVm(Kind.FOUND, vm, "");
+    Newcomers.turnUp(fleet, vm, before);
+    fleet.groups().review(fleet.get(vm).group(), epochMs);
+    ledger.revise();
+  }
+
+  private void discover(Guest guest, Host host) {
+    Limits limits = ledger.fleet().site().limits();
+    VmSpec earlier = ledger.withdrawn().take(guest.getVm());
+    VmSpec.Builder row =
+        earlier != null
+            ? earlier.toBuilder()
+            : VmSpec.newBuilder()
+                .setMaxDowntimeS(limits.maxDowntimeS())
+                .setMaxThrottle(limits.maxThrottle());
+    row.setName(guest.getVm())
+        .setHost(host.name())
+        .setMemoryBytes(guest.getMemoryBytes())
+        .setVcpus(guest.getVcpus());
+    ledger
+        .fleet()
+        .declare(
+            Inventories.decode(row.build()), earlier != null ? Source.EARLIER_FILES : Source.AGENT);
+  }
+}

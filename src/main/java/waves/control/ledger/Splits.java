@@ -1,0 +1,212 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Tracked.Absentee;
+import waves.control.proto.Journey;
+import waves.control.proto.SplitState;
+
+/**
+ * Each declared group's state. Only the record of a split is logged, since its start and its
+ * direction cannot be told from where the members are.
+ */
+final class Splits {
+  private final Fleet fleet;
+
+  /** Without the groups that are {@link GroupState#WHOLE}. */
+  private final SortedMap<String, GroupState> states = new TreeMap<>();
+
+  private boolean goalsChanged;
+
+  Splits(Fleet fleet) {
+    this.fleet = fleet;
+  }
+
+  GroupState of(String group) {
+    return states.getOrDefault(group, GroupState.WHOLE);
+  }
+
+  /** The groups that are split, or would be if their awaited members ran. */
+  List<SplitState> open() {
+    return states.values().stream().map(GroupState::split).filter(Objects::nonNull).toList();
+  }
+
+  /** When the split reaches its limit. */
+  long endsEpochMs(SplitState split) {
+    return split.getSinceEpochMs() + Math.round(1e3 * fleet.site().limits().maxSplitS());
+  }
+
+  /** Whether a split must reckon with it: it runs in one of the two halls, or is awaited there. */
+  static boolean takesPart(Tracked vm) {
+    return vm.inEitherHall() && (vm.present() || vm.awaited());
+  }
+
+  private Stream<Tracked> takingPart(String group) {
+    return fleet.members(group).stream().map(fleet::get).filter(Splits::takesPart);
+  }
+
+  /** Whether it has crossed, and the rest of its group has not. */
+  boolean isAway(Tracked vm) {
+    return of(vm.group()).split() instanceof SplitState split
+        && !split.getFromHall().equals(vm.host().hall());
+  }
+
+  /** The VMs that have left this host while their group is split. It keeps their room. */
+  Stream<Tracked> awayFrom(String host) {
+    return fleet.get(fleet.index().leavers.get(host)).stream()
+        .filter(vm -> takesPart(vm) && isAway(vm));
+  }
+
+  /** Whether its group has been split ever since it crossed, and so has kept the host it left. */
+  boolean crossedInThisSplit(Tracked vm) {
+    return isAway(vm)
+        && of(vm.group()).split() instanceof SplitState split
+        && vm.journey().getSwitchedEpochMs() >= split.getSinceEpochMs();
+  }
+
+  /**
+   * By host, a split group that needs it to turn back. A group that was found split has no such
+   * hosts.
+   */
+  Map<String, String> waysBack() {
+    Map<String, String> groupByHost = new TreeMap<>();
+    for (SplitState split : open()) {
+      String group = split.getGroup();
+      List<String> way =
+          takingPart(group)
+              .filter(vm -> vm.present() || !isAway(vm) || vm.hasLeftAHost())
+              .map(vm -> isAway(vm) ? vm.leftHost() : vm.host().name())
+              .toList();
+      if (!way.contains("")) {
+        way.forEach(host -> groupByHost.put(host, group));
+      }
+    }
+    return groupByHost;
+  }
+
+  /**
+   * Follows a move of the group's members.
+   *
+   * @param fromHall the hall that it is leaving, should this be the start of a split
+   */
+  void reviewMoved(String group, String fromHall, long epochMs) {
+    SplitState split = of(group).split();
+    update(
+        group,
+        split != null || !runsInBothHalls(group)
+            ? split
+            : SplitState.newBuilder()
+                .setGroup(group)
+                .setSinceEpochMs(epochMs)
+                .setFromHall(fromHall)
+                .build());
+  }
+
+  /**
+   * Follows any other change of its members. If that splits the group, they lose their way back to
+   * the hosts that they left, which may have been called safe since.
+   */
+  void review(String group, long epochMs) {
+    if (of(group).split() == null && runsInBothHalls(group)) {
+      closeWayBack(group);
+    }
+    reviewMoved(group, fleet.files().fromHall(), epochMs);
+  }
+
+  void closeWayBack(String group) {
+    fleet.get(fleet.members(group)).stream()
+        .filter(vm -> !vm.leftHost().isEmpty())
+        .forEach(vm -> fleet.changeJourney(vm.name(), Journey.Builder::clearLeftHost));
+  }
+
+  /** Turns a split group back, unless it is on its way nowhere. Says whether it did. */
+  boolean retreat(String group) {
+    Optional<Tracked> due = takingPart(group).filter(Tracked::due).findFirst();
+    if (!of(group).isSplit() || due.isEmpty()) {
+      return false;
+    }
+    // A later request may have changed the hall that it is to leave.
+    SplitState.Builder split = requireNonNull(of(group).split()).toBuilder();
+    update(group, split.setFromHall(due.get().host().hall()).setRetreating(true).build());
+    return true;
+  }
+
+  void endRetreat(String group) {
+    if (of(group).split() instanceof SplitState split && split.getRetreating()) {
+      update(group, split.toBuilder().clearRetreating().build());
+    }
+  }
+
+  void followCancel(String group) {
+    update(group, of(group).split());
+  }
+
+  /** Derives the group's state under this record, and then its members' if that has changed. */
+  void update(String group, @Nullable SplitState split) {
+    GroupState next = derive(group, split);
+    if (next.equals(of(group))) {
+      return;
+    }
+    states.compute(group, (_, _) -> next.equals(GroupState.WHOLE) ? null : next);
+    for (Tracked member : fleet.get(fleet.members(group))) {
+      Tracked now = fleet.refresh(member);
+      goalsChanged |= now.due() != member.due() || !Objects.equals(now.goal(), member.goal());
+    }
+  }
+
+  /** The record lapses once the group is whole, or is apart only by a member that no move left. */
+  GroupState derive(String group, @Nullable SplitState split) {
+    Map<String, Absentee> absentees = new TreeMap<>();
+    for (Tracked vm : fleet.get(fleet.members(group))) {
+      if (vm.keepsPlace() && vm.inEitherHall()) {
+        absentees.merge(
+            vm.host().hall(),
+            new Absentee(vm.name(), vm.host().hall(), vm.missing()),
+            (first, other) -> other.unknown() && !first.unknown() ? other : first);
+      }
+    }
+    boolean isSplit = split != null && runsInBothHalls(group);
+    boolean isCrossing =
+        split != null
+            && spansHalls(takingPart(group))
+            && takingPart(group).anyMatch(Tracked::hasLeftAHost);
+    if (split == null || !(isSplit || isCrossing)) {
+      return new GroupState(null, false, false, List.copyOf(absentees.values()));
+    }
+    // To turn back is a move too, which a cancel allows only to a group that must go on.
+    boolean mayRetreat =
+        isSplit && (isCrossing || takingPart(group).noneMatch(Splits::isCalledOff));
+    return new GroupState(
+        mayRetreat ? split : split.toBuilder().clearRetreating().build(),
+        isSplit,
+        isCrossing,
+        List.copyOf(absentees.values()));
+  }
+
+  private static boolean isCalledOff(Tracked vm) {
+    return vm.assignment().getCancelled();
+  }
+
+  boolean runsInBothHalls(String group) {
+    return spansHalls(takingPart(group).filter(Tracked::present));
+  }
+
+  private static boolean spansHalls(Stream<Tracked> vms) {
+    return vms.map(vm -> vm.host().hall()).distinct().limit(2).count() > 1;
+  }
+
+  /** Whether a group's state has changed a member's goal since this was last asked. */
+  boolean takeGoalsChanged() {
+    boolean changed = goalsChanged;
+    goalsChanged = false;
+    return changed;
+  }
+}

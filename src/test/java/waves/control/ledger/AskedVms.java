@@ -1,0 +1,38 @@
+package waves.control.ledger;
+
+import java.util.List;
+import waves.control.proto.DeclaredVm;
+import waves.control.proto.Drain;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.RequestedVm;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Vm;
+
+/** Makes a VM's state from its rows alone, for the tests of what reads it. */
+public final class AskedVms {
+  private AskedVms() {}
+
+  /** A VM of an evacuation from hall a to hall b, which was asked to be in the second. */
+  public static Tracked of(Vm row, Host host, ObservedVm observed) {
+    Site site =
+        LedgerFixture.SITE
+            .withEvacuation(new Evacuation("a", "b", 1.0, null))
+            .withHosts(List.of(host))
+            .withVms(List.of());
+    var drains = new Drains();
+    var request = RequestedVm.newBuilder();
+    request
+        .getAssignmentBuilder()
+        .setDrain(drains.open(Drain.newBuilder().addToHalls("b")).getId());
+    return VmStates.derive(
+        DeclaredVm.getDefaultInstance(),
+        row,
+        observed,
+        request.build(),
+        new SiteIndex(Inventories.encode(site)),
+        drains,
+        GroupState.WHOLE);
+  }
+}
