@@ -205,6 +205,9 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The class of a message that was removed would break the next build. -->
+          <cleanOutputDirectories>true</cleanOutputDirectories>
+          <incrementalCompilation>false</incrementalCompilation>
           <failOnMissingSources>false</failOnMissingSources>
           <ignoreProjectDependencies>true</ignoreProjectDependencies>
         </configuration>

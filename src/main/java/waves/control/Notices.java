@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
-import waves.control.ledger.Ledger;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -22,7 +21,7 @@ public final class Notices {
   private Notices() {}
 
   /** Tells both hosts of attempts that began or changed. */
-  static void announce(Ledger ledger, List<Attempt> changed, SchedulerEffects effects) {
+  static void announce(long era, List<Attempt> changed, SchedulerEffects effects) {
     if (changed.isEmpty()) {
       return;
     }
@@ -37,35 +36,32 @@ public final class Notices {
         }
       }
     }
-    byHost.forEach((host, notice) -> send(ledger, host, notice, effects));
+    byHost.forEach((host, notice) -> send(era, host, notice, effects));
   }
 
   /** Tells a host of all that it has yet to settle. */
-  public static void remind(Ledger ledger, String host, SchedulerEffects effects) {
-    send(
-        ledger,
-        host,
-        Assignments.newBuilder().addAllAttempts(ledger.attempts().awaiting(host)),
-        effects);
+  public static void remind(Attempts attempts, long era, String host, SchedulerEffects effects) {
+    send(era, host, Assignments.newBuilder().addAllAttempts(attempts.awaiting(host)), effects);
   }
 
   /** Tells a host what its report shows that it has missed. */
-  static void correct(Ledger ledger, String host, Report report, SchedulerEffects effects) {
+  static void correct(
+      Attempts attempts, long era, String host, Report report, SchedulerEffects effects) {
     Assignments.Builder notice = null;
     for (int i = 0; i < report.getAttemptsCount(); i++) {
       AttemptReport part = report.getAttempts(i);
-      Attempt attempt = ledger.attempts().find(part.getAttempt());
+      Attempt attempt = attempts.find(part.getAttempt());
       if (attempt != null && Attempts.awaits(attempt, host)) {
         if (attempt.getOutcome() != part.getOutcome()
             && attempt.getOutcome() != Outcome.UNDECIDED) {
           notice = begun(notice).addAttempts(attempt);
         }
-      } else if (part.getStep() == Step.DONE && part.getAttempt() <= ledger.attempts().lastId()) {
+      } else if (part.getStep() == Step.DONE && part.getAttempt() <= attempts.lastId()) {
         notice = begun(notice).addSettled(part.getAttempt());
       }
     }
     if (notice != null) {
-      send(ledger, host, notice, effects);
+      send(era, host, notice, effects);
     }
   }
 
@@ -74,9 +70,9 @@ public final class Notices {
   }
 
   private static void send(
-      Ledger ledger, String host, Assignments.Builder notice, SchedulerEffects effects) {
+      long era, String host, Assignments.Builder notice, SchedulerEffects effects) {
     if (notice.getAttemptsCount() + notice.getSettledCount() > 0) {
-      notice.setEra(ledger.era().getNumber());
+      notice.setEra(era);
       effects.send(host, ToAgent.newBuilder().setAssignments(notice).build());
     }
   }

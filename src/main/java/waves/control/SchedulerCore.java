@@ -11,7 +11,6 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Intake;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Snapshots;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
@@ -30,7 +29,7 @@ public final class SchedulerCore {
   private final Function<ClusterView, Dispatcher> dispatchers;
   private final SchedulerEffects effects;
   private final Set<String> connected = new LinkedHashSet<>();
-  private Ledger ledger = new Ledger();
+  private final StoredLedger stored = new StoredLedger();
   private @Nullable Leader leader;
 
   public SchedulerCore(
@@ -42,17 +41,23 @@ public final class SchedulerCore {
 
   /** This replica's copy, which may be behind. Answer clients through {@link #read}. */
   public Ledger ledger() {
-    return ledger;
+    return stored.get();
+  }
+
+  /** The index of this replica's latest event. */
+  public long lastEvent() {
+    return stored.lastEvent();
   }
 
   public Snapshot snapshot() {
-    return Snapshots.take(ledger);
+    return stored.snapshot();
   }
 
   public void restore(Snapshot snapshot) {
     lostLeadership();
-    ledger = Snapshots.restore(snapshot);
-    Invariants.ofAll(ledger).forEach(breach -> effects.faulted(new IllegalStateException(breach)));
+    stored.restore(snapshot);
+    Invariants.ofAll(ledger())
+        .forEach(breach -> effects.faulted(new IllegalStateException(breach)));
   }
 
   /** A committed entry, in the log's order, with the term in which it was appended. */
@@ -62,9 +67,9 @@ public final class SchedulerCore {
 
   /** For a caller that has already made the {@link Intake} of the entry's command. */
   public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
-    Ledger.Applied applied = ledger.apply(entry, intake);
+    Ledger.Applied applied = stored.apply(entry, intake);
     applied.faults().forEach(effects::faulted);
-    Notices.announce(ledger, applied.attempts(), effects);
+    Notices.announce(stored.era(), applied.attempts(), effects);
     if (leader != null) {
       leader.applied(term, entry, applied, nowS);
     }
@@ -73,7 +78,7 @@ public final class SchedulerCore {
   /** At most once a term, and only after every entry of earlier terms has been applied. */
   public void becameLeader(long term, double nowS) {
     lostLeadership();
-    leader = new Leader(term, ledger, tuning, dispatchers, effects, connected, nowS);
+    leader = new Leader(term, stored.takeOver(), tuning, dispatchers, effects, connected, nowS);
   }
 
   /**
@@ -102,7 +107,7 @@ public final class SchedulerCore {
 
   public void connected(String host, double nowS) {
     connected.add(host);
-    Notices.remind(ledger, host, effects);
+    Notices.remind(stored.attempts(), stored.era(), host, effects);
     if (leader != null) {
       leader.connected(host);
     }
@@ -118,7 +123,7 @@ public final class SchedulerCore {
   /** A message from the agent that has proved itself to be this host's. */
   public void received(String host, ToScheduler message, double nowS) {
     if (message.hasReport()) {
-      Notices.correct(ledger, host, message.getReport(), effects);
+      Notices.correct(stored.attempts(), stored.era(), host, message.getReport(), effects);
     }
     if (leader != null) {
       leader.received(host, message, nowS);

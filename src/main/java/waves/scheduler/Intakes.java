@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Intake;
+import waves.control.ledger.Ledger;
 import waves.control.ledger.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -80,7 +81,8 @@ final class Intakes {
             ? Entry.parseFrom(RepeatedNames.dropFrom(bytes))
             : Entry.parseFrom(bytes);
     try {
-      return new Ready(entry, Intake.of(entry.getCommand()));
+      boolean current = entry.getVersion() == Ledger.FORMAT_VERSION;
+      return new Ready(entry, current ? Intake.of(entry.getCommand()) : null);
     } catch (RuntimeException unsound) {
       // The ledger meets the same fault, reports it and goes on.
       return new Ready(entry, null);

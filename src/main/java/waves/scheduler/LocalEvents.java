@@ -35,7 +35,7 @@ final class LocalEvents implements EventSource {
   /** On the loop, after the ledger has changed. */
   void publish() {
     Head before = head;
-    long index = core.ledger().events().lastIndex();
+    long index = core.lastEvent();
     if (index != before.index) {
       head = new Head(index, new CountDownLatch(1));
       before.passed.countDown();

@@ -431,7 +431,7 @@ final class Flights {
         && (!heard || session.silentS(nowS) > REMIND_SILENT_S)
         && Attempts.awaits(flight.attempt, session.host)) {
       session.remindedAtS = nowS;
-      Notices.remind(ledger, session.host, effects);
+      Notices.remind(ledger.attempts(), ledger.era().getNumber(), session.host, effects);
     }
   }
 }

@@ -1,0 +1,111 @@
+package waves.control;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Attempts;
+import waves.control.ledger.Intake;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.Snapshots;
+import waves.control.proto.Entry;
+import waves.control.proto.Snapshot;
+import waves.control.upgrade.ReleasedLedger;
+
+/**
+ * One replica's ledger, whichever releases wrote its log. Entries of earlier formats are replayed
+ * by their own rules, and the first entry of today's format takes over what they built. No earlier
+ * one can follow it, since a scheduler stops at a format that it does not know.
+ *
+ * <p>Until then today's ledger is made on demand, at the cost of a snapshot. What a follower needs
+ * after each entry can be had without it.
+ */
+final class StoredLedger {
+  private @Nullable ReleasedLedger released;
+
+  /** Both are null while they are behind the released ledger. */
+  private @Nullable Ledger ledger = new Ledger();
+
+  private @Nullable Attempts attempts;
+
+  /** Whether {@link #ledger} is the one that today's entries are to change. */
+  private boolean takenOver = true;
+
+  /** Whether the log has reached today's format. */
+  private boolean current;
+
+  Ledger get() {
+    if (ledger == null) {
+      ledger = Snapshots.restore(requireNonNull(released).converted(false));
+    }
+    return ledger;
+  }
+
+  /** The ledger that today's entries change, which a leader may hold on to. */
+  Ledger takeOver() {
+    if (!takenOver) {
+      ledger = Snapshots.restore(requireNonNull(released).converted(true));
+      takenOver = true;
+    }
+    return get();
+  }
+
+  Attempts attempts() {
+    if (ledger != null) {
+      return ledger.attempts();
+    }
+    if (attempts == null) {
+      attempts = Snapshots.restore(requireNonNull(released).attempts()).attempts();
+    }
+    return attempts;
+  }
+
+  /** Earlier formats have one era. */
+  long era() {
+    return released != null ? 0 : get().era().getNumber();
+  }
+
+  long lastEvent() {
+    return released != null ? released.lastEvent() : get().events().lastIndex();
+  }
+
+  Ledger.Applied apply(Entry entry, @Nullable Intake intake) {
+    if (!ReleasedLedger.reads(entry.getVersion())) {
+      Ledger.Applied applied = takeOver().apply(entry, intake);
+      released = null;
+      current = true;
+      return applied;
+    }
+    if (current) {
+      var fault = new IllegalStateException("an entry of an earlier format follows one of today's");
+      return new Ledger.Applied(List.of(), null, List.of(fault));
+    }
+    ReleasedLedger older = released != null ? released : new ReleasedLedger();
+    ReleasedLedger.Applied applied = older.apply(entry);
+    follow(older);
+    return new Ledger.Applied(applied.attempts(), null, applied.faults());
+  }
+
+  Snapshot snapshot() {
+    return released != null ? released.snapshot() : Snapshots.take(get());
+  }
+
+  void restore(Snapshot snapshot) {
+    if (ReleasedLedger.reads(snapshot.getVersion())) {
+      follow(new ReleasedLedger(snapshot));
+    } else {
+      ledger = Snapshots.restore(snapshot);
+      released = null;
+      takenOver = true;
+      current = true;
+    }
+  }
+
+  private void follow(ReleasedLedger older) {
+    released = older;
+    ledger = null;
+    attempts = null;
+    takenOver = false;
+    current = false;
+  }
+}
