@@ -177,7 +177,8 @@ final class Operator {
   private List<Event.StatusRead> status(LeaderView view, Collection<String> vms, double sentS) {
     Ledger ledger = view.ledger();
     Dispatcher dispatcher = requireNonNull(view.dispatcher());
-    Map<String, Obstacle> blocked = dispatcher.outlook(view.nowS()).blocked();
+    Map<String, Obstacle> blocked = new HashMap<>(dispatcher.outlook(view.nowS()).blocked());
+    blocked.putAll(ledger.fleet().blockedByMates());
     Supplier<Waits> waits = Suppliers.memoize(() -> dispatcher.waits(view.nowS()));
     List<Event.StatusRead> reads = new ArrayList<>();
     for (String vm : vms) {
@@ -199,7 +200,10 @@ final class Operator {
       String reason =
           switch (standing) {
             case BLOCKED -> requireNonNull(blocked.get(vm)).words();
-            case WAITING -> waits.get().of(vm);
+            case WAITING ->
+                tracked.heldBy() instanceof Tracked.Absentee mate
+                    ? mate.obstacle().words()
+                    : waits.get().of(vm);
             default -> "";
           };
       reads.add(

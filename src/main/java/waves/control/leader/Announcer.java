@@ -165,6 +165,7 @@ final class Announcer {
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */
   private Map<String, Obstacle> blocked(Dispatcher dispatcher, double nowS) {
     Map<String, Obstacle> blocked = new TreeMap<>(dispatcher.outlook(nowS).blocked());
+    blocked.putAll(ledger.fleet().blockedByMates());
     Impediments impediments = registry.impediments.current();
     for (String vm : impediments.guests().keySet()) {
       if (impediments.holding(vm) instanceof Obstacle own

@@ -14,9 +14,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Tracked.Absentee;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
@@ -26,6 +28,7 @@ import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
 import waves.planner.Goal;
+import waves.planner.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -157,6 +160,17 @@ public final class Fleet {
   /** Whether moves have left the group split, or would have if its awaited members ran. */
   public boolean isCrossing(String group) {
     return splits.of(group).isCrossing();
+  }
+
+  /** By VM, the unknown member of its group that blocks it. No plan has such a VM. */
+  public Map<String, Obstacle> blockedByMates() {
+    Map<String, Obstacle> blocked = new TreeMap<>();
+    for (Tracked vm : withMates(get(index.missing))) {
+      if (vm.heldBy() instanceof Absentee mate && mate.unknown()) {
+        blocked.put(vm.name(), mate.obstacle());
+      }
+    }
+    return blocked;
   }
 
   /** Whether an entry of that time would end the wait for a VM. */
