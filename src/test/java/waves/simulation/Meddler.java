@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Tracked;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -59,6 +60,20 @@ final class Meddler {
     if (vmsLeft > 0 && nightS >= watchAtS) {
       watchAtS = nightS + WATCH_S;
       simulation.operator.read(site.vms().stream().map(Vm::name).toList(), _ -> {});
+      vouchForDeletedMembers();
+    }
+  }
+
+  /** Status asks for this word where a member was deleted before any agent had listed it. */
+  private void vouchForDeletedMembers() {
+    for (Vm vm : site.vms()) {
+      if (simulation.ledger() instanceof Ledger ledger
+          && ledger.fleet().find(vm.name()) instanceof Tracked known
+          && known.missing()
+          && !known.group().isEmpty()
+          && !files.anyCopyOf(vm)) {
+        ask(Command.newBuilder().setResolveGone(vm.name()));
+      }
     }
   }
 
