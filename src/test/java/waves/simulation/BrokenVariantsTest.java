@@ -147,12 +147,15 @@ class BrokenVariantsTest {
         });
   }
 
-  /** Format 1 took the start only from the first request. */
   @Test
   void aStartThatIsTakenAndNotObeyedIsCaught() {
     caught(
         "durable",
-        rewritingCommands(entry -> entry.setVersion(1)),
+        rewritingCommands(entry -> {
+          if (entry.getCommand().hasEvacuate()) {
+            entry.getCommandBuilder().getEvacuateBuilder().clearStartEpochMs();
+          }
+        }),
         parts -> {
           var drill = new Drill(Drill.hall(40), parts);
           Command.Builder trial = drill.simulation.evacuation();
