@@ -93,6 +93,7 @@ public final class GuestHistory {
   final List<Throttle> throttles = new ArrayList<>();
   final List<Transfer> transfers = new ArrayList<>();
   final List<Event.Receiving> receivings = new ArrayList<>();
+  final List<Event.Compared> comparisons = new ArrayList<>();
   final List<Event.StatusRead> reads = new ArrayList<>();
   double sentBytes;
   int attempts;
@@ -288,6 +289,7 @@ public final class GuestHistory {
         transfers.add(new Transfer(sendingSinceS, sent.atS(), sent.host(), sent.bytes()));
         endThrottle(event.atS());
       }
+      case Event.Compared compared -> comparisons.add(compared);
       case Event.StatusRead read -> {
         if (read.standing() != Event.Standing.UNREQUESTED
             || boots.isEmpty()

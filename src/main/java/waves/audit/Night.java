@@ -207,6 +207,7 @@ public final class Night {
       }
       case Event.Throttled e -> about(e.vm(), e);
       case Event.Receiving e -> about(e.vm(), e);
+      case Event.Compared e -> about(e.vm(), e);
       case Event.StatusRead e -> about(e.vm(), e);
       case Event.Sending e -> {
         about(e.vm(), e);

@@ -44,6 +44,7 @@ final class OneHostCheck {
       for (int i = 1; i < guest.runs.size(); i++) {
         checkHandover(guest.runs.get(i - 1), guest.runs.get(i));
       }
+      guest.comparisons.forEach(this::checkMemory);
       checkStillRuns(guest);
     }
     // Last, since only the first findings are shown and these matter least.
@@ -80,6 +81,26 @@ final class OneHostCheck {
       breach(Breach.LOST_GUEST, "%s ran on %s without its last state from %s", vm, to, from);
     } else if (!counted && stop.atS() > after.atS()) {
       breach(Breach.TWO_COPIES, "%s ran on %s before it stopped on %s", vm, to, from);
+    }
+  }
+
+  private void checkMemory(Event.Compared move) {
+    if (!move.sameStream()) {
+      breach(
+          Breach.LOST_GUEST,
+          "the agents changed the stream that left the hypervisor of %s on %s",
+          move.vm(),
+          move.host());
+    }
+    if (move.stalePages() == Event.UNCOUNTED) {
+      findings.doubt("the stream of %s from %s could not be read", move.vm(), move.host());
+    } else if (move.stalePages() > 0) {
+      breach(
+          Breach.LOST_GUEST,
+          "the hypervisor of %s on %s left the last writes to %d pages out of its stream",
+          move.vm(),
+          move.host(),
+          move.stalePages());
     }
   }
 

@@ -220,6 +220,20 @@ class AuditTest {
     }
 
     @Test
+    void aMoveWhoseMemoryDiffersIsLaidAtTheRightDoor() {
+      holds(History.clean().add(new Event.Compared(11, "solo", "a1", 0, true)));
+      History stale = History.clean().add(new Event.Compared(11, "solo", "a1", 2, true));
+      breaks("one-host", stale);
+      assertThat(stale.judge().findings().toString()).contains("the hypervisor of solo on a1 left");
+      History changed = History.clean().add(new Event.Compared(11, "solo", "a1", 0, false));
+      breaks("one-host", changed);
+      assertThat(changed.judge().findings().toString()).contains("the agents changed the stream");
+      History unread =
+          History.clean().add(new Event.Compared(11, "solo", "a1", Event.UNCOUNTED, true));
+      assertThat(unread.failures()).isEqualTo(Map.of("one-host", UNKNOWN));
+    }
+
+    @Test
     void aMissingStopIsABreachOnlyInWholeRecords() {
       History history = History.clean().without(event -> event instanceof Event.Stopped);
       assertThat(history.failures()).containsEntry("one-host", BROKEN);

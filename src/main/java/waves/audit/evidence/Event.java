@@ -27,6 +27,7 @@ import java.util.List;
   @Type(Event.Receiving.class),
   @Type(Event.Sending.class),
   @Type(Event.Sent.class),
+  @Type(Event.Compared.class),
   @Type(Event.Arrived.class),
   @Type(Event.Flowing.class),
   @Type(Event.Relayed.class),
@@ -107,6 +108,16 @@ public sealed interface Event {
 
   /** That attempt's copy ended, complete or not, after this much memory. */
   record Sent(double atS, String vm, String host, double bytes) implements Event {}
+
+  /**
+   * A real guest's move from this host has landed, and was compared.
+   *
+   * @param stalePages those whose last copy in the stream that left the source's hypervisor is not
+   *     what it held at the stop, or {@link #UNCOUNTED} if the stream could not be read
+   * @param sameStream that stream is the one that entered the destination's hypervisor
+   */
+  record Compared(double atS, String vm, String host, long stalePages, boolean sameStream)
+      implements Event {}
 
   /**
    * A batch of migration bytes on a link, packet headers included. Entry {@code i} arrived at some

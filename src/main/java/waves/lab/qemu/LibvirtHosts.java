@@ -92,8 +92,14 @@ final class LibvirtHosts implements RealHosts {
       taps.add(
           Witnesses.serve(
               agentSocket(home),
-              agent -> new LibvirtTap(host, traps).serve(agent, LibvirtDaemon.socket(home))));
+              agent ->
+                  new LibvirtTap(host, traps, witnesses).serve(agent, LibvirtDaemon.socket(home))));
     }
+  }
+
+  @Override
+  public void compareMoves() {
+    witnesses.compareMoves();
   }
 
   @Override

@@ -1,11 +1,17 @@
 package waves.lab.qemu;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.libvirt.Packet;
@@ -16,10 +22,15 @@ import waves.lab.hypervisor.Traps.Step;
 /**
  * Stands in one connection between an agent and its libvirt, and holds back the message that would
  * take a switchover past a trap. {@code received} holds the news of the final copy's end, without
- * which the destination says nothing. {@code resume} holds Finish, or else the resume after it.
+ * which the destination says nothing. {@code resume} holds Finish, or else the resume after it. It
+ * also leads each migration through a {@link StreamTap}.
  */
 final class LibvirtTap {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtTap.class);
+
+  /** That parameter in XDR: its name and padding, a type, a length, and its value. */
+  private static final Pattern MIGRATE_URI =
+      Pattern.compile("(?s)migrate_uri.{9}(unix://([!-~]+))");
 
   /** Looks at a message, and may wait. */
   private interface Gate {
@@ -28,13 +39,15 @@ final class LibvirtTap {
 
   private final String host;
   private final Traps traps;
+  private final Witnesses witnesses;
 
   /** The driver looks a guest up before anything else, and gives each its own connection. */
   private volatile String vm = "";
 
   private boolean arriving;
 
-  LibvirtTap(String host, Traps traps) {
+  LibvirtTap(String host, Traps traps, Witnesses witnesses) {
+    this.witnesses = witnesses;
     this.host = host;
     this.traps = traps;
   }
@@ -54,14 +67,32 @@ final class LibvirtTap {
       vm = call.reader().string();
     } else if (call.is(Procedure.PREPARE) || call.is(Procedure.PERFORM)) {
       arriving = call.is(Procedure.PREPARE);
-    } else if (arriving && (call.is(Procedure.RESUME) || isFinishToKeep(call))) {
+    } else if (arriving && (call.is(Procedure.RESUME) || isUncancelled(call, Procedure.FINISH))) {
       traps.pass(Step.RESUME, vm, host);
+    }
+    if (witnesses.comparer(vm).orElse(null) instanceof Witness witness) {
+      compare(call, witness);
+    }
+  }
+
+  private void compare(Packet call, Witness witness) throws IOException {
+    if (call.is(Procedure.DESTROY) || isUncancelled(call, Procedure.CONFIRM)) {
+      witness.beforeDrop(host);
+    } else if (call.is(Procedure.PREPARE) || call.is(Procedure.PERFORM)) {
+      Matcher uri = MIGRATE_URI.matcher(new String(call.body(), ISO_8859_1));
+      if (uri.find()) {
+        Path socket = Path.of(URI.create(uri.group(1)).getPath());
+        Path tapped =
+            arriving ? witness.moves.tapArrival(socket) : witness.moves.tapDeparture(host, socket);
+        ByteBuffer.wrap(call.body())
+            .put(uri.start(2), tapped.toUri().getRawPath().getBytes(ISO_8859_1));
+      }
     }
   }
 
   /** Its last word says whether it cancels. */
-  private static boolean isFinishToKeep(Packet call) {
-    return call.is(Procedure.FINISH) && call.body()[call.body().length - 1] == 0;
+  private static boolean isUncancelled(Packet call, Procedure phase) {
+    return call.is(phase) && call.body()[call.body().length - 1] == 0;
   }
 
   private void answered(Packet reply) throws InterruptedException {

@@ -64,6 +64,11 @@ final class QemuHosts implements RealHosts {
   }
 
   @Override
+  public void compareMoves() {
+    witnesses.compareMoves();
+  }
+
+  @Override
   public CompletableFuture<Boolean> boot(
       String vm, String host, long memoryBytes, double emptyShare, GuestLoad load)
       throws IOException {
@@ -116,7 +121,7 @@ final class QemuHosts implements RealHosts {
   private void met(Watched copy) throws IOException {
     Traps set = traps;
     if (set != null) {
-      Tap.open(copy, set);
+      Tap.open(copy, set, witnesses);
     }
     if (!copy.incoming) {
       copy.call("cont");

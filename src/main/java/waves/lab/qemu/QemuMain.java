@@ -63,9 +63,8 @@ public final class QemuMain implements Callable<Integer> {
             : new QemuHosts(root, hosts, log, evidence);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(qemu, evidence)));
     var traps = new Traps(words -> System.out.println(ConsoleLine.of(words)));
-    if (world.faults().stream().anyMatch(fault -> fault.step() != null)) {
-      qemu.tap(traps);
-    }
+    qemu.tap(traps);
+    qemu.compareMoves();
     for (Vm vm : world.site().vms()) {
       if (hosts.contains(vm.host())
           && !qemu.boot(

@@ -11,6 +11,9 @@ interface RealHosts extends Closeable {
   /** Lets these traps hold switchovers. It must come before the agents and guests concerned. */
   void tap(Traps traps) throws IOException;
 
+  /** Has the taps compare every move, as {@link MoveCheck} says. */
+  void compareMoves();
+
   /** Completes once the guest has filled its memory and checked it. */
   CompletableFuture<Boolean> boot(
       String vm, String host, long memoryBytes, double emptyShare, GuestLoad load)

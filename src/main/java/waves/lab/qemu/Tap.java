@@ -24,17 +24,21 @@ import waves.site.Json;
 /**
  * Stands between an agent and one QEMU's monitor, and holds back the line that would take a
  * switchover past a trap. QEMU makes its final copy unasked, so what waits at {@code stopped} is
- * the news of the stop and of the arrival.
+ * the news of the stop and of the arrival. It also leads each migration through a {@link
+ * StreamTap}.
  */
 final class Tap {
   private static final Logger LOG = LoggerFactory.getLogger(Tap.class);
+  private static final String UNIX = "unix:";
 
   private final Watched copy;
   private final Traps traps;
+  private final Witnesses witnesses;
   private final Path monitor;
   private volatile boolean unrun;
 
-  private Tap(Watched copy, Path monitor, Traps traps) {
+  private Tap(Watched copy, Path monitor, Traps traps, Witnesses witnesses) {
+    this.witnesses = witnesses;
     this.monitor = monitor;
     this.copy = copy;
     this.traps = traps;
@@ -42,12 +46,13 @@ final class Tap {
   }
 
   /** Listens where the agent expects the QEMU, for as long as that lives. */
-  static void open(Watched copy, Traps traps) throws IOException {
+  static void open(Watched copy, Traps traps, Witnesses witnesses) throws IOException {
     Path monitor = copy.socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
     Path path =
         new QemuFolder(requireNonNull(monitor.getParent())).file(copy.vm, QemuFolder.MONITOR);
     Files.deleteIfExists(path);
-    ServerSocketChannel server = Witnesses.serve(path, new Tap(copy, monitor, traps)::serve);
+    ServerSocketChannel server =
+        Witnesses.serve(path, new Tap(copy, monitor, traps, witnesses)::serve);
     copy.endedAtS.thenRun(() -> SecureSocket.closeQuietly(server));
   }
 
@@ -65,12 +70,33 @@ final class Tap {
     try (var lines = new BufferedReader(Channels.newReader(from, UTF_8));
         Writer out = Channels.newWriter(to, UTF_8)) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        hold(Json.MAPPER.readTree(line));
-        out.append(line).append('\n').flush();
+        JsonNode message = Json.MAPPER.readTree(line);
+        hold(message);
+        out.append(compare(message) ? message.toString() : line).append('\n').flush();
       }
     } catch (IOException | InterruptedException ended) {
       LOG.debug("a connection to the QEMU of {} has ended", copy.vm, ended);
     }
+  }
+
+  /** Returns whether it has changed the message. */
+  private boolean compare(JsonNode message) throws IOException {
+    if (!(witnesses.comparer(copy.vm).orElse(null) instanceof Witness witness)) {
+      return false;
+    }
+    String command = message.path("execute").asText();
+    if (command.equals("quit")) {
+      witness.beforeDrop(copy.host);
+    } else if (command.equals("migrate") || command.equals("migrate-incoming")) {
+      Path socket = Path.of(message.at("/arguments/uri").asText().substring(UNIX.length()));
+      Path tapped =
+          command.equals("migrate")
+              ? witness.moves.tapDeparture(copy.host, socket)
+              : witness.moves.tapArrival(socket);
+      message.withObjectProperty("arguments").put("uri", UNIX + tapped);
+      return true;
+    }
+    return false;
   }
 
   private void hold(JsonNode message) throws InterruptedException {

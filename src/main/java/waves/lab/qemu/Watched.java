@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,9 +74,25 @@ final class Watched {
     return qmp.call(command);
   }
 
+  /** Comes before a check that follows a switchover. */
+  static void awaitCalm() {
+    Uninterruptibles.sleepUninterruptibly(CHECK_DELAY);
+  }
+
+  /** Reads from the guest's physical memory. */
+  byte[] readMemory(long address, int bytes) throws IOException {
+    Path file = Path.of(place.serial() + ".memory");
+    try {
+      qmp.call("pmemsave", Map.of("val", address, "size", bytes, "filename", file.toString()));
+      return Files.readAllBytes(file);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
   /** Has the running guest check all of its memory. Silence counts as wrong. */
   boolean saysItIsIntact() {
-    Uninterruptibles.sleepUninterruptibly(CHECK_DELAY);
+    awaitCalm();
     try (var port = SocketChannel.open(UnixDomainSocketAddress.of(place.serial()))) {
       CompletableFuture.delayedExecutor(CHECK_LIMIT.toSeconds(), TimeUnit.SECONDS)
           .execute(() -> SecureSocket.closeQuietly(port));

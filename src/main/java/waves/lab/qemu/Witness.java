@@ -35,6 +35,8 @@ final class Witness {
 
   private static final long DAMAGED = 1;
 
+  final MoveCheck moves;
+
   private final String vm;
   private final Consumer<Event> evidence;
   private final CompletableFuture<Boolean> booted = new CompletableFuture<>();
@@ -53,6 +55,7 @@ final class Witness {
   Witness(String vm, Consumer<Event> evidence) {
     this.vm = vm;
     this.evidence = evidence;
+    moves = new MoveCheck(vm, evidence);
     thread = Thread.ofVirtual().unstarted(this::run);
     thread.start();
   }
@@ -69,6 +72,15 @@ final class Witness {
 
   void crash(String host) {
     copies.stream().filter(copy -> copy.host.equals(host)).forEach(Watched::kill);
+  }
+
+  /** That host's agent is about to drop its copy. */
+  void beforeDrop(String host) throws IOException {
+    for (Watched copy : copies) {
+      if (copy.host.equals(host) && !copy.endedAtS.isDone()) {
+        moves.beforeDrop(copy);
+      }
+    }
   }
 
   void close() {

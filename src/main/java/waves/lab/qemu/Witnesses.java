@@ -10,6 +10,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class Witnesses implements Closeable {
   private final Greeter greeter;
   private final ServerSocketChannel server;
   private final Map<String, Witness> byVm = new ConcurrentHashMap<>();
+  private volatile boolean comparing;
 
   Witnesses(Path socket, Consumer<Event> evidence, Watched.Finder finder, Greeter greeter)
       throws IOException {
@@ -61,6 +63,15 @@ final class Witnesses implements Closeable {
     var witness = new Witness(vm, evidence);
     byVm.put(vm, witness);
     return witness;
+  }
+
+  void compareMoves() {
+    comparing = true;
+  }
+
+  /** The VM's witness, if moves are being compared. */
+  Optional<Witness> comparer(String vm) {
+    return Optional.ofNullable(comparing ? byVm.get(vm) : null);
   }
 
   int count() {

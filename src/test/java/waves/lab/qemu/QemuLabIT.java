@@ -82,6 +82,7 @@ class QemuLabIT {
         .isEqualTo(9);
     List<Event> events = EvidenceFiles.read(out).stream().flatMap(List::stream).toList();
     assertThat(events).filteredOn(Event.FaultBegan.class::isInstance).hasSize(faults);
+    assertThat(events).filteredOn(Event.Compared.class::isInstance).hasSize(9);
     assertThat(events)
         .anyMatch(
             e -> e instanceof Event.Throttled t && t.vm().equals("build") && t.throttle() > 0.5)
