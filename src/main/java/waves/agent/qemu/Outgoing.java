@@ -30,23 +30,6 @@ public final class Outgoing implements ReadableByteChannel {
   public static final String AUTO_CONVERGE = "auto-converge";
   public static final String SWITCHOVER_ACK = "switchover-ack";
 
-  /** QEMU looks for dirty pages at every turn once it could send what it knows of in this time. */
-  private static final int NEAR_MS = 1000;
-
-  /** Its largest value. A throttle changes only at such a look, so it must look all the time. */
-  private static final int ALWAYS_NEAR_MS = 2_000_000;
-
-  /**
-   * With this, what is left counts as near however large the guest, and however slow its stream.
-   */
-  private static final long ALWAYS_NEAR_BYTES_PER_S = 1L << 40;
-
-  /** It then looks only when it has nothing left to send. */
-  private static final int NEVER_NEAR_MS = 1;
-
-  /** How long a throttled copy may go without a look, give or take a poll. */
-  private static final double LOOK_EVERY_S = 0.5;
-
   /**
    * A QEMU that has caught up writes thousands of empty sections a second. After a run of reads
    * that each brought less than a page, they are left to gather, so that they cross in one frame.
@@ -62,6 +45,7 @@ public final class Outgoing implements ReadableByteChannel {
   private final SourceSocket socket;
   private final Path path;
   private final Rounds rounds;
+  private final Looks looks;
 
   /** Null unless the copy can be throttled. */
   private final @Nullable Process watchdog;
@@ -86,15 +70,20 @@ public final class Outgoing implements ReadableByteChannel {
   private volatile boolean disksAtRisk;
   private int scraps;
   private volatile int throttlePct;
-  private volatile boolean sparing;
 
   private Outgoing(
-      QemuCommands qmp, SourceSocket socket, Path path, Rounds rounds, @Nullable Process watchdog) {
+      QemuCommands qmp,
+      SourceSocket socket,
+      Path path,
+      Rounds rounds,
+      Looks looks,
+      @Nullable Process watchdog) {
     this.watchdog = watchdog;
     this.qmp = qmp;
     this.socket = socket;
     this.path = path;
     this.rounds = rounds;
+    this.looks = looks;
   }
 
   /** Stops the guest. It throws unless it is what stopped it. */
@@ -164,14 +153,16 @@ public final class Outgoing implements ReadableByteChannel {
     boolean canThrottle = pacing.expectsThrottle();
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
+    var looks = new Looks(qmp);
     boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     Outgoing outgoing;
     if (canThrottle) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
-      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, watched.process());
+      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, watched.process());
     } else {
       outgoing =
-          new Outgoing(qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, null);
+          new Outgoing(
+              qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, looks, null);
     }
     outgoing.disksAtRisk = disksAtRisk;
     outgoing.switchesOver = launch.leavesSwitchover();
@@ -180,7 +171,7 @@ public final class Outgoing implements ReadableByteChannel {
         throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
       }
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
-      setNear(qmp, canThrottle ? ALWAYS_NEAR_MS : NEAR_MS);
+      looks.begin();
       setThrottle(qmp, 1, 1);
       if (outgoing.watchdog != null) {
         outgoing.follow(outgoing.watchdog);
@@ -208,16 +199,15 @@ public final class Outgoing implements ReadableByteChannel {
     }
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
     prime(migration);
-    spareLooks(
-        throttlePct > 1
-            && migration.path("cpu-throttle-percentage").asInt() == throttlePct
-            && nowS() - rounds.lookedAtS() < LOOK_EVERY_S);
+    if (canThrottle()) {
+      looks.keepFrequent(migration, nowS() - rounds.lookedAtS());
+    }
     return progress.withSweep(sweepS());
   }
 
   /**
    * QEMU throttles on its second finding that the guest writes too much, a second apart at best. It
-   * is allowed the first at the start, and no more until a throttle is asked for.
+   * is allowed the first at once, and no more until a throttle is asked for.
    */
   private void prime(JsonNode migration) throws IOException {
     if (canThrottle() && throttlePct == 0 && migration.at("/ram/dirty-pages-rate").asLong() > 0) {
@@ -226,25 +216,9 @@ public final class Outgoing implements ReadableByteChannel {
     }
   }
 
-  /** Under emulation a look waits for the throttled vCPU to wake, and the stream waits with it. */
-  private void spareLooks(boolean spare) throws IOException {
-    if (spare != sparing) {
-      sparing = spare;
-      setNear(qmp, spare ? NEVER_NEAR_MS : ALWAYS_NEAR_MS);
-    }
-  }
-
-  /** QEMU multiplies the time by the bandwidth that it is given, or with 0, by the stream's. */
-  private static void setNear(QemuCommands qmp, int ms) throws IOException {
-    long bytesPerS = ms == ALWAYS_NEAR_MS ? ALWAYS_NEAR_BYTES_PER_S : 0;
-    qmp.call(
-        "migrate-set-parameters",
-        Map.of("downtime-limit", ms, "avail-switchover-bandwidth", bytesPerS));
-  }
-
-  /** A throttled copy is spared most of its looks. */
+  /** The stop of a copy that can be throttled never waits for a sweep. */
   private double sweepS() {
-    return canThrottle() ? 0 : NEAR_MS / 1000.0;
+    return canThrottle() ? 0 : looks.sweepS();
   }
 
   public boolean canThrottle() {

@@ -9,7 +9,8 @@ import java.util.Set;
 
 /**
  * The timer that QEMU runs in a migration with {@code auto-converge}. Every 5 s of the guest's time
- * it looks for dirty pages, unless the migration has done so since the last tick.
+ * it looks for dirty pages, unless the migration has done so since the last tick, or has made only
+ * its first look.
  *
  * <p>That look waits for a lock that a blocked stream holds, which freezes the guest. It also lets
  * the migration's thread run. If the migration ends just then, the timer arms itself again after it

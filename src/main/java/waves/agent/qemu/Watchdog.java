@@ -141,12 +141,14 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
         }
         looks.hasStood = overdue;
         boolean active = phase.equals("active");
-        looks.read(migration.at("/ram/dirty-sync-count").asLong(), active);
+        looks.read(
+            migration.at("/ram/dirty-sync-count").asLong(),
+            active && !Looks.isFirstPass(migration));
         bytes.read(migration.at("/ram/transferred").asLong(), active);
         boolean throttled = migration.path("cpu-throttle-percentage").asInt() > 0;
         if (relay.isDraining()
             || looks.standsFor(LONGEST_STALL)
-            || (throttled && bytes.standsFor(LONGEST_THROTTLED_STALL))) {
+            || bytes.standsFor(throttled ? LONGEST_THROTTLED_STALL : LONGEST_STALL)) {
           qmp.call("migrate_cancel");
           status = CANCELLED;
         }

@@ -71,7 +71,7 @@ final class QemuDriverIT extends HypervisorContract {
   void theGuestFindsItsMemoryIntactAndEmptyPagesAreCounted() throws IOException {
     copyAndHold(source, destination);
     assertThat(source.progress(VM).emptyBytes()).isBetween(16L << 20, 17L << 20);
-    assertThat(source.progress(VM).sweepS()).isEqualTo(1);
+    assertThat(source.progress(VM).sweepS()).isZero();
     source.stopAndFinish(VM);
     destination.awaitFullState(VM);
     destination.resume(VM, 1);

@@ -1,0 +1,80 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * Sets when a sending QEMU looks for dirty pages, which it does whenever less than a threshold
+ * waits to be sent.
+ *
+ * <p>Under emulation, a look that finds only pages that already wait stops QEMU from tracking them.
+ * Their next writes are lost. No look can do that while nothing waits, so an emulated guest is sent
+ * in whole rounds. See journal/bugs/emulation-loses-writes.md.
+ */
+final class Looks {
+  /** Under KVM, QEMU keeps looking once it could send what waits in this time. */
+  private static final int SWEEP_MS = 1000;
+
+  /** How long a copy that can be throttled may go without a look, give or take a poll. */
+  private static final double LONGEST_GAP_S = 0.5;
+
+  private final QemuCommands qmp;
+  private final boolean emulated;
+  private boolean prompted;
+
+  Looks(QemuCommands qmp) throws IOException {
+    this.qmp = qmp;
+    emulated = !qmp.call("query-kvm").path("enabled").asBoolean();
+  }
+
+  /** Takes charge of a migration that has just begun. */
+  void begin() throws IOException {
+    setUsualThreshold();
+  }
+
+  /** Whether the first pass over memory is the only one so far. QEMU looks once to begin it. */
+  static boolean isFirstPass(JsonNode migration) {
+    return migration.at("/ram/dirty-sync-count").asLong() <= 1;
+  }
+
+  double sweepS() {
+    return emulated ? 0 : SWEEP_MS / 1000.0;
+  }
+
+  /**
+   * Prompts a look if one is overdue. A throttle changes only at a look, and after the first pass
+   * the {@link SyncTimer} must never find one due.
+   *
+   * <p>The threshold is what waits now. So the look finds all that a busy guest has written since
+   * the last, and none follows until as much again has been sent.
+   */
+  void keepFrequent(JsonNode migration, double sinceLastS) throws IOException {
+    boolean overdue = sinceLastS >= LONGEST_GAP_S && !isFirstPass(migration);
+    if (overdue && !prompted) {
+      setThreshold(migration.at("/ram/remaining").asLong() + 1);
+    } else if (prompted && !overdue) {
+      setUsualThreshold();
+    }
+    prompted = overdue;
+  }
+
+  private void setUsualThreshold() throws IOException {
+    if (emulated) {
+      setThreshold(1);
+    } else {
+      set(SWEEP_MS, 0);
+    }
+  }
+
+  private void setThreshold(long bytes) throws IOException {
+    set(1, 1000 * bytes);
+  }
+
+  /** The threshold is this time at this bandwidth, or with 0, at the stream's. */
+  private void set(int ms, long bytesPerS) throws IOException {
+    qmp.call(
+        "migrate-set-parameters",
+        Map.of("downtime-limit", ms, "avail-switchover-bandwidth", bytesPerS));
+  }
+}
