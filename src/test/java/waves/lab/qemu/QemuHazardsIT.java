@@ -21,7 +21,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +47,7 @@ import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Qmp;
+import waves.world.GuestLoad;
 
 /** The ways in which a migration could cost a guest its disk, or its QEMU. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -624,14 +624,13 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** The watchdog is all that is left once the agent has died, with QEMU frozen in its copy. */
   @Test
   void theWatchdogDeletesTheTimerOfACopyThatBrokeAfterALongStall() throws Exception {
-    Files.writeString(root.resolve("a.late"), "-trace savevm_state_setup");
-    Process qemu = boot(PLAIN, 8192 * MIB);
+    Process qemu = bootBusy("-trace savevm_state_setup");
     Process agent = startAgent();
     ProcessHandle watchdog = watchdog().orElseThrow();
     try {
       run("kill", "-STOP", "" + qemu.pid());
       agent.destroyForcibly().waitFor();
-      await().atMost(LIMIT).until(() -> hasRunFor(watchdog, Duration.ofSeconds(12)));
+      Thread.sleep(Duration.ofSeconds(11));
       run("kill", "-CONT", "" + qemu.pid());
       await().atMost(LIMIT).until(() -> watchdog.info().commandLine().isEmpty());
       assertThat(Files.readAllLines(root.resolve("a.log")))
@@ -646,7 +645,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** The timer's second tick, 10 s into the copy, would be the first to block. */
   @Test
   void aThrottledGuestRunsOnThoughItsAgentAndItsWatchdogAreBothFrozen() throws Exception {
-    boot(PLAIN, 8192 * MIB);
+    bootBusy("");
     Process agent = startAgent();
     ProcessHandle watchdog = watchdog().orElseThrow();
     try {
@@ -682,7 +681,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** As when libvirt's daemon is frozen. */
   @Test
   void aStalledThrottledCopyEndsThoughItsWatchdogCannotReachTheMonitor() throws Exception {
-    boot(PLAIN, 8192 * MIB);
+    bootBusy("");
     Process agent = startAgent();
     ProcessHandle watchdog = watchdog().orElseThrow();
     try (var taken = SocketChannel.open(UnixDomainSocketAddress.of(root + "/a/web.fence"));
@@ -699,7 +698,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @Test
   @KnownBug(value = "frozen-qemu-loses-agent-and-watchdog", failsWith = "the stream is whole")
   void theThrottledStreamOfAFrozenQemuOutlastsItsAgentAndItsWatchdog() throws Exception {
-    Process qemu = boot(PLAIN, 8192 * MIB);
+    Process qemu = bootBusy("");
     Process agent = startAgent();
     ProcessHandle watchdog = watchdog().orElseThrow();
     run("kill", "-STOP", "" + qemu.pid());
@@ -799,16 +798,22 @@ final class QemuHazardsIT extends OrdinaryQemus {
     return agent;
   }
 
+  /**
+   * A {@link SlowAgent} is soon past its first pass, when the timer counts, and never catches up.
+   */
+  private Process bootBusy(String options) throws IOException {
+    Path bios = root.resolve("bios");
+    Firmware.build(bios, 16 * MIB, 0.95, new GuestLoad(8e6, 16 * MIB));
+    Files.writeString(root.resolve("a.late"), "-bios " + bios + " " + options);
+    return boot(PLAIN, 16 * MIB);
+  }
+
   private Process startAgent() throws IOException {
     Process agent = spawn(SlowAgent.class, "");
     await()
         .atMost(LIMIT)
         .until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2 && watchdog().isPresent());
     return agent;
-  }
-
-  private static boolean hasRunFor(ProcessHandle process, Duration time) {
-    return process.info().startInstant().orElseThrow().plus(time).isBefore(Instant.now());
   }
 
   private Optional<ProcessHandle> watchdog() {
