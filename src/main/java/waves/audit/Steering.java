@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import waves.audit.Groups.Grouping;
 import waves.audit.evidence.Event;
@@ -127,7 +128,8 @@ final class Steering {
       boolean due =
           wanted(guest.vm()).least(sentS, atS) > 0
               && guest.firstOnS(behind, sentS) == sentS
-              && guest.firstOnS(behind, atS) == atS;
+              && guest.firstOnS(behind, atS) == atS
+              && !mayCountAsAcross(guest, sentS, atS);
       Set<Action> actions = EnumSet.noneOf(Action.class);
       for (String other : next.unitOf(name)) {
         Vm mate = requireNonNull(guests.get(other)).vm();
@@ -148,6 +150,12 @@ final class Steering {
           shared.put(name, new Request(sentS, atS, action, List.of(name), 0, Outcome.UNANSWERED)));
     });
     return shared;
+  }
+
+  /** Whether it died in the other hall, on a host that has been silent since. */
+  private boolean mayCountAsAcross(GuestHistory guest, double fromS, double toS) {
+    return diedUnheardOn(
+        host -> !behind.contains(host) && guest.ranOn(host, toS), guest, fromS, toS);
   }
 
   private static Request inDoubt(Request sure) {
@@ -197,7 +205,7 @@ final class Steering {
    * hall from these hosts is followed by a mate that turns up.
    */
   private boolean mayBindAnyway(Request request, Set<String> hosts, GuestHistory guest) {
-    return diedUnheardOn(hosts, guest, request)
+    return diedUnheardOn(hosts::contains, guest, request.sentS(), request.atS())
         || (guest.wasOn(hosts, request.atS())
             && (mayKnowOnlyAnEarlierLife(guest, request)
                 || (request.action() == Action.EVACUATE_HOSTS
@@ -205,11 +213,11 @@ final class Steering {
   }
 
   /** Whether one of these hosts has been silent since the guest died there, in any evacuation. */
-  private boolean diedUnheardOn(Set<String> hosts, GuestHistory guest, Request request) {
+  private boolean diedUnheardOn(
+      Predicate<String> hosts, GuestHistory guest, double fromS, double toS) {
     return throughTheRun.getOrDefault(guest.vm().name(), guest).stays.stream()
-        .filter(stay -> stay.lost && stay.toS <= request.atS() && hosts.contains(stay.host))
-        .anyMatch(
-            stay -> request.sentS() <= faults.heardByS(stay.host, stay.toS, Night.REACTION_S));
+        .filter(stay -> stay.lost && stay.toS <= toS && hosts.test(stay.host))
+        .anyMatch(stay -> fromS <= faults.heardByS(stay.host, stay.toS, Night.REACTION_S));
   }
 
   /** Until each host that it has been on can have told of a boot, or if it has died since. */

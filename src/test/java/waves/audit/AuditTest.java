@@ -475,6 +475,24 @@ class AuditTest {
           .move("solo", "a1", "b1", 35, 0.05);
     }
 
+    @Test
+    void aVmLosesItsRequestToNewMatesOnlyWhileItMayCountAsAcross() {
+      assertThat(joinsACancelledGroup(60).failures()).doesNotContainEntry("durable", BROKEN);
+      assertThat(joinsACancelledGroup(20).failures()).containsEntry("durable", BROKEN);
+    }
+
+    /** Solo has crossed, dies with its host, and is booted in the hall that it left. */
+    private History joinsACancelledGroup(double silentUntilS) {
+      return new History()
+          .ask(2, Action.CANCEL, 0, "web")
+          .move("solo", "a1", "b1", 10, 0.05)
+          .fault(15, silentUntilS, Scope.HYPERVISORS, "b1")
+          .add(new Event.Crashed(15, "solo", "b1"))
+          .add(new Event.Running(16, "solo", "a1", 0, 0))
+          .ask(50, Action.REGROUP, 0, "shop", "solo")
+          .read(100, "solo", "a1", Standing.UNREQUESTED);
+    }
+
     private History dbStays() {
       return new History()
           .move("solo", "a1", "b1", 10, 0.05)
