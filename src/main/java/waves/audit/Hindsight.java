@@ -63,8 +63,12 @@ final class Hindsight {
         unit.getFirst().vm().name(),
         _ ->
             WindowsCheck.hasOpened(night, unit, sinceS)
-                && !WindowsCheck.hasClosed(night, unit, night.endS + WINDOW_S)
+                && (isSplit(unit) || !WindowsCheck.hasClosed(night, unit, night.endS + WINDOW_S))
                 && judge(unit.stream().filter(guest -> night.behind(guest.host())).toList()));
+  }
+
+  private boolean isSplit(List<GuestHistory> unit) {
+    return unit.stream().map(guest -> night.behind(guest.host())).distinct().count() > 1;
   }
 
   private boolean judge(List<GuestHistory> members) {

@@ -656,6 +656,20 @@ class AuditTest {
       assertThat(night.judge().findings().get("windows")).anyMatch(one -> one.startsWith("db "));
     }
 
+    @Test
+    void aClosedWindowBearsOutTheBlockOfAWholeGroupButNotOfASplitOne() {
+      History night =
+          new History()
+              .move("solo", "a1", "b1", 10, 0.05)
+              .rules("db", closingAt(30))
+              .read(100, "db", "a2", Standing.BLOCKED)
+              .read(100, "web", "a1", Standing.BLOCKED);
+      holds(night);
+      night.without(event -> event instanceof Event.StatusRead read && read.vm().equals("web"));
+      assertThat(night.move("web", "a1", "b1", 20, 0.05).failures())
+          .containsEntry("progress", BROKEN);
+    }
+
     private VmRules closingAt(double afterS) {
       return VmRules.NONE.withWindow(null, Moment.after(afterS));
     }
