@@ -33,10 +33,14 @@ final class Exchange {
     this.peer = peer;
   }
 
-  void offer(byte[] content) throws IOException {
+  static void requireFits(byte[] content) throws IOException {
     if (content.length > MOST_BYTES) {
       throw new IOException("the guest's description is over " + MOST_BYTES + " bytes");
     }
+  }
+
+  void offer(byte[] content) throws IOException {
+    requireFits(content);
     ByteString bytes = ByteString.copyFrom(content);
     ours = bytes;
     send(Letter.newBuilder().setContent(bytes));

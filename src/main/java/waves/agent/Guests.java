@@ -38,8 +38,10 @@ final class Guests {
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
+  private final LateEditRelay lateEdits;
 
-  Guests(Machinery machinery, WithheldAutostarts autostarts) {
+  Guests(Machinery machinery, LateEditRelay lateEdits, WithheldAutostarts autostarts) {
+    this.lateEdits = lateEdits;
     this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
@@ -184,7 +186,15 @@ final class Guests {
 
   void settle(Attempt attempt, Ending ending) {
     machinery.pauses().forget(attempt.getId());
-    carryOut(attempt, "settled", () -> settle(attempt.getVm(), attempt.getId(), ending));
+    carryOut(
+        attempt,
+        "settled",
+        () -> {
+          if (ending == Ending.LEFT) {
+            lateEdits.forward(attempt);
+          }
+          settle(attempt.getVm(), attempt.getId(), ending);
+        });
   }
 
   private void settle(String vm, long attempt, Ending ending) throws IOException {

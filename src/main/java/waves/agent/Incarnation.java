@@ -54,6 +54,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final Uplink schedulers;
   private final Deputy deputy;
   private final Guests guests;
+  private final LateEditRelay lateEdits;
   private final WithheldAutostarts autostarts;
   private final Machinery machinery;
   private final StreamSettings settings;
@@ -92,7 +93,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
             hypervisor,
             question -> loop.post((agent, _) -> agent.ask(question)),
             vms -> loop.post((agent, nowS) -> agent.withheld(vms, nowS)));
-    guests = new Guests(machinery, autostarts);
+    lateEdits = new LateEditRelay(machinery);
+    guests = new Guests(machinery, lateEdits, autostarts);
     boolean real =
         addresses.values().stream()
             .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
@@ -182,6 +184,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void received(Letter letter) {
+    if (letter.hasLateEdit()) {
+      lateEdits.received(letter);
+      return;
+    }
     Attempt outgoing = core.sending(letter.getAttempt());
     Transfer transfer = outgoing != null ? sending(outgoing) : transfers.get(letter.getAttempt());
     if (transfer != null) {
@@ -356,6 +362,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void landed(Attempt attempt) {
+    lateEdits.landed(attempt);
     guests.settleArrival(attempt.getVm(), attempt.getId());
   }
 

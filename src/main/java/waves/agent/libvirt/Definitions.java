@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.LateEdits;
 import waves.site.Json;
 
 /**
@@ -155,6 +156,38 @@ record Definitions(Libvirt libvirt) {
     if (label != null) {
       Mark.MOVE.write(libvirt, domain, null);
     }
+  }
+
+  /**
+   * At a source whose copy is gone: passes on what has been changed since the handover, and then
+   * leaves the definition for {@link #drop}. One that was replaced whole has lost its label.
+   */
+  void forwardEdit(Domain domain, long attempt, LateEdits.Courier courier) throws IOException {
+    Definition now = read(domain);
+    Label label = label(domain).orElse(null);
+    if (now.xml().isEmpty()
+        || (label != null && label.attempt() != attempt)
+        || (label != null
+            && label.digest().equals(Description.digest(now.xml()))
+            && !now.autostart().starts())) {
+      return;
+    }
+    now.autostart().turn(libvirt, domain, false);
+    courier.deliver(Json.MAPPER.writeValueAsBytes(now));
+    write(domain, sent(attempt, now.xml(), Autostart.OFF));
+  }
+
+  /** At the destination. Autostart can only have been turned on, since the source's was off. */
+  void takeEdit(Domain domain, Element xml, Autostart turnedOn) throws IOException {
+    Optional<String> label = Mark.MOVE.read(libvirt, domain);
+    var _ =
+        libvirt.define(label.isPresent() ? Mark.MOVE.printWith(xml, label.get()) : Xml.print(xml));
+    turnedOn.turn(libvirt, domain, true);
+  }
+
+  /** Empty for a transient domain. */
+  String digest(Domain domain) throws IOException {
+    return libvirt.isStored(domain) ? Description.digest(xml(domain)) : "";
   }
 
   /** The guest is another host's. What is in use, or holds an edit that has not moved, stays. */

@@ -16,6 +16,7 @@ import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.DiskRisks;
@@ -54,6 +55,7 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile @Nullable Departure departure;
   private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
+  private volatile @Nullable Landing landing;
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
 
@@ -329,10 +331,45 @@ final class LibvirtGuest implements DrivenGuest {
     if (domain == null) {
       throw new IOException("this host has no copy of " + vm);
     }
-    if (notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
+    boolean arrives = notes.read(vm, attempt).filter(Note::neverRan).isPresent();
+    if (arrives) {
       finishArrival(domain);
     }
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
+    if (arrives) {
+      noteLanding(attempt, domain);
+    }
+  }
+
+  /** The guest runs, so nothing that fails here may fail its resume. */
+  private void noteLanding(long attempt, Domain domain) {
+    try {
+      landing = Landing.of(attempt, domain, client());
+    } catch (IOException e) {
+      LOG.debug("{} will take no late edit", vm, e);
+    }
+  }
+
+  /** A namesake that was defined since is not the attempt's. */
+  void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
+    if (client().find(vm).orElse(null) instanceof Domain domain
+        && !domain.isActive()
+        && notes
+            .read(vm, attempt)
+            .map(Note::domain)
+            .filter(sent -> sent.uuid().equals(domain.uuid()))
+            .isPresent()) {
+      new Definitions(client()).forwardEdit(domain, attempt, courier);
+    }
+  }
+
+  void takeEdit(long attempt, Definition edit) throws IOException {
+    Landing last = landing;
+    if (last == null || last.attempt() != attempt || !last.domain().equals(active())) {
+      throw new IOException(vm + " has not just arrived here");
+    }
+    landing =
+        last.edited(edit, client(), new DefinitionCheck(vm, attachment.places(), client()::pool));
   }
 
   @Override

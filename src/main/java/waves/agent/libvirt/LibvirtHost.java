@@ -22,6 +22,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
@@ -30,7 +31,7 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
-final class LibvirtHost extends DrivenHost implements Handshake, Autostarts {
+final class LibvirtHost extends DrivenHost implements Handshake, Autostarts, LateEdits {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
@@ -194,6 +195,16 @@ final class LibvirtHost extends DrivenHost implements Handshake, Autostarts {
   @Override
   public void settle(String vm, long attempt, Ending ending) throws IOException {
     of(vm).settle(attempt, ending);
+  }
+
+  @Override
+  public void forwardEdit(String vm, long attempt, Courier courier) throws IOException {
+    of(vm).forwardEdit(attempt, courier);
+  }
+
+  @Override
+  public void takeEdit(String vm, long attempt, byte[] edit) throws IOException {
+    of(vm).takeEdit(attempt, Json.MAPPER.readValue(edit, Definition.class));
   }
 
   /** Only those that may have run here, since no other can have landed. */

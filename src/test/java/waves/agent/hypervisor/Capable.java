@@ -12,6 +12,10 @@ public final class Capable {
     return host.capability(ChangeCheck.class).orElseThrow();
   }
 
+  public static LateEdits lateEdits(Hypervisor host) {
+    return host.capability(LateEdits.class).orElseThrow();
+  }
+
   public static Monitoring monitoring(Hypervisor host) {
     return host.capability(Monitoring.class).orElseThrow();
   }

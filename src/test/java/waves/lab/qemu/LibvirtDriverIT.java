@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static waves.agent.hypervisor.Capable.autostarts;
 import static waves.agent.hypervisor.Capable.changeCheck;
 import static waves.agent.hypervisor.Capable.handshake;
+import static waves.agent.hypervisor.Capable.lateEdits;
 import static waves.agent.hypervisor.Capable.monitoring;
 import static waves.agent.hypervisor.Capable.recovery;
 
@@ -924,17 +925,62 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(definition(SOURCE)).isEqualTo("manual");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   @Execution(CONCURRENT)
-  @KnownBug(value = "late-edit-stays-at-source", failsWith = "the destination's definition")
-  void anEditAfterTheStopTravels() throws IOException {
+  void anEditAfterTheStopTravels(boolean keepsLabel) throws IOException {
+    String own = xml(SOURCE, Libvirt.XML_INACTIVE);
     copyWhole(source, destination);
-    edit(SOURCE, "</name>", "</name><title>after the stop</title>");
+    String edited =
+        (keepsLabel ? xml(SOURCE, Libvirt.XML_INACTIVE) : own)
+            .replace("</name>", "</name><title>after the stop</title>");
+    administer(
+        SOURCE,
+        (libvirt, domain) ->
+            new Autostart(false, true).turn(libvirt, libvirt.define(edited), true));
     destination.resume(VM, 1);
+    source.destroy(VM, 1);
+    forwardEdit();
     land();
     assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE))
         .as("the destination's definition")
-        .contains("after the stop");
+        .contains("after the stop")
+        .doesNotContain("urn:waves");
+    administer(
+        DESTINATION,
+        (libvirt, domain) ->
+            assertThat(Autostart.of(libvirt, domain)).isEqualTo(new Autostart(true, true)));
+    assertThat(definition(SOURCE)).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
+  void aLateEditThatTheDestinationMustRefuseStaysAtTheSource(boolean editedThere)
+      throws IOException {
+    copyWhole(source, destination);
+    destination.resume(VM, 1);
+    source.destroy(VM, 1);
+    edit(SOURCE, "</name>", "</name><title>after the stop</title>");
+    if (editedThere) {
+      edit(DESTINATION, "</name>", "</name><title>its own</title>");
+    } else {
+      edit(
+          SOURCE,
+          "</devices>",
+          "<filesystem><source dir='%s'/><target dir='t'/></filesystem></devices>"
+              .formatted(probes));
+    }
+    assertThatIOException()
+        .isThrownBy(this::forwardEdit)
+        .withMessageContaining(editedThere ? "here too" : "reach into this host");
+    land();
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("after the stop");
+    assertThat(xml(SOURCE, Libvirt.XML_INACTIVE)).contains("after the stop");
+  }
+
+  private void forwardEdit() throws IOException {
+    lateEdits(source).forwardEdit(VM, 1, edit -> lateEdits(destination).takeEdit(VM, 1, edit));
   }
 
   @Test

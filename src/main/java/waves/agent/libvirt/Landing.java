@@ -1,0 +1,27 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import org.w3c.dom.Element;
+
+/**
+ * The stored definition of a guest that has just arrived, which its source may still replace.
+ *
+ * @param digest of that definition, so that an edit here is not written over
+ */
+record Landing(long attempt, Domain domain, String digest) {
+  static Landing of(long attempt, Domain domain, Libvirt libvirt) throws IOException {
+    return new Landing(attempt, domain, new Definitions(libvirt).digest(domain));
+  }
+
+  /** The edit is checked like any definition that comes from another host. */
+  Landing edited(Definition edit, Libvirt libvirt, DefinitionCheck check) throws IOException {
+    Element xml = check.admit(Mark.strip(edit.xml()));
+    if (!Xml.uuid(xml).equals(domain.uuid())) {
+      throw new IOException("it is the definition of another guest");
+    } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {
+      throw new IOException("the definition has been changed here too");
+    }
+    new Definitions(libvirt).takeEdit(domain, xml, edit.autostart());
+    return of(attempt, domain, libvirt);
+  }
+}
