@@ -9,7 +9,7 @@ then failed before any copy.
 does not pass on every host. Those go to every destination with the guest's CPU. A file in a shared folder stands for that folder, so
 guests of one kind still make one question. Sending whole definitions would have cost one for each guest and destination.
 
-**Test.** `LibvirtDriverIT.aSurveyForeseesADefinitionThatIsRefused`.
+**Test.** `LibvirtFitIT.aFileThatIsNotAllowedOrNotThereIsForeseen`.
 
 **Cost.** The question's text has changed, so a survey has no word from a host of another release. A guest with a block device of its own is a question of its own.
 A storage pool is taken to be of the same kind at both ends. A namesake or a saved image at the destination still shows only at the attempt.

@@ -90,8 +90,8 @@ final class Guests {
 
   void answer(CpuQuestion question, Consumer<CpuAnswer> reply) {
     commands.aside(
-        () -> reply.accept(CpuQuestions.answer(question, hypervisor)),
-        failure -> LOG.warn("cannot say what CPUs it has cause=\"{}\"", failure.toString()));
+        () -> reply.accept(FitQuestions.answer(question, hypervisor)),
+        failure -> LOG.warn("cannot say what guests need cause=\"{}\"", failure.toString()));
   }
 
   void expectSending(Attempt attempt) {

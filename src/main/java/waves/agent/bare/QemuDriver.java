@@ -9,9 +9,12 @@ import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.qemu.HostUri;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.storage.Volumes;
 import waves.site.BadInput;
 
-/** Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&only=TEXT]}. */
+/**
+ * Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&same=NAME]...[&only=TEXT]}.
+ */
 public final class QemuDriver implements HypervisorDriver {
   private static final HostUri.Form FORM = new HostUri.Form("qemu", "FOLDER", "start", "PROGRAM");
 
@@ -43,6 +46,6 @@ public final class QemuDriver implements HypervisorDriver {
     }
     var undriven =
         new UndrivenGuests(given.only(), "has no monitor for the agent in " + folder.path());
-    return QemuHost.attach(folder, given.option(), undriven, onLost);
+    return QemuHost.attach(folder, given.option(), new Volumes(given.same()), undriven, onLost);
   }
 }

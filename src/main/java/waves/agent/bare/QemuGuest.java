@@ -33,6 +33,8 @@ import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.SyncTimer;
 import waves.agent.qemu.Watchdog;
+import waves.agent.storage.Disk;
+import waves.agent.storage.Volumes;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
 final class QemuGuest implements DrivenGuest {
@@ -50,6 +52,7 @@ final class QemuGuest implements DrivenGuest {
 
   private final String vm;
   private final QemuFolder folder;
+  private final Volumes volumes;
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
@@ -77,7 +80,11 @@ final class QemuGuest implements DrivenGuest {
   /** The latest of {@link #ACTS} since the stop. */
   private volatile @Nullable String actInPause;
 
-  QemuGuest(String vm, QemuFolder folder, Claim claim) {
+  /** What the source of the next arrival has said of its disks. */
+  private volatile OpenDisks expectedDisks = new OpenDisks(List.of());
+
+  QemuGuest(String vm, QemuFolder folder, Volumes volumes, Claim claim) {
+    this.volumes = volumes;
     this.vm = vm;
     this.folder = folder;
     monitor = new Monitor(vm, folder, claim, this::takeOver, this::heard);
@@ -219,6 +226,18 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
+  List<Disk> disks() throws IOException {
+    return OpenDisks.images(monitor.require());
+  }
+
+  OpenDisks openDisks() throws IOException {
+    return OpenDisks.read(requireRunning(), volumes);
+  }
+
+  void expectDisks(OpenDisks source) {
+    expectedDisks = source;
+  }
+
   void expectThrottle() {
     pacing.expectThrottle(true);
   }
@@ -343,6 +362,7 @@ final class QemuGuest implements DrivenGuest {
       custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
+      OpenDisks.read(qmp, volumes).requireSameAs(expectedDisks, vm, volumes);
       var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());

@@ -1,5 +1,6 @@
 package waves.agent.bare;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
@@ -18,14 +19,19 @@ import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.storage.Disk;
+import waves.agent.storage.Volumes;
+import waves.site.Json;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
-final class QemuHost extends DrivenHost {
+final class QemuHost extends DrivenHost implements Handshake, Storage {
   /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
   private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
 
@@ -33,6 +39,7 @@ final class QemuHost extends DrivenHost {
 
   private final QemuFolder folder;
   private final Path start;
+  private final Volumes volumes;
   private final UndrivenGuests undriven;
   private final Claim claim;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
@@ -40,16 +47,19 @@ final class QemuHost extends DrivenHost {
   /** By VM, a thread of the last QEMU that was listed for it. */
   private final Map<String, Path> threads = new ConcurrentHashMap<>();
 
-  private QemuHost(QemuFolder folder, Path start, UndrivenGuests undriven, Claim claim) {
+  private QemuHost(
+      QemuFolder folder, Path start, Volumes volumes, UndrivenGuests undriven, Claim claim) {
+    this.volumes = volumes;
     this.undriven = undriven;
     this.folder = folder;
     this.start = start;
     this.claim = claim;
   }
 
-  static QemuHost attach(QemuFolder folder, Path start, UndrivenGuests undriven, Runnable onLost)
+  static QemuHost attach(
+      QemuFolder folder, Path start, Volumes volumes, UndrivenGuests undriven, Runnable onLost)
       throws IOException {
-    var host = new QemuHost(folder, start, undriven, new Claim(folder.path(), onLost));
+    var host = new QemuHost(folder, start, volumes, undriven, new Claim(folder.path(), onLost));
     try {
       var _ = host.sightings(ATTACH_LIMIT);
       return host;
@@ -145,6 +155,35 @@ final class QemuHost extends DrivenHost {
   }
 
   @Override
+  public List<Disk> disks(String vm) throws IOException {
+    return of(vm).disks();
+  }
+
+  /** A QEMU that has ended leaves nothing behind. */
+  @Override
+  public List<String> shutOff() {
+    return List.of();
+  }
+
+  @Override
+  public byte[] describe(String vm) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(of(vm).openDisks());
+  }
+
+  @Override
+  public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
+    try {
+      of(vm).expectDisks(Json.MAPPER.readValue(description, OpenDisks.class));
+    } catch (JsonProcessingException e) {
+      throw new IOException("the source of " + vm + " has another kind of hypervisor", e);
+    }
+    return new byte[0];
+  }
+
+  @Override
+  public void accept(String vm, byte[] answer) {}
+
+  @Override
   public void expectThrottle(String vm) {
     of(vm).expectThrottle();
   }
@@ -197,6 +236,6 @@ final class QemuHost extends DrivenHost {
 
   @Override
   protected QemuGuest of(String vm) {
-    return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, claim));
+    return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, volumes, claim));
   }
 }

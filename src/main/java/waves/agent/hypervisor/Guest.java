@@ -31,6 +31,10 @@ public record Guest(
     return new Guest(vm, state, memoryBytes, pluggedBytes, vcpus, obstacle, known);
   }
 
+  public Guest withMemory(long bytes) {
+    return new Guest(vm, state, bytes, pluggedBytes, vcpus, obstacle, uuid);
+  }
+
   public Guest withObstacle(String why) {
     return new Guest(vm, state, memoryBytes, pluggedBytes, vcpus, why, uuid);
   }

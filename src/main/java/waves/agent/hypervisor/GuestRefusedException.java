@@ -9,4 +9,10 @@ public final class GuestRefusedException extends IOException {
   public GuestRefusedException(String why) {
     super(why);
   }
+
+  /** The objection has the destination for its subject, as in "it has no bridge br7". */
+  public static GuestRefusedException because(String vm, String objection) {
+    return new GuestRefusedException(
+        "the destination cannot take %s, as %s".formatted(vm, objection));
+  }
 }

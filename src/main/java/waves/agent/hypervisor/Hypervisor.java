@@ -6,7 +6,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -30,18 +29,6 @@ public interface Hypervisor extends Closeable {
 
   /** One VM's copy. A switchover waits for this, so it should wait for no other guest. */
   Optional<Guest> guest(String vm) throws IOException;
-
-  /**
-   * The running guests, by what each needs of a destination, such as a CPU, in the driver's terms.
-   */
-  default Map<String, List<String>> guestsByCpu() throws IOException {
-    return Map.of();
-  }
-
-  /** Why this host cannot give a guest what it needs so, if it cannot. */
-  default Optional<String> cpuObjection(String cpu) throws IOException {
-    return Optional.empty();
-  }
 
   /** Says that the VM's next sending will need a throttle, for a driver that must know ahead. */
   void expectThrottle(String vm);

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.Watchdog;
+import waves.agent.storage.Volumes;
 
 /**
  * One agent's charge of one run of a daemon, and every connection made under it. They all end
@@ -31,6 +32,7 @@ final class Attachment implements Closeable {
   private final Path socket;
   private final Path folder;
   private final Path streams;
+  private final Volumes volumes;
   private final Runnable onLost;
   private final Claim claim;
   private final HostLock lock;
@@ -38,7 +40,8 @@ final class Attachment implements Closeable {
   private boolean over;
   private volatile Runnable onDaemonDeath = () -> {};
 
-  Attachment(Path socket, Path folder, Runnable onLost) throws IOException {
+  Attachment(Path socket, Path folder, Volumes volumes, Runnable onLost) throws IOException {
+    this.volumes = volumes;
     this.socket = socket;
     this.folder = folder;
     this.onLost = onLost;
@@ -83,8 +86,9 @@ final class Attachment implements Closeable {
     return streams.resolve(Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
   }
 
-  Places places() throws IOException {
-    return new Places(folder);
+  /** This host as it is now, to be asked on that connection. */
+  Need.Host host(Libvirt libvirt) throws IOException {
+    return new Need.Host(libvirt, new Places(folder), volumes);
   }
 
   Watchdog watchdog(String vm) {

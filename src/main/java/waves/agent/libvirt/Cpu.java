@@ -6,6 +6,8 @@ import static waves.agent.libvirt.Xml.parse;
 
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import javax.xml.stream.XMLOutputFactory;
@@ -20,11 +22,17 @@ import org.w3c.dom.Element;
  * @param type such as {@code kvm}
  * @param xml its model and features, without its topology; empty if libvirt names no model
  */
-record Cpu(String type, String arch, String machine, String xml) {
+record Cpu(String type, String arch, String machine, String xml) implements Need {
   private static final int FAIL_IF_INCOMPATIBLE = 1;
 
   /** The modes in which a guest sees all that its host can give. */
   private static final Set<String> LIKE_HOST = Set.of("host-passthrough", "maximum");
+
+  /** QEMU derives these from the guest's topology, so no host's model has them. */
+  private static final Set<String> OF_THE_TOPOLOGY = Set.of("ht", "cmp_legacy");
+
+  /** A guest that is like its host gets this only if it asks, since it hinders migration. */
+  private static final String ONLY_IF_ASKED = "invtsc";
 
   static Cpu of(Libvirt libvirt, Domain domain) throws IOException {
     Element root = parse(libvirt.xml(domain, 0));
@@ -35,24 +43,48 @@ record Cpu(String type, String arch, String machine, String xml) {
     var platform =
         new Cpu(root.getAttribute("type"), os.getAttribute("arch"), os.getAttribute("machine"), "");
     Element cpu = child(root, "cpu");
+    Map<String, String> features = new LinkedHashMap<>();
+    Element model = cpu;
     if (cpu != null && LIKE_HOST.contains(cpu.getAttribute("mode"))) {
-      cpu = platform.hostModel(libvirt);
+      model = platform.hostModel(libvirt);
+      addFeatures(model, features);
+      features.remove(ONLY_IF_ASKED);
     }
-    return cpu == null || child(cpu, "model") == null
+    addFeatures(cpu, features);
+    features.keySet().removeAll(OF_THE_TOPOLOGY);
+    return model == null || child(model, "model") == null
         ? platform
-        : new Cpu(platform.type, platform.arch, platform.machine, modelAndFeatures(cpu));
+        : new Cpu(platform.type, platform.arch, platform.machine, print(model, features));
   }
 
-  /** Why that daemon's host cannot give it, if it cannot. */
-  Optional<String> objection(Libvirt libvirt) throws IOException {
+  @Override
+  public String words() {
+    String model = xml.replaceFirst("(?s).*<model>(.*)</model>.*|.*", "$1");
+    return model.isEmpty()
+        ? "machine " + machine
+        : "machine %s with its %s CPU".formatted(machine, model);
+  }
+
+  @Override
+  public Optional<String> objection(Host host) throws IOException {
+    String asked = "run a %s guest of machine %s".formatted(type, machine);
     try {
+      host.libvirt().call(Procedure.DOMAIN_CAPABILITIES, platform().integer(0));
       if (!xml.isEmpty()) {
-        libvirt.call(Procedure.COMPARE_CPU, platform().string(xml).integer(FAIL_IF_INCOMPATIBLE));
+        asked = "give the same CPU";
+        host.libvirt()
+            .call(Procedure.COMPARE_CPU, platform().string(xml).integer(FAIL_IF_INCOMPATIBLE));
       }
       return Optional.empty();
     } catch (Refused e) {
-      return Optional.of(String.valueOf(e.getMessage()));
+      return Optional.of("it cannot %s: %s".formatted(asked, e.getMessage()));
     }
+  }
+
+  /** By name, each one's policy. */
+  private static void addFeatures(@Nullable Element cpu, Map<String, String> features) {
+    children(cpu, "feature")
+        .forEach(each -> features.put(each.getAttribute("name"), each.getAttribute("policy")));
   }
 
   private @Nullable Element hostModel(Libvirt libvirt) throws IOException {
@@ -67,20 +99,21 @@ record Cpu(String type, String arch, String machine, String xml) {
     return new XdrWriter().optional(null).optional(arch).optional(machine).optional(type);
   }
 
-  private static String modelAndFeatures(Element cpu) throws IOException {
+  private static String print(Element cpu, Map<String, String> features) throws IOException {
     var text = new StringWriter();
     try {
       XMLStreamWriter out = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
       out.writeStartElement("cpu");
       out.writeAttribute("mode", "custom");
-      for (Element part : children(cpu, "model|vendor|feature")) {
+      for (Element part : children(cpu, "model|vendor")) {
         out.writeStartElement(part.getTagName());
-        if (part.hasAttribute("name")) {
-          out.writeAttribute("policy", part.getAttribute("policy"));
-          out.writeAttribute("name", part.getAttribute("name"));
-        }
         out.writeCharacters(part.getTextContent());
         out.writeEndElement();
+      }
+      for (var feature : features.entrySet()) {
+        out.writeEmptyElement("feature");
+        out.writeAttribute("policy", feature.getValue());
+        out.writeAttribute("name", feature.getKey());
       }
       out.writeEndDocument();
       out.close();

@@ -83,7 +83,7 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
   private static final String READ_ONLY =
       "/usr/share/(qemu[^/]*|OVMF|ovmf|AAVMF|edk2[^/]*|seabios|ipxe|virtio-win)/.+"
           + "|/usr/lib/ipxe/.+|/boot/vmlinuz[^/]*"
-          + "|/var/lib/libvirt/(boot/.+|.+\\.iso)|/etc/ceph/[^/]+\\.conf";
+          + "|/var/lib/libvirt/(boot/.+|.+\\.(?i:iso))|/etc/ceph/[^/]+\\.conf";
   private static final String NETWORK_POOLS = "netfs|rbd|gluster|iscsi|iscsi-direct|vstorage";
   private static final String HARMLESS = "/dev/(null|u?random|hwrng|net/tun|vhost-net)";
 
@@ -256,9 +256,11 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
       throws IOException {
     List<String> within = parts(element, place);
     boolean shareable = false;
-    if (text.startsWith("/") && !(text + "/").contains("/../")) {
+    if (text.startsWith("/")) {
       shareable = !place.equals("devices/emulator"); // libvirt runs that.
-      if (shareable ? isProvided(text, place, onlyRead) : text.matches(EMULATORS)) {
+      // The path of a backing file often goes up, so it is judged by where it leads.
+      boolean plain = !(text + "/").contains("/../");
+      if (plain && (shareable ? isProvided(text, place, onlyRead) : text.matches(EMULATORS))) {
         return;
       } else if (!shareable) {
         within.add(text);
@@ -273,6 +275,8 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
         || (onlyRead && path.matches(READ_ONLY))
         || (place.startsWith("os/nvram")
             && path.matches("/var/lib/libvirt/qemu/nvram/" + own + "_VARS\\.\\w+"))
+        || (place.equals("os/varstore")
+            && path.matches("/var/lib/libvirt/qemu/varstore/" + own + "\\.json"))
         || (place.matches("devices/(serial|console)/(log|source)")
             && path.matches("/var/log/libvirt/qemu/" + own + "[-._](serial|console)\\d*\\.log"));
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.LateEdits;
 import waves.site.Json;
 
@@ -115,7 +116,10 @@ record Definitions(Libvirt libvirt) {
     try {
       var _ = libvirt.define(Mark.MOVE.printWith(xml, label));
     } catch (Refused e) {
-      throw new IOException("this host cannot store the guest's definition: " + e.getMessage(), e);
+      String why = "this host cannot store the guest's definition: " + e.getMessage();
+      throw e.code == Refused.SYSTEM_ERROR
+          ? new IOException(why, e)
+          : new GuestRefusedException(why);
     }
   }
 

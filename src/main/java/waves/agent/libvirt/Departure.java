@@ -92,7 +92,7 @@ final class Departure implements ReadableByteChannel {
             }
           }
         };
-    long memoryBytes = libvirt.size(domain).memoryBytes();
+    long memoryBytes = libvirt.usedMemoryBytes(domain);
     copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
     // QEMU would go on sending, throttled perhaps, for a daemon that has died.
     var _ = libvirt.connection.ended().thenRun(copy::close);

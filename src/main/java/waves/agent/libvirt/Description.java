@@ -3,14 +3,17 @@ package waves.agent.libvirt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a source tells a destination of a guest, before either has begun a job.
  *
  * @param definition null from an agent that is too old to keep a second copy from starting
+ * @param needs those that only the source knows, or null from an agent that is too old to say
  */
-record Description(Phases.Begun begun, Cpu cpu, @Nullable Definition definition) {
+record Description(
+    Phases.Begun begun, Cpu cpu, @Nullable Definition definition, @Nullable List<Need> needs) {
   /**
    * What the destination says once its QEMU listens.
    *

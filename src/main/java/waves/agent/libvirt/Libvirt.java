@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
@@ -184,6 +185,24 @@ public final class Libvirt implements Closeable {
     return new Size(memoryKib << 10, info.integer());
   }
 
+  /** Its {@link #size}, less what its virtio-mem devices could plug in and have not. */
+  long usedMemoryBytes(Domain domain) throws IOException {
+    long bytes = size(domain).memoryBytes();
+    for (Element device : Xml.children(Xml.child(Xml.parse(xml(domain, 0)), "devices"), "memory")) {
+      if (device.getAttribute("model").equals("virtio-mem")) {
+        Element target = Xml.child(device, "target");
+        bytes -=
+            bytes(target, "size") - Math.max(bytes(target, "current"), bytes(target, "requested"));
+      }
+    }
+    return bytes;
+  }
+
+  /** libvirt prints every size in KiB. */
+  private static long bytes(@Nullable Element parent, String name) {
+    return Long.parseLong("0" + Xml.text(parent, name).strip()) << 10;
+  }
+
   /** How long its QEMU has owed libvirt an answer. This asks QEMU nothing. */
   Duration unansweredFor(Domain domain) throws IOException {
     XdrReader info = call(Procedure.CONTROL_INFO, on(domain).integer(0));
@@ -202,10 +221,27 @@ public final class Libvirt implements Closeable {
   }
 
   Element pool(String name) throws IOException {
-    XdrReader found = call(Procedure.POOL_LOOK_UP, new XdrWriter().string(name));
-    XdrWriter pool =
-        new XdrWriter().string(found.string()).hyper(found.hyper()).hyper(found.hyper());
-    return Xml.parse(call(Procedure.POOL_XML, pool.integer(0)).string());
+    return Xml.parse(
+        call(Procedure.POOL_XML, lookUp(Procedure.POOL_LOOK_UP, name).integer(0)).string());
+  }
+
+  String volumePath(String pool, String name) throws IOException {
+    XdrReader found =
+        call(Procedure.VOLUME_LOOK_UP, lookUp(Procedure.POOL_LOOK_UP, pool).string(name));
+    XdrWriter volume =
+        new XdrWriter().string(found.string()).string(found.string()).string(found.string());
+    return call(Procedure.VOLUME_PATH, volume).string();
+  }
+
+  boolean hasActiveNetwork(String name) throws IOException {
+    return call(Procedure.NETWORK_IS_ACTIVE, lookUp(Procedure.NETWORK_LOOK_UP, name)).integer()
+        != 0;
+  }
+
+  /** The name and UUID by which later calls refer to a pool or a network. */
+  private XdrWriter lookUp(Procedure kind, String name) throws IOException {
+    XdrReader found = call(kind, new XdrWriter().string(name));
+    return new XdrWriter().string(found.string()).hyper(found.hyper()).hyper(found.hyper());
   }
 
   public Domain define(String xml) throws IOException {

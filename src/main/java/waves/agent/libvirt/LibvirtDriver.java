@@ -8,8 +8,12 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.qemu.HostUri;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.storage.Volumes;
 
-/** Reaches one host's libvirt daemon, as {@code libvirt:SOCKET?folder=FOLDER[&only=TEXT]}. */
+/**
+ * Reaches one host's libvirt daemon, as {@code
+ * libvirt:SOCKET?folder=FOLDER[&same=NAME]...[&only=TEXT]}.
+ */
 public final class LibvirtDriver implements HypervisorDriver {
   private static final HostUri.Form FORM =
       new HostUri.Form("libvirt", "SOCKET", "folder", "FOLDER");
@@ -36,7 +40,7 @@ public final class LibvirtDriver implements HypervisorDriver {
       throw new IOException("there is no folder " + given.option());
     }
     return LibvirtHost.attach(
-        new Attachment(given.path(), given.option(), onLost),
+        new Attachment(given.path(), given.option(), new Volumes(given.same()), onLost),
         new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
   }
 }

@@ -5,6 +5,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,6 +27,7 @@ import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.RunState;
+import waves.agent.storage.Disk;
 
 /**
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
@@ -36,7 +38,7 @@ final class LibvirtGuest implements DrivenGuest {
   static final String EVENTS = "STOP|RESUME|RESET|POWERDOWN|" + Departure.CAUSES;
 
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
-  private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
+  static final Duration HUNG_AFTER = Duration.ofSeconds(5);
 
   final Pacing pacing = new Pacing();
 
@@ -145,7 +147,18 @@ final class LibvirtGuest implements DrivenGuest {
       return Optional.of(guest.undriven("its QEMU does not answer"));
     }
     String obstacle = hostObjection.isPresent() ? "it is under " + hostObjection.get() : dryRun();
-    return Optional.of(guest.withObstacle(obstacle));
+    return Optional.of(withUsedMemory(guest).withObstacle(obstacle));
+  }
+
+  /** Only for a guest that runs: libvirt holds back the definition of one that is arriving. */
+  private Guest withUsedMemory(Guest guest) {
+    try {
+      return active() instanceof Domain domain
+          ? guest.withMemory(client().usedMemoryBytes(domain))
+          : guest;
+    } catch (IOException endedMeanwhile) {
+      return guest;
+    }
   }
 
   private String dryRun() throws IOException {
@@ -184,10 +197,20 @@ final class LibvirtGuest implements DrivenGuest {
         .toList();
   }
 
+  List<Disk> disks() throws IOException {
+    List<Disk> disks = new ArrayList<>();
+    if (active() instanceof Domain domain) {
+      for (Disk disk : DomainDisks.of(Xml.parse(client().xml(domain, 0)))) {
+        disks.add(DomainDisks.outOfItsPool(disk, client()));
+      }
+    }
+    return disks;
+  }
+
   @Override
   public long sample(double windowS) throws IOException {
     Domain domain = requireRunning();
-    return pacing.sample(client().monitor(domain), client().size(domain).memoryBytes(), windowS);
+    return pacing.sample(client().monitor(domain), client().usedMemoryBytes(domain), windowS);
   }
 
   @Override
@@ -208,7 +231,8 @@ final class LibvirtGuest implements DrivenGuest {
     return new Description(
         new Phases(client()).dryRun(domain),
         Cpu.of(client(), domain),
-        new Definitions(client()).read(domain));
+        new Definitions(client()).read(domain),
+        new Needs(attachment.host(client()), domain).knownToTheSource());
   }
 
   void accept(Description.Answer given) {
@@ -293,10 +317,6 @@ final class LibvirtGuest implements DrivenGuest {
       throw new IOException("this host already has a copy of " + vm);
     }
     requireFit(libvirt.objection());
-    Optional<String> objection = description.cpu().objection(libvirt);
-    if (objection.isPresent()) {
-      throw new IOException("this host cannot give %s its CPU: %s".formatted(vm, objection.get()));
-    }
     arrival = null;
     var reception = new Reception(vm, attempt, description, libvirt, attachment);
     Path socket = attachment.streamSocket();
@@ -369,7 +389,10 @@ final class LibvirtGuest implements DrivenGuest {
       throw new IOException(vm + " has not just arrived here");
     }
     landing =
-        last.edited(edit, client(), new DefinitionCheck(vm, attachment.places(), client()::pool));
+        last.edited(
+            edit,
+            client(),
+            new DefinitionCheck(vm, attachment.host(client()).places(), client()::pool));
   }
 
   @Override

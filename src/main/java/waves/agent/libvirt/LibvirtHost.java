@@ -6,6 +6,7 @@ import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Autostarts;
+import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
@@ -24,14 +26,17 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.storage.Disk;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
-final class LibvirtHost extends DrivenHost implements Handshake, Autostarts, LateEdits {
+final class LibvirtHost extends DrivenHost
+    implements Compatibility, Storage, Handshake, Autostarts, LateEdits {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
@@ -118,26 +123,52 @@ final class LibvirtHost extends DrivenHost implements Handshake, Autostarts, Lat
   }
 
   @Override
-  public Map<String, List<String>> guestsByCpu() throws IOException {
-    Map<String, List<String>> byCpu = new TreeMap<>();
-    Places places = attachment.places();
-    for (Domain domain : attachment.daemon.active()) {
-      try {
-        String cpu = Json.MAPPER.writeValueAsString(Needs.of(attachment.daemon, domain, places));
-        byCpu.computeIfAbsent(cpu, _ -> new ArrayList<>()).add(domain.name());
-      } catch (Refused e) {
-        // Its destination still asks, before it starts a copy.
-        LOG.warn("cannot tell the needs of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+  public Map<Requirement, List<String>> requirements() throws IOException {
+    Map<Requirement, List<String>> found = new LinkedHashMap<>();
+    try (Libvirt libvirt = attachment.connect()) {
+      Need.Host host = attachment.host(libvirt);
+      for (Domain domain : libvirt.active()) {
+        try {
+          if (libvirt.state(domain) != Libvirt.State.RUNNING
+              || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0) {
+            continue; // libvirt would hold back its definition.
+          }
+          for (Need need : new Needs(host, domain).forSurvey()) {
+            var requirement = new Requirement(Json.MAPPER.writeValueAsString(need), need.words());
+            found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
+          }
+        } catch (Refused e) {
+          // Its destination still asks, before it starts a copy.
+          LOG.warn("cannot tell the needs of vm={} cause=\"{}\"", domain.name(), e.getMessage());
+        }
       }
     }
-    return byCpu;
+    return found;
   }
 
   @Override
-  public Optional<String> cpuObjection(String cpu) throws IOException {
-    return Json.MAPPER
-        .readValue(cpu, Needs.class)
-        .objection(attachment.daemon, attachment.places());
+  public List<Optional<String>> objections(List<String> terms) throws IOException {
+    List<Optional<String>> objections = new ArrayList<>();
+    try (Libvirt libvirt = attachment.connect()) {
+      Need.Host host = attachment.host(libvirt);
+      for (String need : terms) {
+        objections.add(Json.MAPPER.readValue(need, Need.class).objection(host));
+      }
+    }
+    return objections;
+  }
+
+  @Override
+  public List<Disk> disks(String vm) throws IOException {
+    return of(vm).disks();
+  }
+
+  @Override
+  public List<String> shutOff() throws IOException {
+    return attachment.daemon.stored().stream()
+        .filter(domain -> !domain.isActive())
+        .map(Domain::name)
+        .toList();
   }
 
   @Override

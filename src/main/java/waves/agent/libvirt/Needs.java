@@ -1,45 +1,86 @@
 package waves.agent.libvirt;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import org.w3c.dom.Element;
+import waves.agent.storage.Disk;
 
-/** What a survey asks every destination for a guest. Guests of one kind have equal needs. */
-record Needs(Cpu cpu, List<Reach> reaches) {
-  static Needs of(Libvirt libvirt, Domain domain, Places places) throws IOException {
-    Set<Reach> reaches = new LinkedHashSet<>();
-    var check =
-        new DefinitionCheck(
-            domain.name(), libvirt::pool, _ -> false, reach -> reaches.add(widened(reach, places)));
-    var _ = check.admit(libvirt.xml(domain, Libvirt.XML_MIGRATABLE));
-    if (libvirt.isStored(domain)) {
-      var _ = check.admit(libvirt.xml(domain, Libvirt.XML_MIGRATABLE | Libvirt.XML_INACTIVE));
-    }
-    return new Needs(Cpu.of(libvirt, domain), new ArrayList<>(reaches));
+/** Finds all that a running guest needs of a destination. */
+record Needs(Need.Host source, Domain domain) {
+  /** What a destination cannot read from the definitions, since only the source knows it. */
+  List<Need> knownToTheSource() throws IOException {
+    return known(definitions(), false);
   }
 
   /**
-   * A file in a shared folder stands for that folder, or every guest would be a kind of its own.
+   * What a survey asks every destination. A file in a shared folder is asked about by that folder,
+   * or there would be a question for every guest.
    */
-  private static Reach widened(Reach reach, Places places) {
-    String folder = reach.line().replaceFirst("/[^/]*$", "");
+  Set<Need> forSurvey() throws IOException {
+    List<Element> definitions = definitions();
+    Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
+    var check =
+        new DefinitionCheck(
+            domain.name(), source.libvirt()::pool, _ -> false, reach -> needs.add(widened(reach)));
+    for (Element definition : definitions) {
+      var _ = check.admit(Xml.print(definition));
+    }
+    needs.addAll(Resource.of(definitions.getFirst()));
+    needs.addAll(known(definitions, true));
+    return needs;
+  }
+
+  private List<Need> known(List<Element> definitions, boolean byFolder) throws IOException {
+    Set<Need> needs = new LinkedHashSet<>();
+    // Only this form of the definition has the backing files that libvirt found for itself.
+    List<Disk> open = DomainDisks.of(Xml.parse(source.libvirt().xml(domain, 0)));
+    for (Disk disk :
+        Sets.newLinkedHashSet(Iterables.concat(open, DomainDisks.of(definitions.getLast())))) {
+      SameVolume need = SameVolume.of(byFolder ? widened(disk) : disk, source);
+      // A disk that only the next boot would open need not exist yet.
+      if (open.contains(disk) || !need.volume().ids().isEmpty()) {
+        needs.add(need);
+      }
+    }
+    for (Element definition : definitions) {
+      needs.addAll(ListenAddress.of(definition));
+    }
+    return List.copyOf(needs);
+  }
+
+  /** The live definition, and then the stored one if there is one. */
+  private List<Element> definitions() throws IOException {
+    Libvirt libvirt = source.libvirt();
+    List<Element> found = new ArrayList<>();
+    found.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_MIGRATABLE)));
+    if (libvirt.isStored(domain)) {
+      found.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_MIGRATABLE | Libvirt.XML_INACTIVE)));
+    }
+    return found;
+  }
+
+  private Reach widened(Reach reach) {
+    String folder = folder(reach.line());
     return reach.shareable()
             && !folder.isEmpty()
-            && places.admits(reach.line())
-            && places.admits(folder)
+            && source.places().admits(reach.line())
+            && source.places().admits(folder)
         ? Reach.path(folder, true, reach.within())
         : reach;
   }
 
-  Optional<String> objection(Libvirt libvirt, Places places) throws IOException {
-    return cpu.objection(libvirt)
-        .map(reason -> "it cannot give them their processor: " + reason)
-        .or(() ->
-            reaches.stream()
-                .flatMap(reach -> reach.objection(places, "their definition").stream())
-                .findFirst());
+  private Disk widened(Disk disk) {
+    return disk.hasPath() && source.volumes().isPlainlyIn(disk, folder(disk.name()))
+        ? Disk.file(folder(disk.name()), false)
+        : disk;
+  }
+
+  private static String folder(String path) {
+    return path.replaceFirst("/[^/]*$", "");
   }
 }

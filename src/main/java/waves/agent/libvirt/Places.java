@@ -1,25 +1,21 @@
 package waves.agent.libvirt;
 
-import com.google.common.net.UrlEscapers;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import waves.agent.storage.BlockDevices;
+import waves.agent.storage.Mounts;
+import waves.agent.storage.RealPath;
 
 /**
  * Which of a host's paths an arriving guest may use: those on storage that other hosts reach too,
  * and those that the host's administrator has allowed.
  */
 final class Places {
-  private static final Pattern NETWORK_FILE_SYSTEM =
-      Pattern.compile(
-          "nfs4?|cifs|smb3|ceph|gfs2|ocfs2|gpfs|lustre|beegfs|afs|acfs"
-              + "|fuse\\.(glusterfs|ceph-fuse|quobyte.*|vstorage)");
   private static final Pattern DECLARED =
       Pattern.compile("(?m)^\\s*shared_filesystems\\s*=\\s*\\[([^\\]]*)]");
   private static final Pattern QUOTED = Pattern.compile("[\"']([^\"']+)[\"']");
@@ -60,61 +56,40 @@ final class Places {
     return allowed.contains(part);
   }
 
-  /** The path is absolute, and never goes up. A link counts as what it leads to. */
+  /**
+   * The path is absolute. A link counts as what it leads to, and a file that the agent cannot see
+   * as the nearest folder that it can.
+   */
   boolean admits(String text) {
-    Path path = path(text);
-    List<Path> folders =
+    Path path = RealPath.parse(text);
+    List<String> folders =
         Stream.concat(declared.stream(), allowed.stream())
             .filter(line -> line.startsWith("/"))
-            .map(Places::path)
             .toList();
-    if (path.startsWith(DEVICES) && folders.stream().anyMatch(path::startsWith)) {
+    if (path.startsWith(DEVICES)
+        && !(text + "/").contains("/../")
+        && folders.stream().anyMatch(line -> path.startsWith(RealPath.parse(line)))) {
       return true;
     }
     try {
-      Path real = real(path);
-      for (Path folder : folders) {
-        if (isUnder(real, folder)) {
-          return true;
-        }
+      RealPath real = RealPath.of(text);
+      if (folders.stream().anyMatch(line -> isUnder(real, line))) {
+        return true;
+      } else if (real.path().startsWith(DEVICES)) {
+        return new BlockDevices(Path.of("/")).isShared(real.path());
       }
-      return real.startsWith(DEVICES)
-          ? new BlockDevices(Path.of("/")).isShared(real)
-          : isOnNetwork(real);
-    } catch (IOException hiddenFromTheAgent) {
-      return !Files.isSymbolicLink(path) && folders.stream().anyMatch(path::startsWith);
-    }
-  }
-
-  /** By way of a URI, since a name outside the agent's locale is no path to Java otherwise. */
-  private static Path path(String text) {
-    String escaped = UrlEscapers.urlPathSegmentEscaper().escape(text).replace("%2F", "/");
-    return Path.of(URI.create("file://" + escaped.replaceAll("/+", "/"))).normalize();
-  }
-
-  private static boolean isOnNetwork(Path real) throws IOException {
-    long device = Mounts.device(existing(real));
-    return NETWORK_FILE_SYSTEM.matcher(Mounts.OWN.typeOf(device).orElse("")).matches()
-        && device != Mounts.device(Path.of("/"));
-  }
-
-  private static boolean isUnder(Path real, Path line) {
-    try {
-      return real.startsWith(real(line));
-    } catch (IOException hiddenOrDangling) {
+      Mounts.Mount mount = Mounts.OWN.of(real);
+      return mount.isShared() && !mount.device().equals(Mounts.OWN.of(RealPath.of("/")).device());
+    } catch (IOException dangling) {
       return false;
     }
   }
 
-  /** libvirt makes some files, such as logs, so the last names need not exist. */
-  private static Path real(Path path) throws IOException {
-    Path existing = existing(path);
-    return existing.toRealPath().resolve(existing.relativize(path));
-  }
-
-  private static Path existing(Path path) {
-    return Files.notExists(path, LinkOption.NOFOLLOW_LINKS) && path.getParent() instanceof Path up
-        ? existing(up)
-        : path;
+  private static boolean isUnder(RealPath real, String line) {
+    try {
+      return real.path().startsWith(RealPath.of(line).path());
+    } catch (IOException dangling) {
+      return false;
+    }
   }
 }

@@ -11,7 +11,17 @@ import java.util.Optional;
  * @param shareable whether that line is a path that also passes on shared storage
  * @param within the parts of the definition that hold it. Allowing one allows all that is in it
  */
-record Reach(String what, String line, boolean shareable, List<String> within) {
+record Reach(String what, String line, boolean shareable, List<String> within) implements Need {
+  @Override
+  public String words() {
+    return "leave to use " + line;
+  }
+
+  @Override
+  public Optional<String> objection(Host host) {
+    return objection(host.places(), "their definition");
+  }
+
   /** Why a host refuses it, if it does. */
   Optional<String> objection(Places places, String whose) {
     return within.stream().anyMatch(places::allowsPart) || (shareable && places.admits(line))

@@ -1,16 +1,22 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.storage.Disk;
 
 /**
  * Gives libvirt what a source says of a guest. The definition is stored before the commit, so one
  * that this host will not take costs only the attempt.
  */
 final class Reception {
+  private static final String TRIAL_MEMORY_KIB = "16384";
+
   private final String vm;
   private final long attempt;
   private final Libvirt libvirt;
@@ -18,6 +24,7 @@ final class Reception {
   private final DefinitionCheck check;
   private final Definitions definitions;
   private final Description description;
+  private final List<Need> needs;
   private final Domain expected;
   private final boolean found;
   private Definition described;
@@ -32,15 +39,20 @@ final class Reception {
     this.description = description;
     this.libvirt = libvirt;
     notes = attachment.notes;
-    check = new DefinitionCheck(vm, attachment.places(), libvirt::pool);
+    Need.Host host = attachment.host(libvirt);
+    check = new DefinitionCheck(vm, host.places(), libvirt::pool);
     definitions = new Definitions(libvirt);
     Definition definition = description.definition();
-    if (definition == null) {
+    List<Need> known = description.needs();
+    if (definition == null || known == null) {
       throw new IOException("the source's agent is of an earlier release: upgrade it");
     }
     described = definition;
-    expected = new Domain(vm, Xml.uuid(check.admit(description.begun().xml())), -1);
+    needs = known;
+    Element live = check.admit(description.begun().xml());
+    expected = new Domain(vm, Xml.uuid(live), -1);
     var _ = admit(definition.xml());
+    requireAllThatItNeeds(live, host);
     Domain present = libvirt.find(vm).orElse(null);
     if (present != null) {
       requireHarmless(present);
@@ -55,14 +67,66 @@ final class Reception {
       keep(described);
     }
     new Checkpoints(libvirt).store(expected, described.checkpoints());
-    String marked = Mark.COPY.printWith(admit(""), Long.toString(attempt));
-    byte[] cookie =
-        new Phases(libvirt)
-            .prepare(vm, new Phases.Begun(description.begun().cookie(), marked), socket);
+    byte[] cookie;
+    try {
+      cookie = start(admit(""), socket);
+    } catch (Refused refusal) {
+      throw startsAnEmptyGuest(socket)
+          ? GuestRefusedException.because(vm, String.valueOf(refusal.getMessage()))
+          : refusal;
+    }
     if (libvirt.find(vm).orElse(null) instanceof Domain started) {
       notes.change(vm, attempt, note -> note.of(started));
     }
     return cookie;
+  }
+
+  private byte[] start(Element domain, Path socket) throws IOException {
+    String marked = Mark.COPY.printWith(domain, Long.toString(attempt));
+    return new Phases(libvirt)
+        .prepare(vm, new Phases.Begun(description.begun().cookie(), marked), socket);
+  }
+
+  /**
+   * Tells a guest's trouble from its host's, which libvirt's words do not. The trial has the
+   * guest's name and machine, and no device. It never runs.
+   */
+  private boolean startsAnEmptyGuest(Path socket) throws IOException {
+    Element trial = admit("");
+    Xml.children(trial, "(?!(name|uuid|os|devices)$).*").forEach(trial::removeChild);
+    for (Element section : Xml.children(trial, "os|devices")) {
+      section.removeAttribute("firmware");
+      Xml.children(section, "(?!(type|emulator)$).*").forEach(section::removeChild);
+    }
+    trial
+        .appendChild(trial.getOwnerDocument().createElement("memory"))
+        .setTextContent(TRIAL_MEMORY_KIB);
+    try {
+      var _ = start(trial, socket);
+    } catch (Refused too) {
+      return false;
+    }
+    var _ = new Phases(libvirt).cancelArrival(vm);
+    Files.deleteIfExists(socket);
+    return true;
+  }
+
+  private void requireAllThatItNeeds(Element live, Need.Host host) throws IOException {
+    List<Need> all = new ArrayList<>(List.of(description.cpu()));
+    all.addAll(Resource.of(live));
+    all.addAll(needs);
+    for (Need need : all) {
+      if (need.objection(host).orElse(null) instanceof String objection) {
+        throw GuestRefusedException.because(vm, objection);
+      }
+    }
+    for (Disk disk : DomainDisks.of(live)) {
+      if (needs.stream()
+          .noneMatch(need -> need instanceof SameVolume same && same.disk().equals(disk))) {
+        throw GuestRefusedException.because(
+            vm, "its source has not said what " + disk.words() + " is");
+      }
+    }
   }
 
   /** Stores the definition, unless it is the one that was stored last. */
@@ -81,11 +145,16 @@ final class Reception {
     stored = true;
   }
 
-  /** Empty stands for the live domain. */
+  /** Returns it as it fits this host. Empty stands for the live domain. */
   private Element admit(String text) throws IOException {
     Element xml = check.admit(Mark.strip(text.isEmpty() ? description.begun().xml() : text));
     if (!Xml.uuid(xml).equals(expected.uuid())) {
       throw new IOException("the definition that came with %s is another guest's".formatted(vm));
+    }
+    for (Need need : needs) {
+      if (need instanceof ListenAddress console) {
+        console.fit(xml);
+      }
     }
     return xml;
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
  * The daemon has answered a call with an error. After any other failure, the outcome is unknown.
  */
 final class Refused extends IOException {
+  static final int SYSTEM_ERROR = 38;
   static final int NO_DOMAIN = 42;
   static final int TIMED_OUT = 68;
   static final int NO_METADATA = 80;

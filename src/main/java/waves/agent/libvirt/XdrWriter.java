@@ -6,6 +6,7 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a call's arguments in XDR (RFC 4506). */
@@ -43,10 +44,11 @@ final class XdrWriter {
   }
 
   XdrWriter domain(Domain domain) {
-    string(domain.name());
-    return hyper(domain.uuid().getMostSignificantBits())
-        .hyper(domain.uuid().getLeastSignificantBits())
-        .integer(domain.id());
+    return string(domain.name()).uuid(domain.uuid()).integer(domain.id());
+  }
+
+  XdrWriter uuid(UUID uuid) {
+    return hyper(uuid.getMostSignificantBits()).hyper(uuid.getLeastSignificantBits());
   }
 
   /** libvirt's typed parameters, all of them text. */

@@ -57,6 +57,19 @@ final class Xml {
     return child == null ? "" : child.getTextContent();
   }
 
+  /** An attribute of a child, or empty if there is no such child or attribute. */
+  static String attribute(@Nullable Element parent, String name, String attribute) {
+    Element child = child(parent, name);
+    return child == null ? "" : child.getAttribute(attribute);
+  }
+
+  /** All that a domain holds at any depth, but for its owner's metadata. */
+  static List<Element> descendants(Element parent) {
+    return children(parent, "(?!metadata$).*").stream()
+        .flatMap(child -> Stream.concat(Stream.of(child), descendants(child).stream()))
+        .toList();
+  }
+
   static UUID uuid(Element domain) throws IOException {
     try {
       return UUID.fromString(text(domain, "uuid"));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,19 @@ public final class BlockGraph {
 
   Collection<String> childrenOf(String parent) {
     return children.getOrDefault(parent, Map.of()).values();
+  }
+
+  /**
+   * The nodes beneath one that rest on no other: its own file first, and its backing chain last.
+   */
+  public List<String> leavesOf(String node) {
+    Map<String, String> beneath = children.getOrDefault(node, Map.of());
+    return beneath.isEmpty()
+        ? List.of(node)
+        : beneath.keySet().stream()
+            .sorted(Comparator.reverseOrder())
+            .flatMap(role -> leavesOf(beneath.getOrDefault(role, "")).stream())
+            .toList();
   }
 
   /** The file that a node rests on, and how far above that it is. */

@@ -41,13 +41,14 @@ final class DefinitionCheckTest {
               <type arch='x86_64' machine='pc-q35-10.0'>hvm</type>
               <loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
               <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>/var/lib/libvirt/qemu/nvram/web_VARS.fd</nvram>
+              <varstore template='/usr/share/edk2/ovmf/vars.json' path='/var/lib/libvirt/qemu/varstore/web.json'/>
               <boot dev='hd'/>
             </os>
             <devices>
               <emulator>/usr/bin/qemu-system-x86_64</emulator>
               <disk type='file'>
                 <source file='SHARED/ディスク 100%.qcow2'/><target dev='vda'/>
-                <backingStore type='file'><source file='SHARED/base.qcow2'/><backingStore/></backingStore>
+                <backingStore type='file'><source file='SHARED/../shared/base.qcow2'/><backingStore/></backingStore>
               </disk>
               <disk type='network'>
                 <source protocol='rbd' name='vms/web'><host name='10.0.0.5' port='6789'/></source>
@@ -81,6 +82,7 @@ final class DefinitionCheckTest {
         "<disk type='file'><source file='/etc/shadow'/></disk>",
         "<disk type='file'><source file='etc/shadow'/></disk>",
         "<disk type='file'><source file='SHARED/../own'/></disk>",
+        "<disk type='file'><source file='SHARED/unseen/../link'/></disk>",
         "<disk type='file'><source file='SHARED-not/disk'/></disk>",
         "<disk type='file'><source file='SHARED/link'/></disk>",
         "<disk type='file'><source file='SHARED/dangling'/></disk>",
@@ -127,6 +129,8 @@ final class DefinitionCheckTest {
         "<seclabel type='dynamic'><baselabel>unconfined_t</baselabel></seclabel>",
         "<os><kernel>/etc/shadow</kernel></os>",
         "<os><nvram>/var/lib/libvirt/qemu/nvram/other_VARS.fd</nvram></os>",
+        "<os><varstore path='/var/lib/libvirt/qemu/varstore/other.json'/></os>",
+        "<os><kernel>/usr/share/qemu/../../../etc/shadow</kernel></os>",
         "<os><loader type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader></os>",
         "<sysinfo type='fwcfg'><entry name='opt/x' file='/etc/shadow'/></sysinfo>",
         "<q:override/>",

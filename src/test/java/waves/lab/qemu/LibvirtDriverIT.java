@@ -26,7 +26,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -314,23 +313,6 @@ final class LibvirtDriverIT extends HypervisorContract {
     } finally {
       Files.delete(disk);
     }
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  void aDestinationSaysWhatItLacksOfACpu() throws IOException {
-    bootAnother("like-host", "<features>", "<cpu mode='maximum'/><features>");
-    var byCpu = source.guestsByCpu();
-    assertThat(byCpu.values()).containsExactlyInAnyOrder(List.of(VM), List.of("like-host"));
-    for (String cpu : byCpu.keySet()) {
-      assertThat(destination.cpuObjection(cpu)).isEmpty();
-      assertThat(destination.cpuObjection(needingAvx512(cpu)).orElseThrow()).contains("avx512f");
-    }
-    String description = new String(handshake(source).describe(VM), UTF_8);
-    byte[] greedy = needingAvx512(description).getBytes(UTF_8);
-    assertThatIOException()
-        .isThrownBy(() -> handshake(destination).prepare(VM, 1, greedy))
-        .withMessageContainingAll("cannot give vm-1 its CPU", "avx512f");
   }
 
   @Test
@@ -1127,30 +1109,6 @@ final class LibvirtDriverIT extends HypervisorContract {
     }
   }
 
-  @Test
-  @Execution(CONCURRENT)
-  void aSurveyForeseesADefinitionThatIsRefused(@TempDir Path local) throws IOException {
-    String disk =
-        "<disk type='file'><source file='%s'/><target dev='vda'/><readonly/></disk></devices>";
-    bootAnother(
-        "other", "</devices>", disk.formatted(Files.write(local.resolve("d"), new byte[512])));
-    byte[] description = handshake(source).describe("other");
-    assertThatThrownBy(() -> handshake(destination).prepare("other", 1, description))
-        .hasMessageContaining("libvirt-allowed");
-    var heard = new StringBuilder();
-    source.guests().forEach(guest -> heard.append(guest.obstacle()));
-    for (String cpu : source.guestsByCpu().keySet()) {
-      destination.cpuObjection(cpu).ifPresent(heard::append);
-    }
-    assertThat(heard).contains("add \"%s\" to".formatted(local.resolve("d")));
-    Path list = hosts.daemon(DESTINATION).home.resolve("etc/waves/libvirt-allowed");
-    MoreFiles.createParentDirectories(list);
-    Files.writeString(list, "\n" + local, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    for (String needs : source.guestsByCpu().keySet()) {
-      assertThat(destination.cpuObjection(needs)).isEmpty();
-    }
-  }
-
   /** Its destination is prepared too. */
   private Path bootWithImage() throws IOException {
     return bootWithImage("");
@@ -1244,11 +1202,6 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   private String runState() throws IOException {
     return qemu("query-status", Map.of()).path("status").asText();
-  }
-
-  /** Emulation has no AVX-512. */
-  private static String needingAvx512(String text) {
-    return text.replace("</cpu>", "<feature policy='require' name='avx512f'/></cpu>");
   }
 
   private void bootAnother(String vm, String part, String replacement) throws IOException {

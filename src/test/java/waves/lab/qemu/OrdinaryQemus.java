@@ -2,6 +2,7 @@ package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.handshake;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -145,6 +146,7 @@ abstract class OrdinaryQemus {
   }
 
   void copy(long bytes) throws IOException {
+    var _ = handshake(destination).prepare(VM, 1, handshake(source).describe(VM));
     WritableByteChannel in = destination.startReceiving(VM, 1, bytes);
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);

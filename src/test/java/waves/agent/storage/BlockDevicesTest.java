@@ -1,7 +1,8 @@
-package waves.agent.libvirt;
+package waves.agent.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,46 @@ final class BlockDevicesTest {
     assertThat(isShared("sdd")).as("the volume that the host boots from").isFalse();
     assertThat(isShared("dm-1")).as("a map of a local disk").isFalse();
     assertThat(isShared("mem")).as("no block device").isFalse();
+  }
+
+  @Test
+  void aVolumeIsKnownByItsWwidAndAMapAlsoByWhatItRestsOn() throws IOException {
+    fact(device("platform/host3/session1/block/sdb"), "device/wwid", "naa.61");
+    fact(device("platform/host3/session2/block/sdc"), "device/wwid", "naa.61");
+    fact(device("platform/host3/session2/block/sdd"), "device/wwid", "naa.62");
+    fact(device("pci0/ata1/block/sda"), "device/wwid", "t10.ATA QEMU HARDDISK QM00001");
+    Path partition = device("platform/host3/session2/block/sdd/sdd1");
+    fact(partition, "partition", "1");
+    fact(partition, "start", "2048");
+    fact(device("virtual/block/dm-0"), "dm/uuid", "mpath-361");
+    fact(device("virtual/block/dm-1"), "dm/uuid", "LVM-web");
+    fact(device("virtual/block/dm-2"), "dm/uuid", "LVM-web");
+    device("virtual/block/drbd0");
+    stack("dm-0", "sdb");
+    stack("dm-0", "sdc");
+    stack("dm-1", "dm-0");
+    stack("dm-2", "sdd");
+    Path session = root.resolve("sys/devices/platform/host3/session1");
+    fact(session, "connection1:0/iscsi_connection/connection1:0/address", "10.0.0.5");
+
+    assertThat(wwid("dm-0"))
+        .as("two paths to one volume")
+        .isEqualTo(wwid("sdb"))
+        .isEqualTo("naa.61");
+    assertThat(wwid("dm-1")).as("LVM on a copy").isNotEmpty().isNotEqualTo(wwid("dm-2"));
+    assertThat(wwid("sdd1")).isEqualTo("naa.62 from sector 2048");
+    assertThat(wwid("sda")).as("a local disk with a made-up id").isEmpty();
+    assertThat(wwid("drbd0")).isEmpty();
+    assertThat(new BlockDevices(root).servers(Path.of("/dev/dm-1"))).containsExactly("10.0.0.5");
+  }
+
+  private String wwid(String name) throws IOException {
+    return new BlockDevices(root).wwid(Path.of("/dev", name));
+  }
+
+  private static void fact(Path entry, String name, String value) throws IOException {
+    MoreFiles.createParentDirectories(entry.resolve(name));
+    Files.writeString(entry.resolve(name), value + "\n");
   }
 
   private boolean isShared(String name) throws IOException {

@@ -1,0 +1,161 @@
+package waves.agent.bare;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
+import waves.agent.storage.Volume;
+import waves.agent.storage.Volumes;
+
+/**
+ * The volumes that a QEMU has open for its guest. QEMU's stream says nothing of them, so a
+ * destination compares its own with its source's before the copy.
+ */
+record OpenDisks(List<Drive> drives) {
+  /** The firmware and its variables travel in the stream. */
+  private static final String FLASH = ".*(system|virt)\\.flash\\d+";
+
+  /**
+   * One of the guest's devices that has a medium.
+   *
+   * @param images from its top image down
+   */
+  record Drive(String name, List<Volume> images) {}
+
+  static OpenDisks read(QemuCommands qmp, Volumes volumes) throws IOException {
+    Path process = process(qmp);
+    List<Drive> drives = new ArrayList<>();
+    for (var drive : images(qmp, process).entrySet()) {
+      List<Volume> images = new ArrayList<>();
+      for (Disk image : drive.getValue()) {
+        images.add(
+            hasOtherOpen(process, image)
+                ? Volume.unknown(image, "not the file that QEMU has open under that name")
+                : volumes.identify(image));
+      }
+      drives.add(new Drive(drive.getKey(), images));
+    }
+    return new OpenDisks(drives);
+  }
+
+  static List<Disk> images(QemuCommands qmp) throws IOException {
+    return images(qmp, process(qmp)).values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Drives are paired by their names, or in order if the start program has given them others. */
+  void requireSameAs(OpenDisks source, String vm, Volumes volumes) throws IOException {
+    if (drives.size() != source.drives.size()) {
+      throw refusal(
+          vm,
+          "its QEMU has %d disks, and the source's has %d"
+              .formatted(drives.size(), source.drives.size()));
+    }
+    Map<String, Drive> byName = new HashMap<>();
+    drives.forEach(drive -> byName.put(drive.name, drive));
+    boolean named = source.drives.stream().allMatch(drive -> byName.containsKey(drive.name));
+    for (int i = 0; i < drives.size(); i++) {
+      Drive theirs = source.drives.get(i);
+      Drive ours = named ? byName.getOrDefault(theirs.name, theirs) : drives.get(i);
+      if (ours.images.size() != theirs.images.size()) {
+        throw refusal(vm, "its disk %s has another chain of images".formatted(ours.name));
+      }
+      for (int j = 0; j < ours.images.size(); j++) {
+        Optional<String> objection = volumes.objection(theirs.images.get(j), ours.images.get(j));
+        if (objection.isPresent()) {
+          throw refusal(vm, objection.get());
+        }
+      }
+    }
+  }
+
+  private static IOException refusal(String vm, String why) {
+    return GuestRefusedException.because(vm, why);
+  }
+
+  private static Map<String, List<Disk>> images(QemuCommands qmp, Path process) throws IOException {
+    Map<String, List<Disk>> images = new LinkedHashMap<>();
+    List<JsonNode> drives =
+        qmp.call("query-block")
+            .valueStream()
+            .filter(drive -> drive.has("inserted") && drive.has("qdev"))
+            .filter(drive -> !drive.path("qdev").asText().matches(FLASH))
+            .toList();
+    if (drives.isEmpty()) {
+      return images;
+    }
+    var graph = new BlockGraph(qmp);
+    Map<String, JsonNode> nodes = new HashMap<>();
+    qmp.call("query-named-block-nodes", Map.of("flat", true))
+        .forEach(node -> nodes.put(node.path("node-name").asText(), node));
+    for (JsonNode drive : drives) {
+      List<Disk> found = new ArrayList<>();
+      for (String leaf : graph.leavesOf(drive.at("/inserted/node-name").asText())) {
+        if (nodes.get(leaf) instanceof JsonNode node) {
+          found.add(whole(FileNames.disk(node), process));
+        }
+      }
+      images.put(drive.path("qdev").asText(), found);
+    }
+    return images;
+  }
+
+  /** A relative path counts from QEMU's own folder, if the agent may know that. */
+  private static Disk whole(Disk image, Path process) {
+    if (!image.hasPath() || image.name().startsWith("/")) {
+      return image;
+    }
+    try {
+      Path folder = Files.readSymbolicLink(process.resolve("cwd"));
+      return Disk.file(folder + "/" + image.name(), image.readOnly());
+    } catch (IOException anotherUsers) {
+      return image;
+    }
+  }
+
+  /**
+   * Whether the name leads to a file that QEMU does not have open: that was replaced since, or QEMU
+   * sees other mounts than the agent. The kernel tells this only of a process of the agent's user.
+   */
+  private static boolean hasOtherOpen(Path process, Disk image) throws IOException {
+    if (!image.hasPath() || !image.name().startsWith("/")) {
+      return false;
+    }
+    Set<Object> open = new HashSet<>();
+    try {
+      for (Path descriptor : MoreFiles.listFiles(process.resolve("fd"))) {
+        key(descriptor).ifPresent(open::add);
+      }
+    } catch (AccessDeniedException anotherUsers) {
+      return false;
+    }
+    return !open.isEmpty()
+        && key(RealPath.parse(image.name())).filter(key -> !open.contains(key)).isPresent();
+  }
+
+  private static Optional<Object> key(Path file) {
+    try {
+      return Optional.of(Files.getAttribute(file, "fileKey"));
+    } catch (IOException closedOrHidden) {
+      return Optional.empty();
+    }
+  }
+
+  private static Path process(QemuCommands qmp) throws IOException {
+    return Path.of("/proc", qmp.call("query-cpus-fast").path(0).path("thread-id").asText());
+  }
+}

@@ -1,0 +1,93 @@
+package waves.agent.libvirt;
+
+import static waves.agent.libvirt.Xml.child;
+import static waves.agent.libvirt.Xml.children;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+import waves.agent.storage.Disk;
+
+/** Reads the images of a domain's disks from its definition. */
+final class DomainDisks {
+  /** The protocol of a volume of a storage pool. Its one server is the pool's name. */
+  private static final String POOL = "pool";
+
+  private DomainDisks() {}
+
+  /** Each disk's own image, its data file and its backing chain. An empty drive has none. */
+  static List<Disk> of(Element domain) {
+    List<Disk> images = new ArrayList<>();
+    for (Element disk : children(child(domain, "devices"), "disk")) {
+      add(disk, child(disk, "readonly") != null, images);
+    }
+    return images;
+  }
+
+  /** The path or the server that a pool's volume has on this host. Any other disk is as it is. */
+  static Disk outOfItsPool(Disk disk, Libvirt libvirt) throws IOException {
+    if (!disk.protocol().equals(POOL)) {
+      return disk;
+    }
+    String name = disk.servers().getFirst();
+    Element pool = libvirt.pool(name);
+    String type = pool.getAttribute("type");
+    if (!type.matches("rbd|gluster|iscsi|iscsi-direct")) {
+      return Disk.file(libvirt.volumePath(name, disk.name()), disk.readOnly());
+    }
+    Element source = child(pool, "source");
+    String within =
+        Xml.text(source, "name")
+            + Xml.attribute(source, "device", "path")
+            + Xml.attribute(source, "dir", "path");
+    return new Disk(
+        type.replace("-direct", ""),
+        servers(source),
+        within + "/" + disk.name(),
+        "",
+        disk.readOnly());
+  }
+
+  private static void add(@Nullable Element holder, boolean readOnly, List<Disk> images) {
+    if (holder == null) {
+      return;
+    }
+    if (child(holder, "source") instanceof Element source) {
+      String path = source.getAttribute("file") + source.getAttribute("dev");
+      if (!path.isEmpty()) {
+        images.add(Disk.file(path, readOnly));
+      } else if (source.hasAttribute("volume")) {
+        List<String> pool = List.of(source.getAttribute("pool"));
+        images.add(new Disk(POOL, pool, source.getAttribute("volume"), "", readOnly));
+      } else if (source.hasAttribute("protocol")) {
+        images.add(remote(source, readOnly));
+      } else if (!holder.getAttribute("type").matches("file|block|volume|network")) {
+        String name = source.getAttribute("path") + source.getAttribute("dir");
+        images.add(new Disk(holder.getAttribute("type"), List.of(), name, "", readOnly));
+      }
+      add(child(source, "dataStore"), readOnly, images);
+    }
+    add(child(holder, "backingStore"), true, images);
+  }
+
+  private static Disk remote(Element source, boolean readOnly) {
+    String snapshot = Xml.attribute(source, "snapshot", "name");
+    return new Disk(
+        source.getAttribute("protocol"),
+        servers(source),
+        source.getAttribute("name") + (snapshot.isEmpty() ? "" : "@" + snapshot),
+        Xml.attribute(source, "config", "file"),
+        readOnly);
+  }
+
+  private static List<String> servers(@Nullable Element source) {
+    return children(source, "host").stream()
+        .map(host ->
+            host.hasAttribute("socket")
+                ? host.getAttribute("socket")
+                : Disk.server(host.getAttribute("name"), host.getAttribute("port")))
+        .toList();
+  }
+}

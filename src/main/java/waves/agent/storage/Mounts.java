@@ -1,0 +1,121 @@
+package waves.agent.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The kernel's table of mounts. Java's {@code FileStore} takes the first mount at a path, which for
+ * an automounted share is its {@code autofs} trigger.
+ */
+public record Mounts(Path table) {
+  public static final Mounts OWN = new Mounts(Path.of("/proc/self/mountinfo"));
+
+  private static final Pattern NETWORK =
+      Pattern.compile(
+          "nfs4?|cifs|smb3|ceph|gfs2|ocfs2|gpfs|lustre|beegfs|afs|acfs"
+              + "|fuse\\.(glusterfs|ceph-fuse|quobyte.*|vstorage)");
+
+  /**
+   * As in {@code //filer/vms}, {@code filer:/vms}, {@code [fd00::1]:/vms} and {@code filer:vms}.
+   */
+  private static final Pattern SHARE = Pattern.compile("//([^/]+)(/.*)|([^/]+):([^:]*|/.*)");
+
+  private static final Pattern ADDRESSES = Pattern.compile("(?:^|,)(?:mon_)?addr=([^,]+)");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  /**
+   * One line of the table.
+   *
+   * @param device its major and minor numbers
+   * @param root the folder of the file system that appears at {@code point}
+   */
+  public record Mount(
+      String device, String root, Path point, String type, String source, String options) {
+    /** Whether it is of a kind that several hosts can mount at once. */
+    public boolean isShared() {
+      return NETWORK.matcher(type).matches();
+    }
+
+    /** The addresses that the kernel dials, where it says. A name can lead elsewhere by now. */
+    List<String> servers() {
+      Matcher given = ADDRESSES.matcher(options);
+      Matcher share = SHARE.matcher(source);
+      if (!isShared()) {
+        return List.of();
+      } else if (given.find()) {
+        return Splitter.on('/').splitToList(given.group(1));
+      } else if (!share.matches()) {
+        return List.of();
+      }
+      String hosts = share.group(share.group(1) == null ? 3 : 1);
+      return Splitter.on(',').splitToList(hosts.replaceAll("@\\w+:?", ",").replaceAll(",+$", ""));
+    }
+
+    /** Where a file of it is at its servers. */
+    String exported(Path file) {
+      Matcher share = SHARE.matcher(source);
+      String export = share.matches() ? share.group(share.group(1) == null ? 4 : 2) : source;
+      return ("/" + export + within(file)).replaceAll("/+", "/");
+    }
+
+    /** Where a file of it is in its file system. */
+    String within(Path file) {
+      return (root + "/" + RealPath.text(file).substring(RealPath.text(point).length()))
+          .replaceAll("/+", "/");
+    }
+  }
+
+  /** A device's major and minor numbers, as the kernel prints them. */
+  static String numbers(long device) {
+    return ((device >> 8) & 0xfff) + ":" + ((device & 0xff) | ((device >> 12) & 0xfff00));
+  }
+
+  /** The mount that holds a file, which need not exist or be visible to the agent. */
+  public Mount of(RealPath file) throws IOException {
+    List<Mount> above = new ArrayList<>();
+    for (String line : new String(Files.readAllBytes(table), UTF_8).lines().toList()) {
+      Mount mount = parse(line);
+      if (file.path().startsWith(mount.point())) {
+        above.add(mount);
+      }
+    }
+    // A later mount can hide a deeper one, and then only the device's number tells them apart.
+    String device = numbers((Long) Files.getAttribute(file.visible(), "unix:dev"));
+    above.sort(
+        Comparator.comparing((Mount mount) ->
+                mount.device().equals(device) || !file.visible().startsWith(mount.point()))
+            .thenComparingInt(mount -> mount.point().getNameCount()));
+    if (above.isEmpty()) {
+      throw new IOException("no mount holds " + file.path());
+    }
+    return above.getLast();
+  }
+
+  private static Mount parse(String line) {
+    List<String> fields = Splitter.on(' ').splitToStream(line).map(Mounts::unescape).toList();
+    List<String> last = fields.subList(fields.indexOf("-") + 1, fields.size());
+    return new Mount(
+        fields.get(2),
+        fields.get(3),
+        RealPath.parse(fields.get(4)),
+        last.get(0),
+        last.get(1),
+        last.get(2));
+  }
+
+  private static String unescape(String field) {
+    return ESCAPE
+        .matcher(field)
+        .replaceAll(code ->
+            Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 8))));
+  }
+}

@@ -1,0 +1,276 @@
+package waves.agent.storage;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import waves.agent.storage.Mounts.Mount;
+
+/**
+ * Tells which volume a disk is on this host, and judges whether it is the one that a guest's source
+ * has. It writes nothing. Every call may wait for storage that hangs.
+ */
+public final class Volumes {
+  private static final String ABSENT = "absent";
+  private static final String LOCAL = "on that host's own storage";
+  private static final String CONTENT = "content";
+  private static final String RBD = "rbd";
+
+  private final Path root;
+  private final Mounts mounts;
+  private final BlockDevices devices;
+  private final MachineSource machines;
+  private final List<String> vouched;
+  private final Digests digests = new Digests();
+
+  /** A machine's addresses can change. */
+  interface MachineSource {
+    Machine get() throws IOException;
+  }
+
+  /**
+   * {@code vouched} are the beginnings of names that the operator says lead to the same volumes.
+   */
+  public Volumes(List<String> vouched) {
+    this(Path.of("/"), Mounts.OWN, Machine::own, vouched);
+  }
+
+  Volumes(Path root, Mounts mounts, MachineSource machines, List<String> vouched) {
+    this.root = root;
+    this.mounts = mounts;
+    this.machines = machines;
+    this.vouched = vouched;
+    devices = new BlockDevices(root);
+  }
+
+  /** What cannot be found out is said in the volume's description. */
+  public Volume identify(Disk disk) {
+    try {
+      if (disk.protocol().equals(Disk.NULL)) {
+        return new Volume(disk, "empty", Set.of(Disk.NULL), Set.of(), Map.of());
+      } else if (!disk.hasPath()) {
+        return remote(disk, machines.get());
+      } else if (!disk.name().startsWith("/")) {
+        return Volume.unknown(disk, "a relative path");
+      }
+      RealPath real = RealPath.of(disk.name());
+      if (Files.notExists(real.path())) {
+        return Volume.unknown(disk, ABSENT);
+      }
+      return BlockDevices.isBlockDevice(real.path())
+          ? device(disk, real.path(), machines.get())
+          : file(disk, real, machines.get());
+    } catch (IOException e) {
+      return Volume.unknown(
+          disk,
+          disk.hasPath() && e instanceof NoSuchFileException
+              ? ABSENT
+              : "out of the agent's sight (%s)".formatted(e));
+    }
+  }
+
+  /** Why a guest that has one volume at its source may not be given the other here, if so. */
+  public Optional<String> objection(Volume source, Volume here) {
+    String name = here.disk().words();
+    String mark = source.differingMark(here).orElse("");
+    if (here.description().equals(ABSENT)) {
+      return Optional.of("it has no " + name);
+    } else if ((mark.isEmpty() && source.sharesAnIdWith(here))
+        || (!mark.equals(Volume.WWID) && vouched.stream().anyMatch(name::startsWith))) {
+      return Optional.empty();
+    } else if (mark.equals(CONTENT)) {
+      return Optional.of(
+          name + " has other content there than the source's " + source.disk().words());
+    } else if (!mark.isEmpty()) {
+      return Optional.of(
+          "%s is another volume there: its %s is %s, and that of the source's %s is %s"
+              .formatted(
+                  name,
+                  mark,
+                  here.marks().get(mark),
+                  source.disk().words(),
+                  source.marks().get(mark)));
+    }
+    return Optional.of(
+        ("it cannot prove that %s is the same volume as the source's: there it is %s, and at the"
+                + " source it is %s. If you know that it is, add \"&same=%1$s\" to the destination"
+                + " agent's --hypervisor")
+            .formatted(name, here.description(), source.description()));
+  }
+
+  /** Whether a file is in a folder of a shared file system, and no link or mount comes between. */
+  public boolean isPlainlyIn(Disk disk, String folder) {
+    try {
+      RealPath file = RealPath.of(disk.name());
+      RealPath above = RealPath.of(folder);
+      Mount mount = mounts.of(file);
+      return above.path().equals(file.path().getParent())
+          && mount.isShared()
+          && mount.equals(mounts.of(above));
+    } catch (IOException | IllegalArgumentException notAPath) {
+      return false;
+    }
+  }
+
+  /** The addresses of the other machines that a disk is served from, as far as they are known. */
+  public Set<String> servers(Disk disk) throws IOException {
+    List<String> servers = new ArrayList<>();
+    if (!disk.hasPath()) {
+      servers.addAll(dialled(disk));
+    } else if (disk.name().startsWith("/")) {
+      RealPath real = RealPath.of(disk.name());
+      if (BlockDevices.isBlockDevice(real.path())) {
+        servers.addAll(devices.servers(real.path()));
+      } else {
+        Mount mount = mounts.of(real);
+        servers.addAll(mount.servers());
+        if (mount.source().startsWith("/dev/")) {
+          servers.addAll(devices.servers(RealPath.of(mount.source()).path()));
+        }
+      }
+    }
+    Set<String> addresses = new TreeSet<>();
+    servers.stream()
+        .filter(server -> !server.startsWith("/"))
+        .flatMap(server -> Machine.resolve(server).stream())
+        .filter(address -> !Machine.isLocal(address))
+        .forEach(address -> addresses.add(Machine.text(address)));
+    return addresses;
+  }
+
+  /** The addresses by which the {@link #servers} of a disk that this host serves would name it. */
+  public Set<String> ownAddresses() throws IOException {
+    Set<String> addresses = new TreeSet<>(machines.get().addresses());
+    addresses.addAll(new Ceph(root).monitorsOfOwnOsds());
+    return addresses;
+  }
+
+  private Volume device(Disk disk, Path node, Machine machine) throws IOException {
+    String wwid = devices.wwid(node);
+    if (!wwid.isEmpty()) {
+      return new Volume(disk, wwid, Set.of(wwid), Set.of(), Map.of(Volume.WWID, wwid));
+    }
+    String id = "device %s of kernel %s".formatted(BlockDevices.numbers(node), machine.kernel());
+    return new Volume(disk, "a device with no WWID", Set.of(id), Set.of(), Map.of());
+  }
+
+  private Volume file(Disk disk, RealPath real, Machine machine) throws IOException {
+    Mount mount = mounts.of(real);
+    var names = new Names(machine);
+    Map<String, String> marks = new HashMap<>();
+    String kind = mount.type().replaceFirst("nfs4", "nfs").replaceFirst("smb3", "cifs");
+    mount.servers().forEach(server -> names.add(kind, server, false, mount.exported(real.path())));
+    if (mount.servers().isEmpty()) {
+      names.ids.addAll(idsWithoutServer(mount, real.path(), machine));
+    }
+    if (!mount.isShared()) {
+      String path = RealPath.text(real.path());
+      machine.addresses().forEach(own -> names.exports.add(Names.url("nfs", own, path)));
+    }
+    if (disk.readOnly()
+        && !mount.isShared()
+        && Files.isRegularFile(real.path())
+        && Files.isReadable(real.path())) {
+      // A copy does as well as the file itself, since nobody writes to it.
+      String digest = digests.of(real.path());
+      names.ids.add(digest);
+      marks.put(CONTENT, digest);
+    } else if (real.isVisible() && !kind.equals("cifs")) { // That may make up its numbers.
+      marks.put("inode", Files.getAttribute(real.path(), "unix:ino").toString());
+    }
+    String where = mount.isShared() ? "on %s %s".formatted(mount.type(), mount.source()) : LOCAL;
+    if (mount.isShared() && !mount.servers().isEmpty()) {
+      where += " at " + String.join(", ", mount.servers());
+    } else if (disk.readOnly() && !Files.isReadable(real.path())) {
+      where += ", where the agent may not read it";
+    }
+    return new Volume(disk, where, names.ids, names.exports, marks);
+  }
+
+  private List<String> idsWithoutServer(Mount mount, Path file, Machine machine)
+      throws IOException {
+    List<String> ids = new ArrayList<>();
+    ids.add("%s of kernel %s: %s".formatted(mount.device(), machine.kernel(), mount.within(file)));
+    if (mount.isShared() && mount.source().startsWith("/dev/")) {
+      String wwid = devices.wwid(RealPath.of(mount.source()).path());
+      if (!wwid.isEmpty()) {
+        ids.add(wwid + ": " + mount.within(file));
+      }
+    } else if (mount.isShared() && mount.source().startsWith("/")) {
+      ids.add(
+          "%s of kernel %s: %s".formatted(mount.type(), machine.kernel(), mount.exported(file)));
+    }
+    return ids;
+  }
+
+  private Volume remote(Disk disk, Machine machine) throws IOException {
+    var names = new Names(machine);
+    List<String> reached = new ArrayList<>();
+    for (String server : dialled(disk)) {
+      if (server.startsWith("/")) {
+        Map<String, Object> socket = Files.readAttributes(RealPath.parse(server), "unix:dev,ino");
+        names.ids.add(
+            "socket %s/%s of kernel %s: %s"
+                .formatted(socket.get("dev"), socket.get("ino"), machine.kernel(), disk.name()));
+        reached.add("the local socket " + server);
+      } else {
+        // A Ceph monitor answers at two ports.
+        names.add(disk.protocol(), server, !disk.protocol().equals(RBD), "/" + disk.name());
+        Machine.resolve(server).forEach(address -> reached.add(Machine.text(address)));
+      }
+    }
+    String where =
+        reached.isEmpty() ? "at no known address" : "served at " + String.join(", ", reached);
+    return new Volume(disk, where, names.ids, names.exports, Map.of());
+  }
+
+  private List<String> dialled(Disk disk) throws IOException {
+    return disk.servers().isEmpty() && disk.protocol().equals(RBD)
+        ? new Ceph(root).monitors(disk.config())
+        : disk.servers().stream()
+            .map(server -> server.startsWith("/") ? Relays.follow(server) : server)
+            .toList();
+  }
+
+  /** The ids and exports of one volume. */
+  private static final class Names {
+    final Set<String> ids = new HashSet<>();
+    final Set<String> exports = new HashSet<>();
+    private final Machine machine;
+
+    Names(Machine machine) {
+      this.machine = machine;
+    }
+
+    /** An address of this machine's own may be another host's own too, and is then no proof. */
+    void add(String protocol, String server, boolean withPort, String path) {
+      for (InetAddress address : Machine.resolve(server)) {
+        String host = Machine.text(address);
+        int port = withPort ? HostAndPort.fromString(server).getPortOrDefault(0) : 0;
+        String url = url(protocol, port == 0 ? host : host + " port " + port, path);
+        boolean own = machine.addresses().contains(host);
+        if (own) {
+          exports.add(url);
+        }
+        ids.add(
+            own || Machine.isLocal(address)
+                ? "%s in %s of kernel %s".formatted(url, machine.network(), machine.kernel())
+                : url);
+      }
+    }
+
+    static String url(String protocol, String server, String path) {
+      return protocol + "://" + server + path;
+    }
+  }
+}

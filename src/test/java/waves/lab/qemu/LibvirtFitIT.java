@@ -1,0 +1,312 @@
+package waves.lab.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
+import static waves.agent.hypervisor.Capable.handshake;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.Compatibility;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.Storage;
+import waves.agent.libvirt.Libvirt;
+import waves.agent.qemu.QemuProcess;
+import waves.agent.storage.Disk;
+import waves.world.GuestLoad;
+
+/** Which guests a real libvirt takes, what a survey foresees of that, and who is blamed. */
+@EnabledIf(
+    value = "waves.lab.qemu.LibvirtDriverIT#installed",
+    disabledReason = "needs libvirt, QEMU 10 and binutils")
+@TestInstance(PER_CLASS)
+@Timeout(120)
+@SuppressWarnings("NullAway.Init") // One pair of hosts serves all tests, each with its own guest.
+final class LibvirtFitIT {
+  private static final long MEMORY_BYTES = 32 << 20;
+  private static final String DEVICES = "</devices>";
+  private static final String DISK =
+      "<disk type='file'><driver type='%s'/><source file='%s'/><target"
+          + " dev='vda'/>%s</disk></devices>";
+
+  private Path root;
+  private LibvirtHosts hosts;
+  private Hypervisor source;
+  private Hypervisor destination;
+  private long attempt;
+
+  @BeforeAll
+  void startHosts(@TempDir Path folder, @TempDir Path probes) throws IOException {
+    root = folder;
+    hosts =
+        new LibvirtHosts(root, List.of("a", "b"), Set.of(), probes, root.resolve("log"), _ -> {});
+    assertThat(hosts.boot("plain", "a", MEMORY_BYTES, 0.5, new GuestLoad(0, 1 << 20)).join())
+        .isTrue();
+    source = attach("a");
+    destination = attach("b");
+  }
+
+  @AfterAll
+  void stopHosts() throws IOException {
+    source.close();
+    destination.close();
+    hosts.close();
+  }
+
+  @Test
+  void aNameThatLeadsToAnotherVolumeIsRefused() throws IOException {
+    Path name = Files.createSymbolicLink(root.resolve("name"), image("own"));
+    boot("db", DEVICES, DISK.formatted("raw", name, ""));
+    assertTaken("db");
+    assertThat(source.capability(Storage.class).orElseThrow().disks("db"))
+        .containsExactly(Disk.file(name.toString(), false));
+    List<String> terms = terms("db");
+    byte[] description = handshake(source).describe("db");
+    Files.delete(name);
+    Files.createSymbolicLink(name, image("another"));
+    assertThat(objections(terms)).singleElement().asString().contains("is another volume");
+    assertRefused("db", description, "is another volume");
+  }
+
+  @Test
+  void aBackingFileMustBeTheSameThoughNoDefinitionNamesIt() throws IOException {
+    image("base");
+    Path overlay = Files.createDirectory(root.resolve("guests")).resolve("top");
+    Programs.run(
+        List.of("qemu-img", "create", "-fqcow2", "-Fraw", "-b../base", overlay.toString()));
+    boot("thin", DEVICES, DISK.formatted("qcow2", overlay, ""));
+    assertTaken("thin");
+    byte[] description = handshake(source).describe("thin");
+    Files.delete(root.resolve("base"));
+    Files.writeString(root.resolve("base"), "another template");
+    assertRefused("thin", description, "/../base has other content");
+  }
+
+  @Test
+  void aFileThatIsNotAllowedOrNotThereIsForeseen(@TempDir Path local) throws IOException {
+    Path iso = Files.write(local.resolve("seed"), new byte[512]);
+    boot("seeded", DEVICES, DISK.formatted("raw", iso, "<readonly/>").replace("vda", "vdb"));
+    assertThat(objections(terms("seeded")))
+        .singleElement()
+        .asString()
+        .contains("add \"%s\" to".formatted(iso));
+    assertRefused("seeded", handshake(source).describe("seeded"), "libvirt-allowed");
+
+    Path list = hosts.daemon("b").home.resolve("etc/waves/libvirt-allowed");
+    MoreFiles.createParentDirectories(list);
+    Files.writeString(list, "\n" + local, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    assertTaken("seeded");
+
+    List<String> terms = terms("seeded");
+    Files.delete(iso);
+    assertThat(objections(terms)).containsExactly("it has no " + iso);
+  }
+
+  @Test
+  void aDestinationSaysWhatItLacksOfACpu() throws IOException {
+    boot("like-host", "<features>", "<cpu mode='maximum'/><features>");
+    assertTaken("like-host");
+    // Emulation has no AVX-512.
+    UnaryOperator<String> greedy =
+        text -> text.replace("</cpu>", "<feature policy='require' name='avx512f'/></cpu>");
+    assertThat(objections(terms("like-host").stream().map(greedy).toList()))
+        .singleElement()
+        .asString()
+        .contains("avx512f");
+    assertRefused("plain", edited("plain", greedy), "avx512f");
+  }
+
+  @Test
+  void aFeatureThatAGuestLikeItsHostHasTurnedOffIsNotAskedFor() throws IOException {
+    boot(
+        "modest",
+        "<features>",
+        "<cpu mode='maximum'><feature policy='disable' name='mpx'/></cpu><features>");
+    assertThat(String.join("", terms("modest")).replace("\\", ""))
+        .contains("policy=\"disable\" name=\"mpx\"")
+        .doesNotContain("policy=\"require\" name=\"mpx\"");
+    assertTaken("modest");
+  }
+
+  @Test
+  void aGuestWithTwoCoresInASocketIsTaken() throws IOException {
+    boot(
+        "two-cores",
+        "<features>",
+        "<vcpu>2</vcpu><cpu mode='host-model'><topology sockets='1' cores='2'"
+            + " threads='1'/></cpu><features>");
+    assertTaken("two-cores");
+  }
+
+  @Test
+  void whatADefinitionNamesMustBeThere() throws IOException {
+    for (String[] lack :
+        new String[][] {
+          {"<interface type='bridge'><source bridge='no-br7'/></interface>", "bridge no-br7"},
+          {"<interface type='network'><source network='lan'/></interface>", "network lan"},
+          {"<interface type='user'><filterref filter='clean'/></interface>", "filter clean"},
+          {
+            "<disk type='network'><auth><secret type='ceph' usage='vms'/></auth></disk>",
+            "secret ceph vms"
+          }
+        }) {
+      assertRefused(
+          "plain", edited("plain", text -> text.replace(DEVICES, lack[0] + DEVICES)), lack[1]);
+    }
+    assertRefused(
+        "plain",
+        edited("plain", text -> text.replace("<vcpu ", "<vcpu cpuset='9000-9001' ")),
+        "CPU of the set");
+  }
+
+  /** The loopback interface stands in for a subnet: it has one address of its own, of many. */
+  @Test
+  void aConsoleIsGivenTheDestinationsAddress() throws IOException {
+    String console = "<graphics type='vnc' autoport='yes' listen='127.0.0.1'/>";
+    boot("desk", DEVICES, console + DEVICES);
+    String need =
+        "\"needs\":[{\"@type\":\"ListenAddress\",\"address\":\"203.0.113.1\",\"card\":\"%s\"}";
+    UnaryOperator<String> afar = text -> text.replace("127.0.0.1", "203.0.113.1");
+    String description = afar.apply(new String(handshake(source).describe("desk"), UTF_8));
+    assertRefused(
+        "desk",
+        description.replace("\"needs\":[", need.formatted("no-br0")).getBytes(UTF_8),
+        "no address in the subnet");
+
+    var _ =
+        handshake(destination)
+            .prepare(
+                "desk",
+                ++attempt,
+                description.replace("\"needs\":[", need.formatted("lo")).getBytes(UTF_8));
+    assertThat(QemuProcess.all(hosts.daemon("b").home + "/")).hasSize(1);
+    Path stored = hosts.daemon("b").home.resolve("etc/libvirt/qemu/desk.xml");
+    assertThat(stored).content().contains("listen='127.0.0.1'").doesNotContain("203.0.113.1");
+    turnBack("desk");
+  }
+
+  @Test
+  void aStartThatFailsCountsAgainstTheHostOnlyIfAnEmptyGuestFailsToo() throws IOException {
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String port =
+          "<serial type='tcp'><source mode='bind' host='127.0.0.1' service='%d'/></serial>"
+              .formatted(taken.getLocalPort());
+      assertRefused(
+          "plain", edited("plain", text -> text.replace(DEVICES, port + DEVICES)), "in use");
+    }
+    Path logs = hosts.daemon("b").home.resolve("cache/libvirt/qemu/log/plain.log");
+    Files.delete(logs);
+    Files.createDirectory(logs);
+    try {
+      byte[] description = handshake(source).describe("plain");
+      assertThatIOException()
+          .isThrownBy(() -> handshake(destination).prepare("plain", ++attempt, description))
+          .isNotInstanceOf(GuestRefusedException.class)
+          .withMessageContaining("plain.log");
+    } finally {
+      Files.delete(logs);
+      turnBack("plain");
+    }
+  }
+
+  @Test
+  void memoryThatIsNotPluggedInDoesNotCount() throws IOException {
+    String growing =
+        """
+        <memory model='virtio-mem'><target><size unit='GiB'>1</size><node>0</node>
+        <block unit='MiB'>2</block><requested>0</requested></target></memory></devices>
+        <maxMemory slots='4' unit='GiB'>2</maxMemory>
+        <cpu><numa><cell id='0' cpus='0' memory='32' unit='MiB'/></numa></cpu>
+        """;
+    boot("growing", DEVICES, growing);
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals("growing"))
+        .extracting(Guest::memoryBytes)
+        .containsExactly(MEMORY_BYTES);
+  }
+
+  @Test
+  void aDomainThatIsShutOffIsNamed() throws IOException {
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      var _ = libvirt.define(xml("off"));
+    }
+    assertThat(source.capability(Storage.class).orElseThrow().shutOff()).containsExactly("off");
+  }
+
+  private void assertTaken(String vm) throws IOException {
+    assertThat(objections(terms(vm))).isEmpty();
+    var _ = handshake(destination).prepare(vm, ++attempt, handshake(source).describe(vm));
+    turnBack(vm);
+  }
+
+  private void assertRefused(String vm, byte[] description, String why) throws IOException {
+    assertThatThrownBy(() -> handshake(destination).prepare(vm, ++attempt, description))
+        .isInstanceOf(GuestRefusedException.class)
+        .hasMessageContaining(why);
+    assertThat(destination.guests()).isEmpty();
+    turnBack(vm);
+  }
+
+  private void turnBack(String vm) throws IOException {
+    destination.destroy(vm, attempt);
+    destination.settle(vm, attempt, Ending.TURNED_BACK);
+    assertThat(destination.capability(Storage.class).orElseThrow().shutOff()).isEmpty();
+  }
+
+  private byte[] edited(String vm, UnaryOperator<String> edit) throws IOException {
+    return edit.apply(new String(handshake(source).describe(vm), UTF_8)).getBytes(UTF_8);
+  }
+
+  private List<String> terms(String vm) throws IOException {
+    return source.capability(Compatibility.class).orElseThrow().requirements().entrySet().stream()
+        .filter(need -> need.getValue().contains(vm))
+        .map(need -> need.getKey().terms())
+        .toList();
+  }
+
+  private List<String> objections(List<String> terms) throws IOException {
+    return destination.capability(Compatibility.class).orElseThrow().objections(terms).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private void boot(String vm, String part, String replacement) throws IOException {
+    assertThat(hosts.boot("a", xml(vm).replace(part, replacement)).join()).isTrue();
+  }
+
+  private String xml(String vm) {
+    return new DomainXml(vm, MEMORY_BYTES, root.resolve("witness")).bare(root.resolve("guest-0"));
+  }
+
+  private Path image(String name) throws IOException {
+    return Files.write(root.resolve(name), new byte[1 << 20]);
+  }
+
+  private Hypervisor attach(String host) throws IOException {
+    URI uri = LibvirtHosts.uri(root, host);
+    return HypervisorDriver.of(uri).attach(uri, host, () -> {});
+  }
+}

@@ -1,0 +1,101 @@
+package waves.lab.qemu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestRefusedException;
+
+/** A destination's QEMU must have opened the volumes that its source's has. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+final class QemuVolumesIT extends OrdinaryQemus {
+  private final List<Process> servers = new ArrayList<>();
+
+  @BeforeEach
+  void makeImages() throws IOException {
+    for (String image : List.of("one", "two")) {
+      run("qemu-img", "create", "-fqcow2", root + "/" + image, "1M");
+    }
+  }
+
+  @AfterEach
+  void endServers() {
+    servers.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void anotherFileASwapOrAMissingDiskIsRefusedAndALinkToTheSameFileIsNot() throws IOException {
+    boot(PLAIN + drive("a", root + "/one") + drive("b", root + "/two"), 64 * MIB);
+    Files.copy(root.resolve("two"), root.resolve("copy"));
+    assertRefused(drive("a", root + "/one") + drive("b", root + "/copy"), "another volume");
+    assertRefused(drive("a", root + "/two") + drive("b", root + "/one"), "another volume");
+    assertRefused(drive("a", root + "/one"), "has 1 disks");
+
+    Files.createSymbolicLink(root.resolve("link"), root.resolve("two"));
+    assertMoves(drive("b", root + "/link") + drive("a", root + "/one"));
+  }
+
+  @Test
+  void aFileThatWasReplacedUnderItsGuestIsRefused() throws IOException {
+    boot(PLAIN + drive("a", root + "/one"), 64 * MIB);
+    Files.delete(root.resolve("one"));
+    Files.move(root.resolve("two"), root.resolve("one"));
+    assertRefused(drive("a", root + "/one"), "not the file that QEMU has open");
+  }
+
+  @Test
+  void anotherNbdServerIsRefused() throws IOException {
+    String one = serve("one");
+    boot(PLAIN + drive("a", one), 64 * MIB);
+    assertRefused(drive("a", serve("two")), "cannot prove");
+    assertMoves(drive("a", one));
+  }
+
+  private String serve(String image) throws IOException {
+    String socket = root + "/" + image + ".nbd";
+    servers.add(
+        new ProcessBuilder("qemu-nbd", "-fraw", "-t", "-e0", "-k", socket, root + "/" + image)
+            .start());
+    await().until(() -> Files.exists(root.resolve(image + ".nbd")));
+    return "nbd+unix:///?socket=" + socket;
+  }
+
+  private static String drive(String name, String file) {
+    return """
+    [drive "%s"]
+    if = "none"
+    format = "qcow2"
+    file = "%s"
+    [device "vd%1$s"]
+    driver = "virtio-blk-device"
+    drive = "%1$s"
+    """
+        .formatted(name, file);
+  }
+
+  private void assertRefused(String drives, String why) throws IOException {
+    Files.writeString(root.resolve("b.cfg"), PLAIN + drives);
+    assertThatThrownBy(() -> copy(64 * MIB))
+        .isInstanceOf(GuestRefusedException.class)
+        .hasMessageContaining(why);
+    destination.destroy(VM, 1);
+    assertThat(states(destination)).isEmpty();
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  private void assertMoves(String drives) throws IOException {
+    Files.writeString(root.resolve("b.cfg"), PLAIN + drives);
+    copy(64 * MIB);
+    destination.resume(VM, 1);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+  }
+}
