@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -18,7 +17,6 @@ import waves.world.World;
 /** Files bring back a member of a group, or a host, that the cluster had lost. */
 class ReturningMembersTest {
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "the hosts of vm0")
   void aMemberThatFilesListAgainDoesNotUndoItsMatesMoveBack() {
     World world = Drill.hall(2, Drill::inGroup);
     var drill = new Drill(world).evacuate();
@@ -39,7 +37,6 @@ class ReturningMembersTest {
   }
 
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "the copies")
   void aDeadMemberThatFilesListInTheOtherHallStartsNoCopyInAPause() {
     World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
     var listingsAreSlow = new AtomicBoolean();
@@ -64,7 +61,6 @@ class ReturningMembersTest {
   }
 
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "in a new rack")
   void filesMayListAHostAgainWhileAGroupThatLeftItAwaitsAMember() {
     World world = Drill.groupToStage();
     Site site = world.site();
