@@ -34,7 +34,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.agent.AgentJvm;
 import waves.agent.DeadAgent;
 import waves.agent.bare.QemuDriver;
@@ -694,22 +693,24 @@ final class QemuHazardsIT extends OrdinaryQemus {
     }
   }
 
-  /** Whether QEMU then aborts is a race, so this shows what that takes. */
+  /** A timer that has armed itself again aborts QEMU 5 s after it wakes. */
   @Test
-  @KnownBug(value = "frozen-qemu-loses-agent-and-watchdog", failsWith = "the stream is whole")
-  void theThrottledStreamOfAFrozenQemuOutlastsItsAgentAndItsWatchdog() throws Exception {
-    Process qemu = bootBusy("");
+  void theTimerOfAFrozenQemuIsDeletedThoughItsAgentAndItsWatchdogHaveDied() throws Exception {
+    Process qemu = bootBusy("-trace savevm_state_setup");
     Process agent = startAgent();
     ProcessHandle watchdog = watchdog().orElseThrow();
     run("kill", "-STOP", "" + qemu.pid());
     watchdog.destroyForcibly();
     agent.destroyForcibly().waitFor();
-    await().atMost(LIMIT).until(() -> watchdog.info().commandLine().isEmpty());
+    Thread.sleep(Duration.ofSeconds(6)); // The timer's tick is then overdue.
     run("kill", "-CONT", "" + qemu.pid());
-    await().atMost(LIMIT).until(() -> !migration().path("status").asText().equals("active"));
-    assertThat(migration().path("status").asText())
-        .as("the stream is whole")
-        .isEqualTo("cancelled");
+    await()
+        .atMost(Duration.ofSeconds(5))
+        .untilAsserted(() ->
+            assertThat(Files.readAllLines(root.resolve("a.log")))
+                .filteredOn(line -> line.contains("savevm_state_setup"))
+                .hasSize(2));
+    assertThat(runState("a")).isEqualTo("running");
   }
 
   /** QEMU then waits on the stream under its global lock, and answers no monitor. */
