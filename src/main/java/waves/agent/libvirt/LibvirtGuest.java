@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +26,7 @@ import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.RunState;
 import waves.agent.storage.Disk;
@@ -77,6 +79,17 @@ final class LibvirtGuest implements DrivenGuest {
       button.heard(domain, event);
     } catch (IOException e) {
       LOG.warn("cannot note an event vm={} event={} cause=\"{}\"", vm, event, e.toString());
+    }
+  }
+
+  /** For a guest that ran before this agent heard its events. */
+  void catchUp(QemuProcess qemu) {
+    try {
+      if (attachment.daemon.find(vm).orElse(null) instanceof Domain domain) {
+        button.catchUp(domain, qemu);
+      }
+    } catch (IOException | InvalidPathException e) {
+      LOG.debug("cannot tell whether {} is to reboot", vm, e);
     }
   }
 

@@ -55,6 +55,9 @@ final class LibvirtHost extends DrivenHost
       attachment.notes.inherit(attachment.daemon);
       attachment.daemon.subscribe(
           LibvirtGuest.EVENTS, (domain, event) -> host.of(domain.name()).heard(domain, event));
+      for (QemuProcess qemu : undriven.processes()) {
+        qemu.vm().ifPresent(vm -> host.of(vm).catchUp(qemu));
+      }
       attachment.onDaemonDeath(() -> host.guests.values().forEach(LibvirtGuest::daemonDied));
       for (Note note : attachment.notes.all()) {
         if (note.stage() == Note.Stage.SUSPENDED) {

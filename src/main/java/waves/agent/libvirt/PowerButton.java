@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import waves.agent.qemu.QemuProcess;
 
 /**
  * Keeps a guest at its source while it shuts down at somebody's request. For {@code virsh reboot}
  * libvirt presses the power button, and only the source's daemon knows that the guest is then to be
- * restarted. Only root can read that, so a plain shutdown is waited for too.
+ * restarted. No call tells of that, so the press is what counts, and a plain shutdown is waited for
+ * too.
  *
  * @param file names the QEMU whose button was pressed, and is as old as the press
  */
@@ -25,6 +27,21 @@ record PowerButton(Path file) {
       Files.writeString(file, domain.toString());
     } else if (event.equals("SHUTDOWN") || event.equals("RESET")) {
       Files.deleteIfExists(file);
+    }
+  }
+
+  /**
+   * Finds a reboot that was asked for while no agent listened. The daemon notes one in its status
+   * file, beside the file of the QEMU's process id. Only the daemon's own user can read it.
+   */
+  void catchUp(Domain domain, QemuProcess qemu) throws IOException {
+    if (qemu.openFile(domain.name() + ".pid").orElse(null) instanceof Path pidFile
+        && Xml.child(
+                Xml.parse(Files.readString(pidFile.resolveSibling(domain.name() + ".xml"))),
+                "fakereboot")
+            != null
+        && !(Files.exists(file) && Files.readString(file).equals(domain.toString()))) {
+      heard(domain, "POWERDOWN");
     }
   }
 

@@ -65,6 +65,22 @@ public record QemuProcess(long pid, List<String> words) {
     return Files.exists(PROC.resolve(pid + "/task/" + thread));
   }
 
+  /**
+   * Where the agent finds an open file of this name, whichever mounts the process sees. It throws
+   * unless the agent is root or the process's own user.
+   */
+  public Optional<Path> openFile(String name) throws IOException {
+    try (DirectoryStream<Path> open = Files.newDirectoryStream(PROC.resolve(pid + "/fd"))) {
+      for (Path descriptor : open) {
+        String target = Files.readSymbolicLink(descriptor).toString();
+        if (target.endsWith("/" + name)) {
+          return Optional.of(Path.of(PROC + "/" + pid + "/root" + target));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   boolean isAlive() {
     return !commandLine(PROC.resolve(Long.toString(pid))).isEmpty();
   }

@@ -796,13 +796,19 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   /** Only the source's daemon would know that the guest is to be restarted. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   @Execution(CONCURRENT)
-  void aGuestThatWasAskedToRebootMovesOnlyOnceItHas() throws IOException {
+  void aGuestThatWasAskedToRebootMovesOnlyOnceItHas(boolean agentHears) throws IOException {
     restartWith("<on_reboot>destroy", "<on_reboot>restart");
-    virsh("reboot");
-    await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().contains("reboot"));
-    source.close();
+    if (agentHears) {
+      virsh("reboot");
+      await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().contains("reboot"));
+      source.close();
+    } else {
+      source.close();
+      virsh("reboot");
+    }
     source = attach(SOURCE, () -> {});
     assertThatIOException()
         .isThrownBy(() -> shakeHands(source, destination))
