@@ -48,7 +48,7 @@ public final class Outgoing implements ReadableByteChannel {
   private final Looks looks;
 
   /** Null unless the copy can be throttled. */
-  private final @Nullable Process watchdog;
+  private final Watchdog.@Nullable Watched watchdog;
 
   private final AtomicLong readBytes = new AtomicLong();
   private final CountDownLatch stopOrdered = new CountDownLatch(1);
@@ -77,7 +77,7 @@ public final class Outgoing implements ReadableByteChannel {
       Path path,
       Rounds rounds,
       Looks looks,
-      @Nullable Process watchdog) {
+      Watchdog.@Nullable Watched watchdog) {
     this.watchdog = watchdog;
     this.qmp = qmp;
     this.socket = socket;
@@ -158,7 +158,7 @@ public final class Outgoing implements ReadableByteChannel {
     Outgoing outgoing;
     if (canThrottle) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
-      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, watched.process());
+      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, watched);
     } else {
       outgoing =
           new Outgoing(
@@ -167,8 +167,10 @@ public final class Outgoing implements ReadableByteChannel {
     outgoing.disksAtRisk = disksAtRisk;
     outgoing.switchesOver = launch.leavesSwitchover();
     try {
-      if (!Capabilities.isOn(qmp, SWITCHOVER_ACK)) {
-        throw new IOException(qmp + " would switch over by itself: switchover-ack is off");
+      List<String> on = Capabilities.on(qmp);
+      if (!on.contains(SWITCHOVER_ACK)
+          || (outgoing.switchesOver && !on.contains(PreSwitchover.CAPABILITY))) {
+        throw new IOException(qmp + " would switch over by itself: it has only " + on);
       }
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));
       looks.begin();
@@ -377,9 +379,10 @@ public final class Outgoing implements ReadableByteChannel {
    * It is for when the migration has ended, and the guest is this host's again.
    */
   public void disarm(QemuCommands line) throws IOException {
-    if (watchdog instanceof Process process) {
-      process.destroyForcibly().onExit().join();
+    if (watchdog != null) {
+      watchdog.process().destroyForcibly().onExit().join();
       SyncTimer.disarm(line, path);
+      watchdog.standby().destroyForcibly();
     }
   }
 
@@ -400,11 +403,14 @@ public final class Outgoing implements ReadableByteChannel {
   }
 
   /** The agent learns that the copy has ended even while it does not read. */
-  private void follow(Process process) {
-    process
+  private void follow(Watchdog.Watched watched) {
+    watched
+        .process()
         .onExit()
         .thenRun(() -> {
-          if (!stopping) {
+          if (stopping) { // The timer stands still with the guest, and a resume disarms it.
+            watched.standby().destroyForcibly();
+          } else {
             abandon(String.valueOf(ended("the watchdog of a throttled copy ended").getMessage()));
           }
         });
@@ -433,7 +439,7 @@ public final class Outgoing implements ReadableByteChannel {
   }
 
   private IOException ended(String otherwise) {
-    Process process = watchdog;
+    Process process = watchdog == null ? null : watchdog.process();
     boolean stalled =
         process != null
             && process

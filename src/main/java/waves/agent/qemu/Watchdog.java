@@ -1,5 +1,7 @@
 package waves.agent.qemu;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A stall would let the {@link SyncTimer} freeze the guest, and keep a throttle on that nobody
  * wants any more. A frozen agent blocks its stream, so this is a process of its own. It ends with
  * the migration, and disarms that timer if the migration went without a look for too long.
+ *
+ * <p>A watchdog that is killed breaks the stream, and the agent then disarms the timer. A shell
+ * stands by to do that if the agent has died too. It holds no socket, so it need never be killed.
  *
  * @param main calls {@link #watch}, and exits with what that returns
  * @param log takes what the process prints
@@ -38,6 +44,19 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   /** The system property that says where QEMU can reach this process. */
   private static final String SOCKET = "waves.watchdog.socket";
 
+  /** The system property that names the standby's process. The standby itself has none. */
+  private static final String STANDBY = "waves.watchdog.standby";
+
+  /**
+   * It reads a process id and a command, and runs that once its input and that process have ended.
+   */
+  private static final String STANDBY_SCRIPT =
+      """
+      mapfile -d '' words
+      while grep -qs . "/proc/${words[0]:?}/cmdline"; do sleep 0.2; done
+      exec "${words[@]:1}"
+      """;
+
   private static final Duration START_LIMIT = Duration.ofSeconds(30);
 
   /** A copy often begins while the one before it is in its pause, so the rest loads later. */
@@ -50,12 +69,20 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   }
 
   /** A watchdog's process, and the stream as it comes through it. */
-  record Watched(Process process, SourceSocket socket) {}
+  record Watched(Process process, Process standby, SourceSocket socket) {}
 
   /** Launches a migration to a new watchdog that listens at a path. */
   Watched start(Object qemu, Path stream, Outgoing.Launch launch) throws IOException {
-    Process process = spawn(stream);
+    Process standby = startStandby();
+    Process process;
+    try {
+      process = spawn(stream, standby);
+    } catch (IOException e) {
+      standby.destroyForcibly();
+      throw e;
+    }
     try (InputStream says = process.getInputStream()) {
+      brief(standby, process, stream);
       Polling.await(
           START_LIMIT,
           "the watchdog of " + qemu,
@@ -64,9 +91,11 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
       if (!process.isAlive()) {
         throw new IOException("the watchdog of %s did not start; see %s".formatted(qemu, log));
       }
-      return new Watched(process, SourceSocket.accept(qemu, beside(stream, '1'), launch, true));
+      return new Watched(
+          process, standby, SourceSocket.accept(qemu, beside(stream, '1'), launch, true));
     } catch (IOException e) {
       process.destroyForcibly();
+      standby.destroyForcibly();
       throw e;
     } finally {
       Files.deleteIfExists(stream);
@@ -79,33 +108,62 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
         String.valueOf(stream.getFileName()).replaceFirst("..$", "-" + mark));
   }
 
-  private Process spawn(Path stream) throws IOException {
+  private Process startStandby() throws IOException {
     List<String> command = new ArrayList<>(OwnSession.PREFIX);
-    command.addAll(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:-UsePerfData",
-            "-Xmx32m",
-            "-XX:+DisplayVMOutputToStderr",
-            "-Xlog:disable",
-            "--enable-native-access=ALL-UNNAMED",
-            "-D%s=%s".formatted(SOCKET, stream),
-            "-cp",
-            System.getProperty("java.class.path"),
-            main.getName()));
-    command.addAll(arguments);
+    command.addAll(List.of("bash", "-c", STANDBY_SCRIPT));
+    return new ProcessBuilder(command)
+        .redirectOutput(Redirect.DISCARD)
+        .redirectError(Redirect.appendTo(log.toFile()))
+        .start();
+  }
+
+  /** The pipe stays open for as long as the agent lives. */
+  private void brief(Process standby, Process watchdog, Path stream) throws IOException {
+    String words = watchdog.pid() + "\0" + String.join("\0", command(stream, ""));
+    standby.getOutputStream().write(words.getBytes(UTF_8));
+    standby.getOutputStream().flush();
+  }
+
+  private Process spawn(Path stream, Process standby) throws IOException {
+    List<String> command = new ArrayList<>(OwnSession.PREFIX);
+    command.addAll(command(stream, Long.toString(standby.pid())));
     return new ProcessBuilder(command)
         .redirectInput(Redirect.DISCARD.file())
         .redirectError(log.toFile())
         .start();
   }
 
+  private List<String> command(Path stream, String standbyPid) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-Xmx32m",
+                "-XX:+DisplayVMOutputToStderr",
+                "-Xlog:disable",
+                "--enable-native-access=ALL-UNNAMED",
+                "-D%s=%s".formatted(SOCKET, stream),
+                "-D%s=%s".formatted(STANDBY, standbyPid),
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName()));
+    command.addAll(arguments);
+    return command;
+  }
+
   /** The work of the process, which prints a line once it listens. */
   @SuppressWarnings("SystemOut")
   public static int watch(Line line) throws IOException {
     Path stream = Path.of(System.getProperty(SOCKET));
+    String standbyPid = System.getProperty(STANDBY);
+    if (standbyPid.isEmpty()) {
+      standIn(line, beside(stream, '2'));
+      return 0;
+    }
+    Optional<ProcessHandle> standby = ProcessHandle.of(Long.parseLong(standbyPid));
     Relay relay = Relay.start(stream, beside(stream, '1'), System.out::println);
     try {
       Polling.sleep(FIRST_POLL);
@@ -113,6 +171,18 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
     } finally {
       relay.giveUp();
       relay.awaitEnd();
+      standby.ifPresent(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /**
+   * The stream has broken, so its migration ends as soon as QEMU runs. A later one is left alone.
+   */
+  private static void standIn(Line line, Path spareSocket) throws IOException {
+    try (QemuCommands qmp = line.open()) {
+      if (qmp != null && Polling.holdsWithin(LONGEST_STALL, () -> RunState.isSettled(qmp))) {
+        SyncTimer.disarm(qmp, spareSocket);
+      }
     }
   }
 
