@@ -8,9 +8,6 @@ import waves.planner.JointConvergence.Member;
  * compression only for a VM that cannot converge raw.
  */
 public final class CrossingTime {
-  private static final double CALM_TIMES = 2;
-  private static final double CALM_SHARE = 0.25;
-
   private final CostModel costs;
   private final WireRate room;
   private final Resources resources = new Resources();
@@ -42,11 +39,6 @@ public final class CrossingTime {
       longestS = Math.max(longestS, Math.max(price.timeS(), load.longestS(ports)));
     }
     return price.converges();
-  }
-
-  /** Whether a split group that needs so long, and has so long left, must go before any window. */
-  public static boolean hasNoTime(double neededS, double leftS, double maxSplitS) {
-    return leftS < CALM_TIMES * neededS + CALM_SHARE * maxSplitS;
   }
 
   public double timeS() {

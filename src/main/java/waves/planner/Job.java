@@ -41,6 +41,9 @@ final class Job {
     /** What it is expected to write, unthrottled. */
     double writesBytesPerS;
 
+    /** The most that it can have dirty. */
+    double workingSetBytes;
+
     double topBytesPerS;
     double bytes;
     double memoryBytes;
@@ -130,6 +133,11 @@ final class Job {
   int copying;
   double unsentBytes;
   boolean waitedForWindow;
+  boolean crossed;
+  Precedence precedence = Precedence.IN_TURN;
+
+  /** When the first member of a staged group crossed. */
+  double splitAtS;
 
   /**
    * When it makes the commit that {@link #closesS} bounds. For a staged group that is the first.
@@ -267,14 +275,18 @@ final class Job {
         : opensS - timeS - spareS - slowedS - aheadS;
   }
 
-  /** Whether, in a rehearsal, its split leaves no time to make way for others until then. */
-  boolean isHurried(double untilS) {
-    double restS = timeS * unsentBytes / bytes;
-    double leftS =
-        split
-            ? Math.min(splitLeftS, closesS) - untilS
-            : maxSplitS - (untilS - Math.min(startS, untilS));
-    return (split || staged) && CrossingTime.hasNoTime(restS, leftS, maxSplitS);
+  /** Whether its group is in both halls at this point of a rehearsal. */
+  boolean isSplitNow() {
+    return split || (staged && copying < moves.size());
+  }
+
+  /** When, as a rehearsal stands, its split leaves no time to make way for others. */
+  double hurriedAtS() {
+    double limitS = split ? splitLeftS : splitAtS + maxSplitS;
+    return isSplitNow()
+        ? Precedence.inHandS(
+            timeS * unsentBytes / bytes, limitS, split ? closesS : limitS, maxSplitS)
+        : Double.POSITIVE_INFINITY;
   }
 
   /** What its {@link #obstacle} is, if it has one. */

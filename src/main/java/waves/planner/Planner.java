@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
@@ -357,10 +358,11 @@ public final class Planner {
 
   private Plan toPlan() {
     Forecast forecast = rehearse(byStart);
+    ToDoubleFunction<Job> pressingS = SharedWindows.pressingS(byStart);
     Map<Job, Unit> units = new LinkedHashMap<>();
     Map<String, String> destinations = new LinkedHashMap<>();
     for (Job job : Ordering.sortedByStart(byStart)) {
-      units.put(job, unit(job));
+      units.put(job, unit(job, pressingS.applyAsDouble(job)));
       for (PlannedMove move : job.moves) {
         Host to = move.to;
         if (to != null) {
@@ -378,7 +380,7 @@ public final class Planner {
         forecast);
   }
 
-  private static Unit unit(Job job) {
+  private static Unit unit(Job job, double pressingS) {
     return new Unit(
         job.name,
         job.declared,
@@ -392,7 +394,8 @@ public final class Planner {
         job.endS,
         job.window,
         job.releaseS(),
-        job.aheadS > 0,
+        pressingS,
+        job.closesS,
         job.timeS,
         job.follows.stream().map(leader -> leader.vms().getFirst().name()).toList());
   }

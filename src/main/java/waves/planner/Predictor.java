@@ -126,6 +126,7 @@ final class Predictor {
     move.ports = costs.first(copy, move.ports, later, room);
     move.topBytesPerS = move.ports.top(room).bytesPerS();
     move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
+    move.workingSetBytes = later.packed() * copy.writes().workingSetBytes();
     double windowS = PauseBudget.copyS(move.vm.maxDowntimeS());
     move.leastBytesPerS = costs.on(later).leastRate(rates.known(move.vm), windowS).bytesPerS();
     Writes slowest = rates.known(move.vm).throttled(move.vm.maxThrottle());

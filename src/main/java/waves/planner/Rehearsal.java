@@ -1,23 +1,19 @@
 package waves.planner;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
 
 /**
- * Plays the night as a flow of bytes: in order, each move takes what the {@link Allocator} has free
- * on the links, its hosts and its racks, and chatter follows the switchovers. It sets each job's
- * start and end.
+ * Plays the night as a flow of bytes: by {@link Precedence} and in order, each move takes what the
+ * {@link Allocator} has free on the links, its hosts and its racks, and chatter follows the
+ * switchovers. It sets each job's start and end.
  */
 final class Rehearsal {
   /** How many moves may be passed over for want of a host or rack, before the links wait too. */
@@ -45,31 +41,6 @@ final class Rehearsal {
   private static final double LONE_DOUBT = 0.55;
   private static final double RESEND_DOUBT = 0.25;
 
-  /** One move. */
-  private static final class Transfer {
-    final Job job;
-    final PlannedMove move;
-    final Needs needs;
-    final int turn;
-    boolean longest;
-    double bytesPerS;
-    double endS = Double.NaN;
-
-    /** What it had left when its rate last changed. */
-    double bytes;
-
-    /** What it last waited for. A long queue mostly waits for the same as before. */
-    Resource awaited = Resource.LINKS;
-
-    Transfer(Job job, PlannedMove move, int turn) {
-      this.turn = turn;
-      this.job = job;
-      this.move = move;
-      needs = move.ports.and(Resource.LINKS, 1);
-      bytes = move.leftShare * move.bytes;
-    }
-  }
-
   /** Stale once its stream has been given another rate. */
   private record Ending(double atS, Transfer stream) {}
 
@@ -85,31 +56,13 @@ final class Rehearsal {
   private final Load carried = new Load();
 
   private final Load left = new Load();
-  private final Deque<Transfer> queue = new ArrayDeque<>();
-
-  /** Those whose turn came before their window did. */
-  private final PriorityQueue<Transfer> early =
-      new PriorityQueue<>(Comparator.comparingDouble(stream -> stream.job.releaseS()));
-
-  /** Those whose window has come since, and those that made way for them. They go first. */
-  private final PriorityQueue<Transfer> released =
-      new PriorityQueue<>(
-          Comparator.<Transfer>comparingDouble(stream -> stream.job.closesS)
-              .thenComparingInt(stream -> stream.turn));
-
-  /** Those that wait for another job to end: a neighbour that leads, or the group being staged. */
-  private final List<Transfer> held = new ArrayList<>();
+  private final WaitingMoves waiting;
 
   /** Those that are ready before their windows open, and take the rate that keeps them so. */
   private final PriorityQueue<Job> ready =
       new PriorityQueue<>(Comparator.comparingDouble(job -> job.opensS));
 
-  private @Nullable Job staging;
-
-  /** Those of its moves that have yet to have their turn. */
-  private final Deque<Transfer> members = new ArrayDeque<>();
-
-  private boolean forwards;
+  private final boolean forwards;
 
   private final List<Transfer> hungry = new ArrayList<>();
   private final Set<Transfer> running = new LinkedHashSet<>();
@@ -139,8 +92,11 @@ final class Rehearsal {
   private double peakChatterBytesPerS;
   private double chokedS;
 
-  private Rehearsal(Traffic traffic, Trunk trunk, Resources resources, double portShare) {
+  private Rehearsal(Traffic traffic, Trunk trunk, Resources resources, boolean forwards) {
     this.resources = resources;
+    this.forwards = forwards;
+    waiting = new WaitingMoves(forwards, this::makeWay);
+    double portShare = forwards ? BUSY_SHARE : BOOKED_SHARE;
     resources.all().forEach(resource -> allocator.limit(resource, portShare * resource.perS()));
     this.trunk = trunk;
     this.cut = new Cut(traffic);
@@ -154,9 +110,9 @@ final class Rehearsal {
       Resources resources,
       double floorS,
       double startS) {
-    Rehearsal night = new Rehearsal(traffic, trunk, resources, BUSY_SHARE);
+    Rehearsal night = new Rehearsal(traffic, trunk, resources, true);
     List<Job> movable = byStart.stream().filter(job -> job.obstacle == null).toList();
-    night.forwards = true;
+
     movable.forEach(night::enqueue);
     night.run();
     double bytes = movable.stream().mapToDouble(job -> job.bytes).sum() + night.uncompressedBytes;
@@ -216,7 +172,7 @@ final class Rehearsal {
    * the ends in order. The last moves so end together, and a slow host works from the start.
    */
   static void playBackwards(List<Job> byEnd, Traffic traffic, Trunk trunk, Resources resources) {
-    Rehearsal night = new Rehearsal(traffic, trunk, resources, BOOKED_SHARE);
+    Rehearsal night = new Rehearsal(traffic, trunk, resources, false);
     for (Job job : byEnd.reversed()) {
       if (job.obstacle == null) {
         night.cut.flip(job);
@@ -250,15 +206,17 @@ final class Rehearsal {
     job.startS = Double.POSITIVE_INFINITY;
     job.copying = job.moves.size();
     job.unsentBytes = job.bytes;
+    job.crossed = false;
+    job.precedence = Precedence.IN_TURN;
     job.waitedForWindow = forwards && job.aheadS > 0;
     List<PlannedMove> longestFirst = new ArrayList<>(job.moves);
     longestFirst.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
     for (PlannedMove move : longestFirst) {
-      var stream = new Transfer(job, move, queue.size() + early.size());
+      var stream = new Transfer(job, move, waiting.size());
       stream.longest = move.equals(longestFirst.getFirst());
       carried.add(stream.needs, move.bytes);
       left.add(stream.needs, move.bytes);
-      (job.waitedForWindow ? early : queue).add(stream);
+      waiting.add(stream);
     }
   }
 
@@ -275,29 +233,27 @@ final class Rehearsal {
   }
 
   private void run() {
-    if (queue.isEmpty()) {
+    if (waiting.size() == 0) {
       return;
     }
     resources.all().stream()
         .filter(resource -> resource.kind() == Resource.Kind.RACK)
         .forEach(rack -> busiest.add(new Queued(leftS(rack), rack)));
-    release();
-    while (!endings.isEmpty() || !early.isEmpty() || !ready.isEmpty()) {
+    feed();
+    while (true) {
       double endS = endings.isEmpty() ? Double.POSITIVE_INFINITY : endings.element().atS;
-      double releaseS = early.isEmpty() ? Double.POSITIVE_INFINITY : early.element().job.releaseS();
-      if (ready.peek() instanceof Job first && first.opensS <= Math.min(endS, releaseS)) {
+      double changeS = waiting.nextChangeS();
+      if (ready.peek() instanceof Job first && first.opensS <= Math.min(endS, changeS)) {
         pass(first.opensS - nowS);
         hold(ready.remove(), -1);
         commit(first);
         feed();
-        continue;
-      } else if (!early.isEmpty() && (endings.isEmpty() || releaseS < endS)) {
-        pass(Math.max(0, releaseS - nowS));
-        release();
-        continue;
-      }
-      Ending ending = endings.remove();
-      if (ending.atS == ending.stream.endS) {
+      } else if (changeS < endS) {
+        pass(Math.max(0, changeS - nowS));
+        feed();
+      } else if (!(endings.poll() instanceof Ending ending)) {
+        return;
+      } else if (ending.atS == ending.stream.endS) {
         pass(ending.atS - nowS);
         finish(ending.stream);
         feed();
@@ -305,26 +261,18 @@ final class Rehearsal {
     }
   }
 
-  /** Moves whose windows close later give way to those whose time has just come. */
-  private void release() {
-    double soonestS = Double.POSITIVE_INFINITY;
-    double neededS = 0;
-    while (early.peek() instanceof Transfer due && due.job.releaseS() <= nowS + NEGLIGIBLE) {
-      soonestS = Math.min(soonestS, due.job.closesS);
-      neededS += due.move.timeS();
-      released.add(early.remove());
+  /** Takes the rate from the moves that such a unit outranks. */
+  private void makeWay(Precedence first) {
+    Set<Transfer> served = new LinkedHashSet<>(hungry);
+    served.addAll(running);
+    served.removeIf(stream -> !first.outranks(stream.job.precedence));
+    hungry.removeAll(served);
+    for (Transfer stream : served) {
+      allocator.release(stream.needs, stream.bytesPerS);
+      setRate(stream, 0);
+      waiting.resume(stream);
     }
-    Set<Transfer> later = new LinkedHashSet<>(hungry);
-    later.addAll(running);
-    for (Transfer stream : later) {
-      if (stream.job.closesS > soonestS && !stream.job.isHurried(nowS + neededS)) {
-        allocator.release(stream.needs, stream.bytesPerS);
-        setRate(stream, 0);
-        hungry.remove(stream);
-        released.add(stream);
-      }
-    }
-    feed();
+    noteLinks();
   }
 
   private void pass(double spanS) {
@@ -351,12 +299,21 @@ final class Rehearsal {
   private void finish(Transfer stream) {
     allocator.release(stream.needs, stream.bytesPerS);
     setRate(stream, 0);
-    left.add(stream.needs, -stream.move.bytes);
     hungry.remove(stream);
     Job job = stream.job;
+    // A delay matters by itself only to a window. What delays cost the night is in every price.
+    if (forwards && Double.isFinite(job.closesS) && stream.fallsBehind(nowS)) {
+      hungry.addFirst(stream);
+      return;
+    }
+    left.add(stream.needs, -stream.move.bytes);
     job.unsentBytes -= stream.move.bytes;
     double before = cut.bytesPerS();
     if (job.staged) {
+      if (job.copying == job.moves.size()) {
+        job.splitAtS = nowS;
+        job.underBytesPerS = before + (job.split ? 0 : cut.riseWithOthers(job.vms()));
+      }
       cut.flip(stream.move);
       // Shorter moves may end sooner, but the night need not give them their turn as early.
       job.dueS = stream.longest ? nowS : job.dueS;
@@ -395,11 +352,7 @@ final class Rehearsal {
       chokedS += job.timeS;
       peakChatterBytesPerS = Math.max(peakChatterBytesPerS, cut.bytesPerS());
     }
-    if (job.leads || job.equals(staging)) {
-      staging = job.equals(staging) ? null : staging;
-      released.addAll(held);
-      held.clear();
-    }
+    waiting.crossed(job);
   }
 
   private void feed() {
@@ -413,9 +366,12 @@ final class Rehearsal {
     criticalS =
         Lookahead.linksCanIdle(leftS(Resource.LINKS), rackS) ? Lookahead.IDLE_SHARE * rackS : 0;
     passed = 0;
+    waiting.review(nowS);
     noteLinks();
     hungry.removeIf(this::topUp);
-    while (hungry.size() < LOOKAHEAD && linksHaveRoom && next() instanceof Transfer stream) {
+    while (hungry.size() < LOOKAHEAD
+        && linksHaveRoom
+        && waiting.next(nowS) instanceof Transfer stream) {
       if (!topUp(stream)) {
         hungry.add(stream);
       }
@@ -441,85 +397,14 @@ final class Rehearsal {
   }
 
   private void setRate(Transfer stream, double bytesPerS) {
-    if (stream.bytesPerS > 0) {
-      stream.bytes = Math.max(0, stream.bytesPerS * (stream.endS - nowS));
-    }
-    stream.bytesPerS = bytesPerS;
+    stream.setRate(bytesPerS, nowS);
     if (bytesPerS > 0) {
-      stream.endS = nowS + stream.bytes / bytesPerS;
       stream.job.startS = Math.min(stream.job.startS, nowS);
       endings.add(new Ending(stream.endS, stream));
       running.add(stream);
     } else {
-      stream.endS = Double.NaN;
       running.remove(stream);
     }
-  }
-
-  /** The next move that waits for no other. As in the night, one group is staged at a time. */
-  private @Nullable Transfer next() {
-    while (nextDue() instanceof Transfer stream) {
-      Job job = stream.job;
-      boolean splits = job.staged && !job.split;
-      if ((splits && staging != null && !job.equals(staging))
-          || (forwards
-              && job.follows.stream()
-                  .anyMatch(leader -> leader.copying > 0 || ready.contains(leader)))) {
-        held.add(stream);
-        continue;
-      }
-      if (job.staged && staging == null) {
-        staging = job;
-        job.underBytesPerS = cut.bytesPerS() + (splits ? cut.riseWithOthers(job.vms()) : 0);
-        makeWayFor(job);
-      }
-      return stream;
-    }
-    return null;
-  }
-
-  private boolean goesBefore(Job job, Job staged) {
-    return Double.isFinite(job.closesS) && !staged.isHurried(nowS + job.timeS);
-  }
-
-  /** A staged group has first call on the links and ports, but for windows that it has time for. */
-  private void makeWayFor(Job staged) {
-    if (!forwards) {
-      return;
-    }
-    Set<Transfer> others = new LinkedHashSet<>(running);
-    others.addAll(hungry);
-    others.removeIf(
-        stream -> stream.job.staged || raw.contains(stream) || goesBefore(stream.job, staged));
-    for (Transfer stream : others) {
-      allocator.release(stream.needs, stream.bytesPerS);
-      setRate(stream, 0);
-      hungry.remove(stream);
-      released.add(stream);
-    }
-    for (Collection<Transfer> waiting : List.of(released, queue)) {
-      waiting.stream().filter(stream -> stream.job.equals(staged)).forEach(members::add);
-      waiting.removeIf(stream -> stream.job.equals(staged));
-    }
-    noteLinks();
-  }
-
-  /** The next move whose window lets it begin. */
-  private @Nullable Transfer nextDue() {
-    if (!members.isEmpty()
-        && !(released.peek() instanceof Transfer due
-            && goesBefore(due.job, members.element().job))) {
-      return members.remove();
-    } else if (!released.isEmpty()) {
-      return released.remove();
-    }
-    while (forwards
-        && queue.peek() instanceof Transfer first
-        && first.job.releaseS() > nowS + NEGLIGIBLE) {
-      first.job.waitedForWindow = true;
-      early.add(queue.remove());
-    }
-    return queue.poll();
   }
 
   private void noteLinks() {
@@ -531,7 +416,7 @@ final class Rehearsal {
     if (!linksHaveRoom) {
       return false;
     }
-    boolean begun = stream.bytesPerS > 0 || stream.bytes < stream.move.bytes;
+    boolean begun = stream.isBegun();
     boolean far = !begun && passed >= Lookahead.NEAR;
     if (far && stream.job.moves.size() > 1 && stream.job.startS > nowS) {
       return false; // A group does not begin out of turn for the sake of one member.

@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import waves.planner.Job.PlannedMove;
+import waves.site.SwitchWindow;
 
 /**
  * Begins sooner the copies that need the same links, racks or hosts for their windows. They are
@@ -12,6 +14,9 @@ import waves.planner.Job.PlannedMove;
  * last places, since a guest that waits resends what it writes.
  */
 final class SharedWindows {
+  /** Whatever the plan says, a window presses once it leaves this many times its job's time. */
+  private static final double PRESSING_TIMES = 3;
+
   private SharedWindows() {}
 
   /**
@@ -33,6 +38,25 @@ final class SharedWindows {
       }
       job.aheadS = Math.clamp(job.releaseS() - startS, 0, job.longestWaitS());
     }
+  }
+
+  /**
+   * After a rehearsal, when each job's window presses. The night may leave a job to its turn until
+   * half of its slack is used, since going out of turn parks others. Jobs that share a window have
+   * only the slack of the last of them, and one that was begun sooner has none.
+   */
+  static ToDoubleFunction<Job> pressingS(List<Job> jobs) {
+    Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
+    jobs.stream()
+        .filter(job -> Double.isFinite(job.closesS) && !job.staged && !job.late)
+        .forEach(job -> lastEndsS.merge(job.window, job.endS, Math::max));
+    return job ->
+        job.aheadS + job.slowedS > 0
+            ? job.releaseS()
+            : Math.min(
+                Math.max(0, job.startS)
+                    + (job.closesS - lastEndsS.getOrDefault(job.window, job.endS)) / 2,
+                job.closesS - PRESSING_TIMES * job.timeS);
   }
 
   private static List<Job> lastFirst(List<Job> jobs) {

@@ -16,7 +16,8 @@ import waves.site.Vm;
  * @param bytes predicted on the wire, resent pages included
  * @param startS forecast, from the moment of the backlog
  * @param releaseS on the same clock, when its window lets it begin
- * @param crowded it must begin then, since others need the same links or ports for their windows
+ * @param pressingS when its window lets it wait no longer for its turn
+ * @param closesS the last moment for its stop, or for the first if it is to be staged
  * @param timeS how long it takes with the links to itself
  * @param follows VMs that it waits for, since they could not cross under its chatter
  */
@@ -33,6 +34,7 @@ public record Unit(
     double endS,
     SwitchWindow window,
     double releaseS,
-    boolean crowded,
+    double pressingS,
+    double closesS,
     double timeS,
     List<String> follows) {}

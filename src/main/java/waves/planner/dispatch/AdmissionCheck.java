@@ -202,7 +202,7 @@ final class AdmissionCheck {
   /** A VM that has time waits longer for the host that it left, or that was published for it. */
   private double patienceS(QueueEntry entry, Vm vm, Destinations book) {
     boolean hurried =
-        entry.pressed || splits.isSplit(entry.unit) || splits.isStaging(entry.unit.name());
+        entry.isPressed() || splits.isSplit(entry.unit) || splits.isStaging(entry.unit.name());
     return !hurried && DestinationPicker.awaitsOwnHost(vm.name(), book, cluster)
         ? Convergence.SILENT_S
         : HOMELESS_S;

@@ -348,15 +348,6 @@ final class CriticalPath {
     return group.members().stream().allMatch(each -> each.ports().topPerS() >= fullBytesPerS);
   }
 
-  /**
-   * When its window closes, if that leaves it no time to lose; else infinite. A split has its own
-   * limit.
-   */
-  double dueEpochMs(CommitGroup group) {
-    QueueEntry entry = queue.of(group.first().vm().name());
-    return entry == null || group.isSplit() ? Double.POSITIVE_INFINITY : entry.dueEpochMs();
-  }
-
   /** A rack goes before all else only once the links can idle. Until then it has a price. */
   private int busyFor(Needs path, double seconds) {
     return Lookahead.linksCanIdle(usualLinksS, backlogs.rackS(path))

@@ -141,7 +141,7 @@ final class Launcher {
       boolean free = queue.ready().contains(entry) || (entry.awaitsQuiet && queue.isAside(entry));
       if (free
           && (wantedBytesPerS > 0 || !isCrowded(entry))
-          && (entry.pressed ? !isCrowded(entry) : hasPorts(entry, false))
+          && (entry.isPressed() ? !isCrowded(entry) : hasPorts(entry, false))
           && chatter.admits(entry.unit, nowS)) {
         start(entry, plan, nowS);
       }
@@ -151,12 +151,12 @@ final class Launcher {
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
   private boolean isCrowded(QueueEntry entry) {
     double streams = bandwidth.usableBytesPerS() / entry.ports.getFirst().topPerS();
-    if (entry.pressed) {
+    if (entry.isPressed()) {
       return groups.all().stream()
               .filter(group ->
                   group.isActive()
                       && !group.first().awaitsWindow()
-                      && criticalPath.dueEpochMs(group) <= entry.dueEpochMs())
+                      && !entry.precedence.outranks(queue.precedence(group)))
               .count()
           > streams;
     }
@@ -226,7 +226,7 @@ final class Launcher {
     List<Member> members = new ArrayList<>(start.members());
     members.sort(Comparator.comparingLong(member -> -member.vm().memoryBytes()));
     boolean oneAtATime = bandwidth.usableBytesPerS() <= entry.ports.getFirst().topPerS();
-    if (start.staged() && (entry.pressed || oneAtATime)) {
+    if (start.staged() && (entry.isPressed() || oneAtATime)) {
       // A window binds only the first commit, and the smallest is the quickest to take back.
       Collections.rotate(members, 1);
     }

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
+import waves.planner.Precedence;
 import waves.site.Vm;
 
 /**
@@ -22,7 +23,8 @@ import waves.site.Vm;
  */
 final class MoveQueue {
   static final Comparator<QueueEntry> BY_PLACE =
-      Comparator.comparingDouble(QueueEntry::dueEpochMs).thenComparingInt(entry -> entry.place);
+      Comparator.<QueueEntry, Precedence>comparing(entry -> entry.precedence)
+          .thenComparingInt(entry -> entry.place);
 
   private static final int MOST_PRESSED = 48;
 
@@ -72,6 +74,13 @@ final class MoveQueue {
     return byVm.get(vm);
   }
 
+  /** That of a group under way, whose window presses if its unit's does. */
+  Precedence precedence(CommitGroup group) {
+    QueueEntry entry = of(group.first().vm().name());
+    double dueS = entry == null ? Precedence.NOT_DUE : entry.precedence.dueS();
+    return Precedence.of(group.isSplit(), group.isStaged(), group.isHurried(), dueS);
+  }
+
   /** Those that may start, in order. */
   NavigableSet<QueueEntry> ready() {
     return ready;
@@ -114,7 +123,7 @@ final class MoveQueue {
   void press(QueueEntry entry) {
     boolean wasReady = ready.remove(entry);
     boolean wasAside = aside.remove(entry);
-    entry.pressed = true;
+    entry.precedence = Precedence.of(false, false, false, entry.closesS);
     entry.urgent = true;
     if (wasReady || (wasAside && entry.awaitsQuiet)) {
       ready.add(entry);
@@ -125,7 +134,7 @@ final class MoveQueue {
 
   /** The first few of those that are pressed and may start. */
   List<QueueEntry> pressed() {
-    return ready.stream().limit(MOST_PRESSED).takeWhile(entry -> entry.pressed).toList();
+    return ready.stream().limit(MOST_PRESSED).takeWhile(QueueEntry::isPressed).toList();
   }
 
   void remove(QueueEntry entry) {

@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Needs;
 import waves.planner.Obstacle;
+import waves.planner.Precedence;
 import waves.planner.Unit;
 import waves.planner.WireRate;
 
@@ -37,15 +38,11 @@ final class QueueEntry {
   /** It waits for no quiet spell: the operator has put it first, or the links would idle. */
   boolean urgent;
 
-  /** Its window leaves it no time to wait for its turn. */
-  boolean pressed;
+  /** It rises once its window leaves it no time to wait for its turn. */
+  Precedence precedence = Precedence.IN_TURN;
 
-  /**
-   * When its window closes, or for a group that is to be staged the part in which it may be split.
-   * One that the plan has miss it comes last: it tries, but not at the cost of one that can be
-   * kept.
-   */
-  double closesEpochMs = Double.MAX_VALUE;
+  /** Its {@link Precedence#dueS} from then on. */
+  double closesS = Precedence.DUE_LAST;
 
   /** Its VMs are crossing one by one, and it stays in the queue for those that have to wait. */
   boolean staging;
@@ -86,16 +83,15 @@ final class QueueEntry {
   @Nullable List<DirtyRateEstimator> estimators;
   @Nullable List<QuietSpells.Tie> ties;
 
-  /** That time, if it is pressed; else infinite. */
-  double dueEpochMs() {
-    return pressed ? closesEpochMs : Double.POSITIVE_INFINITY;
-  }
-
   QueueEntry(Unit unit, List<String> requests) {
     this.unit = unit;
     this.requests = requests;
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();
     memoryBytes = Arrays.stream(memories).sum();
     strict = unit.vms().stream().anyMatch(vm -> vm.maxThrottle() < 0.9);
+  }
+
+  boolean isPressed() {
+    return precedence.isDue();
   }
 }

@@ -12,13 +12,15 @@ import waves.planner.Move.Stage;
 import waves.planner.Needs;
 import waves.planner.NightEnd;
 import waves.planner.Pace;
+import waves.planner.Precedence;
 import waves.planner.Timetable.Step;
 import waves.planner.dispatch.GroupSchedule.Phase;
 
 /**
- * Decides in which order the groups ask the {@link Allocator} for rate. Streams run at their top
- * rate, and the calmest gets what is left, since a second's delay costs a guest's writes in that
- * second. A new move begins only on rate that no move under way can use.
+ * Decides in which order the groups ask the {@link Allocator} for rate: by {@link Precedence}, and
+ * then by what a delay costs. Streams run at their top rate, and the calmest gets what is left,
+ * since a second's delay costs a guest's writes in that second. A new move begins only on rate that
+ * no move under way can use.
  */
 final class RateScheduler {
   /** Where there is rate to spare, a member that is held ready gets this share more. */
@@ -56,13 +58,11 @@ final class RateScheduler {
 
   private static final double SPARE_S = 0.2;
 
-  private static final double NEVER = Double.POSITIVE_INFINITY;
-
-  /** The kinds of group, in the order in which they are served. */
+  /** The kinds of group that have the same precedence, in the order in which they are served. */
   private enum Priority {
     /** A group that is converging, or a move that has been found not to. */
     FINISHING,
-    /** Its window would be missed if it waited. Such moves go by when they close, before all. */
+    /** Its window presses. Of those that close together, the oldest goes first. */
     DUE,
     /** Any delay to it would delay the end of the night. */
     CRITICAL,
@@ -77,22 +77,12 @@ final class RateScheduler {
 
   /** A group's place in the line. The lower rank goes first, and of equals the older group. */
   private record Place(
-      CommitGroup group, double dueEpochMs, Priority priority, double criticality, double rank)
+      CommitGroup group, Precedence precedence, Priority priority, double criticality, double rank)
       implements Comparable<Place> {
-    private boolean isUrgent() {
-      return group.isUrgent() && priority != Priority.PARKED;
-    }
-
-    private boolean isHurried() {
-      return isUrgent() && group.isHurried();
-    }
-
     @Override
     public int compareTo(Place other) {
       return ComparisonChain.start()
-          .compareTrueFirst(isHurried(), other.isHurried())
-          .compare(dueEpochMs, other.dueEpochMs)
-          .compareTrueFirst(isUrgent(), other.isUrgent())
+          .compare(precedence, other.precedence)
           .compare(priority, other.priority)
           .compare(other.criticality, criticality)
           .compare(rank, other.rank)
@@ -102,6 +92,7 @@ final class RateScheduler {
 
   private final Bandwidth bandwidth;
   private final Allocator allocator;
+  private final MoveQueue queue;
   private final CriticalPath criticalPath;
   private final List<Place> line = new ArrayList<>();
   private final List<Migration> ending = new ArrayList<>();
@@ -116,7 +107,8 @@ final class RateScheduler {
   /** How many more moves may begin at the cost of one under way. */
   private int mayPark;
 
-  RateScheduler(Bandwidth bandwidth, CriticalPath criticalPath) {
+  RateScheduler(Bandwidth bandwidth, MoveQueue queue, CriticalPath criticalPath) {
+    this.queue = queue;
     this.bandwidth = bandwidth;
     this.criticalPath = criticalPath;
     allocator = bandwidth.allocator();
@@ -170,7 +162,7 @@ final class RateScheduler {
       boolean yields = place.priority == Priority.PARKED;
       place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
-      if (place.isUrgent()) {
+      if (place.precedence.apart()) {
         speedUp(place.group, false);
       }
       idleBytesPerS = yields ? idleBytesPerS : bandwidth.linksBytesPerS();
@@ -234,7 +226,7 @@ final class RateScheduler {
       line.add(place(group, nowS));
     } else {
       group.schedule().park(!group.isPaused() && group.abandoned() == null);
-      line.add(new Place(group, NEVER, Priority.PARKED, 0, 0));
+      line.add(new Place(group, Precedence.IN_TURN, Priority.PARKED, 0, 0));
     }
   }
 
@@ -263,26 +255,30 @@ final class RateScheduler {
 
   private Place place(CommitGroup group, double nowS) {
     if (group.convergence().yields(nowS)) {
-      return new Place(group, NEVER, Priority.PARKED, 1, 0);
+      return new Place(group, Precedence.IN_TURN, Priority.PARKED, 1, 0);
     }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
-    double dueEpochMs = criticalPath.dueEpochMs(group);
+    Precedence precedence = queue.precedence(group);
     if (converging || group.convergence().strikes() > 0 || isDearToPark(group)) {
       double sinceS = finishingSinceS.getOrDefault(group, nowS);
-      return new Place(group, dueEpochMs, Priority.FINISHING, 0, sinceS);
-    } else if (Double.isFinite(dueEpochMs)) {
-      return new Place(group, dueEpochMs, Priority.DUE, 0, 0);
+      return new Place(group, precedence, Priority.FINISHING, 0, sinceS);
+    } else if (precedence.isDue()) {
+      return new Place(group, precedence, Priority.DUE, 0, 0);
     }
     boolean begun = group.isBegun();
     double criticality = criticalPath.criticality(group);
     double price = criticalPath.rackPrice(group);
     if (!begun && !((criticality > 0 || price > 0) && mayPark-- > 0)) {
-      return new Place(group, NEVER, Priority.NEW, criticality, 0);
+      return new Place(group, precedence, Priority.NEW, criticality, 0);
     }
     double cost = price + (begun ? delayCost(group) : 0);
     double rank = -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2));
     return new Place(
-        group, NEVER, criticality > 0 ? Priority.CRITICAL : Priority.UNDER_WAY, criticality, rank);
+        group,
+        precedence,
+        criticality > 0 ? Priority.CRITICAL : Priority.UNDER_WAY,
+        criticality,
+        rank);
   }
 
   /** A second's break costs such a move many seconds, as it gains only slowly on its writes. */

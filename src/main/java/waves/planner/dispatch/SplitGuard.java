@@ -15,8 +15,8 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.ClusterView.Split;
-import waves.planner.CrossingTime;
 import waves.planner.Directives;
+import waves.planner.Precedence;
 import waves.planner.Restriction;
 import waves.planner.Unit;
 import waves.planner.WireRate;
@@ -200,7 +200,7 @@ final class SplitGuard {
     boolean stalled = ways.isStalled();
     // A member that was lost in the commit can split a group at any time in its window.
     double windowS = windowLeftS(each);
-    boolean hurried = turns > 0 || CrossingTime.hasNoTime(onS, Math.min(leftS, windowS), limitS);
+    boolean hurried = turns > 0 || Precedence.inHandS(onS, leftS, windowS, limitS) < 0;
     groups.all().stream()
         .filter(group -> group.unit().equals(each.group()) && hurried)
         .forEach(CommitGroup::hurry);

@@ -96,7 +96,7 @@ public final class WaveDispatcher implements Dispatcher {
     windows = new Windows(cluster, queue);
     splits = new SplitGuard(cluster, groups, sampler, bandwidth);
     criticalPath = new CriticalPath(cluster, bandwidth, queue, sampler);
-    rates = new RateScheduler(bandwidth, criticalPath);
+    rates = new RateScheduler(bandwidth, queue, criticalPath);
     var quietSpells = new QuietSpells(cluster, sampler, queue, criticalPath, rooms);
     launcher =
         new Launcher(
@@ -223,7 +223,7 @@ public final class WaveDispatcher implements Dispatcher {
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
-      } else if (group.abandoned() == null && !group.isStopping() && windows.hasClosed(group)) {
+      } else if (group.abandoned() == null && !group.isStopping() && windows.closesInS(group) < 0) {
         abandon(group, "its window closed", false, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);

@@ -15,6 +15,7 @@ import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
+import waves.planner.Precedence;
 import waves.planner.Unit;
 import waves.planner.Waits;
 import waves.planner.WindowMisses;
@@ -32,9 +33,6 @@ final class Windows {
   /** A unit is given up when its window leaves less than this share of its predicted time. */
   private static final double LEAST_TIME_SHARE = 0.5;
 
-  /** Whatever the plan says, it is pressed once its window leaves this many times that time. */
-  private static final double PRESSING_TIMES = 3;
-
   /** No copy is given up for being early by less than this. */
   private static final double LEAST_FAR_S = 10;
 
@@ -50,14 +48,11 @@ final class Windows {
   private final ClusterView cluster;
   private final MoveQueue queue;
   private final PriorityQueue<QueueEntry> calm =
-      new PriorityQueue<>(Comparator.comparingDouble(entry -> pressingS(entry.unit)));
+      new PriorityQueue<>(Comparator.comparingDouble(entry -> entry.unit.pressingS()));
 
   private final Set<String> pressed = new HashSet<>();
   private Set<String> late = Set.of();
   private final List<QueueEntry> toStage = new ArrayList<>();
-
-  /** Units that share a window have only the slack that the plan leaves the last of them. */
-  private final Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
 
   /** By request, the planned end of its last unit that waits for a window, or for such a unit. */
   private final Map<String, Double> waitingEndsS = new HashMap<>();
@@ -87,17 +82,11 @@ final class Windows {
     waitingEndsS.clear();
     calm.clear();
     toStage.clear();
-    lastEndsS.clear();
-    plan.units().stream()
-        .filter(unit -> Double.isFinite(unit.window().closesEpochMs()) && !unit.staged())
-        .filter(unit -> !late.contains(unit.vms().getFirst().name()))
-        .forEach(unit -> lastEndsS.merge(unit.window(), unit.endS(), Math::max));
     for (Unit unit : plan.units()) {
       if (!unit.window().equals(SwitchWindow.ALWAYS)
           && queue.of(unit.vms().getFirst().name()) instanceof QueueEntry entry) {
         if (!unit.vms().stream().map(Vm::name).allMatch(late::contains)) {
-          SwitchWindow usable = usable(unit, unit.staged() && !unit.split());
-          entry.closesEpochMs = usable.closesEpochMs() - usable.splitMs() - usable.reserveMs();
+          entry.closesS = Math.min(unit.closesS(), Precedence.DUE_LAST);
           if (unit.staged() && !unit.split()) {
             toStage.add(entry);
           }
@@ -126,23 +115,13 @@ final class Windows {
     plan.requests(unit).forEach(request -> waitingEndsS.merge(request, unit.endS(), Math::max));
   }
 
-  /** On the plan's clock, when the unit can wait no longer for its turn. */
-  private double pressingS(Unit unit) {
-    double closesS = usable(unit, unit.staged() && !unit.split()).closesInS(zeroEpochMs);
-    return unit.crowded()
-        ? unit.releaseS()
-        : Math.min(
-            unit.startS() + (closesS - lastEndsS.getOrDefault(unit.window(), unit.endS())) / 2,
-            closesS - PRESSING_TIMES * unit.timeS());
-  }
-
   private double planS() {
     return (double) (cluster.epochMs() - zeroEpochMs) / 1e3;
   }
 
   /** The waiting units that go before all others, the first to close first. */
   List<QueueEntry> pressing() {
-    while (calm.peek() instanceof QueueEntry next && pressingS(next.unit) <= planS()) {
+    while (calm.peek() instanceof QueueEntry next && next.unit.pressingS() <= planS()) {
       queue.press(calm.remove());
       next.unit.vms().forEach(vm -> pressed.add(vm.name()));
     }
@@ -197,9 +176,9 @@ final class Windows {
     double endsS = STAGING_TIMES * (entry.unit.endS() - entry.unit.startS());
     return toStage.stream()
         .filter(other -> !other.staging && other.blocked == null)
-        .filter(other -> other.closesEpochMs < entry.closesEpochMs)
+        .filter(other -> other.closesS < entry.closesS)
         .anyMatch(other -> {
-          double closesS = usable(other.unit, true).closesInS(cluster.epochMs());
+          double closesS = other.closesS - planS();
           return closesS > 0 && closesS < endsS + FIRST_COMMIT_SHARE * other.unit.timeS();
         });
   }
@@ -210,11 +189,11 @@ final class Windows {
         && entry.unit.window().opensInS(cluster.epochMs()) > ABOUT_TO_OPEN_S;
   }
 
-  /** Whether it is too late for a group under way to be stopped, by the present plan. */
-  boolean hasClosed(CommitGroup group) {
-    return !group.isSplit()
-        && queue.of(group.first().vm().name()) instanceof QueueEntry entry
-        && usable(entry.unit, group.isStaged()).closesInS(cluster.epochMs()) < 0;
+  /** How long a group under way has until it may no longer be stopped, by the present plan. */
+  double closesInS(CommitGroup group) {
+    return !group.isSplit() && queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        ? usable(entry.unit, group.isStaged()).closesInS(cluster.epochMs())
+        : Double.POSITIVE_INFINITY;
   }
 
   /**
@@ -223,7 +202,7 @@ final class Windows {
    */
   boolean isFarOff(CommitGroup group) {
     return queue.of(group.first().vm().name()) instanceof QueueEntry entry
-        && !entry.pressed
+        && !entry.isPressed()
         && entry.unit.releaseS() - planS() > Math.max(LEAST_FAR_S, 2 * entry.unit.timeS());
   }
 

@@ -49,7 +49,8 @@ class ChatterGuardTest {
             1,
             SwitchWindow.ALWAYS,
             0,
-            false,
+            Double.POSITIVE_INFINITY,
+            Double.POSITIVE_INFINITY,
             1,
             List.of());
     assertThat(guard.admits(unit, 0)).isEqualTo(admitted);

@@ -1,0 +1,73 @@
+package waves.planner;
+
+import com.google.common.collect.ComparisonChain;
+
+/**
+ * Who goes next. The plan's rehearsal and the night's dispatcher both serve units in this order, so
+ * the one foretells the other:
+ *
+ * <ol>
+ *   <li>split groups that have no time in hand;
+ *   <li>units whose windows press, the first to close first;
+ *   <li>other groups that are split or being staged;
+ *   <li>all the rest, whose order changes only what the night costs.
+ * </ol>
+ *
+ * @param dueS on the plan's clock, when a window that presses closes; otherwise infinite
+ * @param apart the unit's declared group is split, or about to be
+ */
+public record Precedence(boolean hurried, double dueS, boolean apart)
+    implements Comparable<Precedence> {
+  /** The close of a window that does not press, or of none. */
+  public static final double NOT_DUE = Double.POSITIVE_INFINITY;
+
+  /** A window that is forecast to be missed is still tried, but after all that can be kept. */
+  public static final double DUE_LAST = Double.MAX_VALUE;
+
+  /** That of a unit which only waits for its turn. */
+  public static final Precedence IN_TURN = new Precedence(false, NOT_DUE, false);
+
+  // A split group has time in hand while it has its crossing's time twice, and a share of its
+  // limit.
+  private static final double CALM_TIMES = 2;
+  private static final double CALM_SHARE = 0.25;
+
+  /**
+   * That of a unit whose turn has come. A split group's window counts only towards its time in
+   * hand.
+   *
+   * @param hurried {@link #inHandS} has run out
+   */
+  public static Precedence of(boolean split, boolean staged, boolean hurried, double dueS) {
+    return new Precedence(split && hurried, split ? NOT_DUE : dueS, split || staged);
+  }
+
+  /**
+   * How much longer a split group can make way for others' windows.
+   *
+   * @param neededS to become whole
+   * @param splitLeftS what {@code max_split_s} leaves it, and {@code windowLeftS} its own window
+   */
+  public static double inHandS(
+      double neededS, double splitLeftS, double windowLeftS, double maxSplitS) {
+    return Math.min(splitLeftS, windowLeftS) - CALM_TIMES * neededS - CALM_SHARE * maxSplitS;
+  }
+
+  public boolean isDue() {
+    return dueS != NOT_DUE;
+  }
+
+  /** Whether the other unit must give its rate to this one. */
+  public boolean outranks(Precedence other) {
+    return compareTo(other) < 0;
+  }
+
+  @Override
+  public int compareTo(Precedence other) {
+    return ComparisonChain.start()
+        .compareTrueFirst(hurried, other.hurried)
+        .compare(dueS, other.dueS)
+        .compareTrueFirst(apart, other.apart)
+        .result();
+  }
+}
