@@ -13,8 +13,27 @@ sooner.
 **Test.** `PlanAndNightTest.neighboursWaitForAVmWhoseWindowTheirChatterWouldCost` and
 `aBusyVmGivesItsHostsPortToOneWhoseWindowClosesSooner`.
 
-**Still open.** Those tests pass in the simulator, but on real processes v8 still missed its window in 2 of 2 runs, on two
-cores of a busy machine. Why is not traced. `checks/known/tools/night-starves-a-window-that-the-plan-kept` runs it.
+That left the bug on real processes. It was thought to show only there, but `simulate` on the script's own hall failed too: the two tests
+had covered its parts and not the whole.
 
-**Cost.** The neighbours wait for that window, which can lengthen the night. The busy move resends more. A declared
-group that is catching up still goes before any window.
+**The rest of the cause.** The chatter guard would not start v8 while v3 was under way, since the links had no room for the chatter of both.
+It knew nothing of windows. So v8 began 13 s late, after v3's chatter had halved the room, and gained on its writes too slowly. It did
+converge, so nothing throttled it.
+
+The same mistake was looked for in 2,100 drawn halls of 4 to 14 VMs with short windows. The first 600 had 546 that fitted, of which 6 lost a window.
+
+| change | what it cured |
+| --- | --- |
+| The rehearsal plays the rounds that a delay causes, for moves with a window. It had priced each at its top rate | 4 of the 6, which now start sooner or do not fit |
+| Lower moves are put back where their chatter keeps a pressing window from starting | the other 2 |
+| A guest that gains too slowly for its window is throttled, within its limit | a room that shrinks in mid-copy |
+| The last moves' ends are no longer drawn together where they have windows. That had moved them before their close | 3 of 7 in the other 1,500 |
+
+Playing those rounds for every move cut the mean error of the forecast only from 1.8% to 1.6%, and would count them twice in large halls. It was not kept.
+Parking the lower move instead of aborting it would save its copy, but nothing would then bound how long it holds its destination.
+
+**Test.** `PlanAndNightTest.aMoveWhoseChatterIsInTheWayOfAWindowIsPutBack`, `aHallFitsOnlyIfTheNightKeepsItsWindows` and
+`aGuestThatGainsTooSlowlyIsThrottledOnlyIfItsWindowNeedsIt`.
+
+**Cost.** Neighbours wait for a window, and a move that is put back is copied again. Of the 600 halls, 11 do not fit though their nights keep
+every window, against 3 before. Most of them end within seconds of a close.

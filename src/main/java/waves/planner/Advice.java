@@ -2,6 +2,7 @@ package waves.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -61,9 +62,16 @@ final class Advice {
           "guests: %s with a pause limit so short that switchovers are often given up, and may never succeed"
               .formatted(vms(chancy().size())));
     }
-    int late = blocked(Cause.WINDOW).size();
+    Set<String> contested = Set.copyOf(plan.contested());
+    int crowdedOut = Sets.intersection(plan.missedWindows(), contested).size();
+    int late = blocked(Cause.WINDOW).size() - crowdedOut;
     if (late > 0) {
       binds.add("windows: those of %s cannot be kept".formatted(vms(late)));
+    }
+    if (crowdedOut > 0) {
+      binds.add(
+          "windows: about %,d of the %s that compete for the same time will miss them, though the night may leave other ones than are named"
+              .formatted(crowdedOut, vms(contested.size())));
     }
     if (!nearlyLate().isEmpty()) {
       binds.add(
@@ -73,7 +81,7 @@ final class Advice {
     for (Unit unit : splitTooLong()) {
       binds.add(
           "group %s: it starts split, and stays so for %s, past the max_split_s of %.0f"
-              .formatted(unit.name(), Times.words(unit.endS()), site.limits().maxSplitS()));
+              .formatted(unit.name(), Times.words(splitS(unit)), site.limits().maxSplitS()));
     }
     for (Unit unit : wholeAfterWindow()) {
       binds.add(
@@ -133,7 +141,7 @@ final class Advice {
     if (!split.isEmpty()) {
       remedies.add(
           "raise max_split_s to %.0f, or make %s whole beforehand, or give the rest of it a faster path"
-              .formatted(Math.ceil(split.getFirst().endS()), "group " + split.getFirst().name()));
+              .formatted(Math.ceil(splitS(split.getFirst())), "group " + split.getFirst().name()));
     }
     int late =
         blocked(Cause.WINDOW).size()
@@ -179,11 +187,16 @@ final class Advice {
   /** The groups that start split and cannot be whole within the limit, the longest first. */
   private List<Unit> splitTooLong() {
     return plan.units().stream()
-        .filter(unit -> unit.split() && unit.endS() > site.limits().maxSplitS())
+        .filter(unit -> unit.split() && splitS(unit) > site.limits().maxSplitS())
         .filter(unit -> Double.isFinite(forecast.timeS()))
         .sorted(Comparator.comparingDouble(unit -> -unit.endS()))
         .limit(MOST_GUESTS_NAMED)
         .toList();
+  }
+
+  /** How long a group that starts split may stay so. */
+  private static double splitS(Unit unit) {
+    return unit.endS() + Rehearsal.flowDoubtS(unit.timeS());
   }
 
   /** The groups that start split, and will pass their windows to be whole. */

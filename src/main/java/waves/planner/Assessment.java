@@ -30,6 +30,8 @@ import waves.site.Vm;
  * @param emptyShare of memory, as the first rounds of earlier moves found it
  * @param binds what sets the end, or keeps VMs from moving
  * @param remedies what would make it fit
+ * @param contested the VMs that compete for crowded windows. About as many of them will be left as
+ *     are blocked, but not surely the same ones
  * @param throttled the declared groups and lone VMs that converge only under a throttle
  * @param groups VMs that are declared together or talk mostly to each other, the largest first
  */
@@ -56,6 +58,7 @@ public record Assessment(
     List<String> binds,
     List<String> remedies,
     List<Blocked> blocked,
+    List<String> contested,
     List<String> splitGroups,
     List<String> stagedGroups,
     List<String> throttled,
@@ -152,6 +155,7 @@ public record Assessment(
         fit.binds(),
         fit.remedies(),
         plan.blocked(),
+        plan.contested(),
         plan.units().stream().filter(Unit::split).map(Unit::name).toList(),
         plan.units().stream()
             .filter(unit -> unit.staged() && !unit.split())

@@ -41,8 +41,8 @@ final class Job {
     /** What it is expected to write, unthrottled. */
     double writesBytesPerS;
 
-    /** The most that it can have dirty. */
-    double workingSetBytes;
+    /** The same in bytes of memory, with its hot set. */
+    Writes writes = Writes.IDLE;
 
     double topBytesPerS;
     double bytes;
@@ -109,10 +109,17 @@ final class Job {
   /** Its {@link #obstacle} is its window. */
   boolean late;
 
+  /** If so, it could keep that window, but for other jobs. */
+  boolean crowdedOut;
+
   // Predict. Bytes and rates are on the wire, but for the memory that those bytes carry.
   double bytes;
   double memoryBytes;
   double timeS;
+
+  /** How much longer than the rest it may need for switchovers that are given up. */
+  double unluckyS;
+
   boolean staged;
   boolean throttled;
   @Nullable Obstacle obstacle;
@@ -287,6 +294,15 @@ final class Job {
         ? Precedence.inHandS(
             timeS * unsentBytes / bytes, limitS, split ? closesS : limitS, maxSplitS)
         : Double.POSITIVE_INFINITY;
+  }
+
+  /** Blocks it by its window, if there is such a reason and nothing else blocks it. */
+  void miss(@Nullable Obstacle reason) {
+    if (reason != null && obstacle == null) {
+      obstacle = reason;
+      late = true;
+      crowdedOut = false;
+    }
   }
 
   /** What its {@link #obstacle} is, if it has one. */

@@ -13,6 +13,12 @@ public final class NightEnd {
   /** A parked move still holds its lanes and reports, so only this many make way for new ones. */
   public static final int MOST_PARKED = 32;
 
+  /**
+   * Members of one group follow its timetable, and are not parked for each other. They save about
+   * this share of what lone moves would.
+   */
+  private static final double GROUP_SHARE = 1.0 / 3;
+
   private final double fromS;
   private final double share;
 
@@ -25,14 +31,14 @@ public final class NightEnd {
    * Squeezes the idle time out of the last move's length of the night.
    *
    * @param streams how many moves fill the links
-   * @param stagedS when the last staged group ends, before which no long move could be begun sooner
+   * @param jobs with their rehearsed times
    * @param windowsS the soonest end that the moves which wait for windows allow
    */
   static NightEnd of(
       List<Spell> spells,
       List<Bound> bounds,
       double streams,
-      double stagedS,
+      List<Job> jobs,
       double windowsS,
       double endS) {
     double fromS = endS;
@@ -47,8 +53,15 @@ public final class NightEnd {
       idleS += Math.max(0, spell.untilS() - Math.max(sinceS, fromS)) * (1 - spell.usedShare());
       sinceS = spell.untilS();
     }
-    boolean barred = stagedS > 0 && stagedS > fromS - (endS - fromS);
-    double savedS = streams > MOST_PARKED || barred ? 0 : Math.min(idleS, endS - leastS);
+    // No long move can be begun sooner while a staged group has first call on the links.
+    double barredS = fromS - (endS - fromS);
+    boolean barred = jobs.stream().anyMatch(job -> job.staged && job.endS > barredS);
+    List<Job> last = jobs.stream().filter(job -> job.endS > barredS).toList();
+    boolean oneGroup = last.size() == 1 && last.getFirst().moves.size() > 1;
+    double savedS =
+        streams > MOST_PARKED || barred
+            ? 0
+            : (oneGroup ? GROUP_SHARE : 1) * Math.min(idleS, endS - leastS);
     return new NightEnd(fromS, savedS > 0 ? 1 - savedS / (endS - fromS) : 1);
   }
 

@@ -17,6 +17,17 @@ public final class PauseBudget {
   /** A limit of 20 ms leaves just over this. At 17 ms one switchover in five is given up. */
   private static final double LEAST_SURE_COPY_S = 0.0049;
 
+  /**
+   * The share of a copy that is lost at the least limit, to switchovers that are given up and to
+   * waits for a quick log. journal/bugs/plan-is-short-on-small-halls.md has the measurements.
+   */
+  private static final double LOST_AT_LEAST_LIMIT = 0.55;
+
+  private static final double LOST_POWER = 1.5;
+
+  /** A unit that has failed five times is left alone. */
+  private static final double MOST_TRIES = 5;
+
   /** The final copy to aim for: short enough that the rest of the pause is mostly the commit. */
   public static final double SHORT_COPY_S = 0.02;
 
@@ -65,6 +76,18 @@ public final class PauseBudget {
   /** Whether it can be kept, but leaves so little for the final copy that many tries fail. */
   static boolean isChancy(double limitS, double roundTripS) {
     return canKeep(limitS, roundTripS) && copyS(limitS, roundTripS) < LEAST_SURE_COPY_S;
+  }
+
+  /** How many copies VMs with this limit need on average, if so many must switch over at once. */
+  static double expectedTries(double limitS, double roundTripS, int members) {
+    if (!isChancy(limitS, roundTripS)) {
+      return 1;
+    }
+    double shortfall =
+        (LEAST_SURE_COPY_S - copyS(limitS, roundTripS))
+            / (LEAST_SURE_COPY_S - copyS(LEAST_LIMIT_S));
+    double keptShare = 1 - LOST_AT_LEAST_LIMIT * Math.pow(shortfall, LOST_POWER);
+    return Math.min(MOST_TRIES, Math.pow(keptShare, -members));
   }
 
   /** How long after its stop a guest is given up on, leaving time to decide and to resume it. */

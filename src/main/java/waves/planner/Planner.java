@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
 import waves.site.Host;
@@ -30,7 +29,6 @@ import waves.site.Vm;
 public final class Planner {
   private static final int MOST_WAVES = 30;
   private static final int MOST_PLACEMENTS = 3;
-  private static final int LATE_ROUNDS = 6;
 
   /** Earlier hosts are kept if the night then takes less than this share of its time. */
   private static final double KEPT_TIME_SHARE = 0.95;
@@ -58,6 +56,7 @@ public final class Planner {
   private final Resources resources = new Resources();
   private final Map<String, Writes> measured;
   private final PastMoves pastMoves;
+  private final Set<String> givenUp;
   private final Traffic traffic;
   private final Trunk trunk;
   private final List<Job> jobs = new ArrayList<>();
@@ -76,6 +75,7 @@ public final class Planner {
     this.backlog = backlog;
     this.pastMoves = pastMoves;
     this.measured = measured;
+    givenUp = progress.givenUp();
 
     traffic = new Traffic(backlog.site());
     trunk = new Trunk(backlog, links);
@@ -121,15 +121,9 @@ public final class Planner {
     if (keepsWindows(order)) {
       return order;
     }
-    // Each that is blocked leaves room for the others, so they are blocked a few at a time.
-    List<Job> late = late(order, STRETCHES[0]);
-    for (int rounds = LATE_ROUNDS; !late.isEmpty(); rounds = Math.max(1, rounds - 1)) {
-      late.stream()
-          .limit(Math.ceilDiv(late.size(), rounds))
-          .forEach(job -> block(job, WindowMisses.forecast(job)));
-      late = late(order, STRETCHES[0]);
-    }
-    return order;
+    List<Job> byClose = order;
+    CrowdedWindows.thin(byClose, givenUp, () -> late(byClose, STRETCHES[0]));
+    return byClose;
   }
 
   /** While some copy would end too near the close of its window, they are begun sooner. */
@@ -162,13 +156,6 @@ public final class Planner {
     return order.stream()
         .filter(job -> job.obstacle == null && !job.split && job.dueS > job.closesS)
         .toList();
-  }
-
-  private static void block(Job job, @Nullable Obstacle miss) {
-    if (miss != null && job.obstacle == null) {
-      job.obstacle = miss;
-      job.late = true;
-    }
   }
 
   /**
@@ -315,7 +302,7 @@ public final class Planner {
       job.fitWindow(backlog);
       double neededS = job.inFlight || job.staged ? 0 : job.timeS;
       SwitchWindow window = job.split ? job.window.forRejoining() : job.usableWindow(backlog);
-      block(job, WindowMisses.hopeless(window, backlog.beginsEpochMs(), neededS));
+      job.miss(WindowMisses.hopeless(window, backlog.beginsEpochMs(), neededS));
     }
   }
 
@@ -377,6 +364,7 @@ public final class Planner {
         Collections.unmodifiableMap(destinations),
         waves(units),
         blocked(),
+        CrowdedWindows.contested(byStart),
         forecast);
   }
 

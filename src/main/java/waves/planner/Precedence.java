@@ -1,6 +1,11 @@
 package waves.planner;
 
 import com.google.common.collect.ComparisonChain;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Who goes next. The plan's rehearsal and the night's dispatcher both serve units in this order, so
@@ -51,6 +56,30 @@ public record Precedence(boolean hurried, double dueS, boolean apart)
   public static double inHandS(
       double neededS, double splitLeftS, double windowLeftS, double maxSplitS) {
     return Math.min(splitLeftS, windowLeftS) - CALM_TIMES * neededS - CALM_SHARE * maxSplitS;
+  }
+
+  /**
+   * Whether a whole group must wait to be staged, since its split would run out of time in hand
+   * before a window that presses has been served.
+   *
+   * @param opensInS that window's opening, and {@code otherS} the time of its unit
+   */
+  public static boolean stagingWaits(
+      double neededS, double maxSplitS, double opensInS, double otherS) {
+    return inHandS(neededS, maxSplitS, maxSplitS, maxSplitS) < Math.max(0, opensInS) + otherS;
+  }
+
+  /**
+   * The order in which a group's members begin: the largest first, so that they end together.
+   *
+   * @param firstBinds it is staged, and its first commit must come soon. The smallest then leads
+   */
+  public static <T> List<T> ofMembers(
+      List<T> members, ToDoubleFunction<T> size, boolean firstBinds) {
+    List<T> order = new ArrayList<>(members);
+    order.sort(Comparator.comparingDouble(member -> -size.applyAsDouble(member)));
+    Collections.rotate(order, firstBinds ? 1 : 0);
+    return order;
   }
 
   public boolean isDue() {

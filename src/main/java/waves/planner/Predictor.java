@@ -18,6 +18,9 @@ final class Predictor {
    */
   private static final double REMAINDER_COST = 0.2;
 
+  /** The unluckiest of the last moves is copied again this many times as often as the average. */
+  private static final double UNLUCKY_TIMES = 2;
+
   private final Backlog backlog;
   private final Rates rates;
   private final CostModel costs;
@@ -54,6 +57,7 @@ final class Predictor {
       copies.add(Copy.of(move.vm, writes).inFirstRound(filled, MemoryBytes.NONE));
     }
     judge(job);
+
     if (job.staged || job.moves.size() == 1 || job.obstacle != null) {
       for (int i = 0; i < copies.size(); i++) {
         priceAlone(job.moves.get(i), expected.get(i), copies.get(i));
@@ -61,6 +65,7 @@ final class Predictor {
     } else {
       priceTogether(job.moves, expected, copies);
     }
+    addRetries(job);
     job.memoryBytes = 0;
     job.bytes = 0;
     job.timeS = 0;
@@ -72,6 +77,24 @@ final class Predictor {
       job.timeS = Math.max(job.timeS, Math.max(move.timeS(), load.longestS(move.ports)));
     }
     job.timeS = Math.max(job.timeS, job.bytes / room.bytesPerS());
+  }
+
+  /** A switchover that is given up costs its whole copy. */
+  private void addRetries(Job job) {
+    boolean together = !job.staged && job.moves.size() > 1;
+    double tightestS =
+        job.moves.stream().mapToDouble(move -> move.vm.maxDowntimeS()).min().orElseThrow();
+    job.unluckyS = 0;
+    for (PlannedMove move : job.moves) {
+      double tries =
+          PauseBudget.expectedTries(
+              together ? tightestS : move.vm.maxDowntimeS(),
+              costs.roundTripS(),
+              together ? job.moves.size() : 1);
+      job.unluckyS = Math.max(job.unluckyS, UNLUCKY_TIMES * (tries - 1) * move.timeS());
+      move.bytes *= tries;
+      move.memoryBytes *= tries;
+    }
   }
 
   /** How the job could cross by what is known of its writes, while there is this much chatter. */
@@ -126,7 +149,7 @@ final class Predictor {
     move.ports = costs.first(copy, move.ports, later, room);
     move.topBytesPerS = move.ports.top(room).bytesPerS();
     move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
-    move.workingSetBytes = later.packed() * copy.writes().workingSetBytes();
+    move.writes = copy.writes();
     double windowS = PauseBudget.copyS(move.vm.maxDowntimeS());
     move.leastBytesPerS = costs.on(later).leastRate(rates.known(move.vm), windowS).bytesPerS();
     Writes slowest = rates.known(move.vm).throttled(move.vm.maxThrottle());

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
@@ -120,23 +121,23 @@ final class Rehearsal {
     List<Bound> bounds = night.bounds(movable, bytes);
     double streamS =
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
-    double stagedS =
-        movable.stream().filter(job -> job.staged).mapToDouble(job -> job.endS).max().orElse(0);
     NightEnd end =
         NightEnd.of(
-            night.spells, bounds, streamS / night.nowS, stagedS, windowsS(movable), night.nowS);
+            night.spells, bounds, streamS / night.nowS, movable, windowsS(movable), night.nowS);
     double leadS = movable.isEmpty() ? 0 : startS;
     for (Job job : movable) {
-      job.startS = leadS + end.at(job.startS);
-      job.dueS = leadS + end.at(job.staged && !job.split ? job.dueS : job.endS);
-      job.endS = Math.max(job.opensS, leadS + end.at(job.endS));
+      // No move that has a window to keep is parked so that the last ones end together.
+      DoubleUnaryOperator at = Double.isFinite(job.closesS) ? atS -> atS : end::at;
+      job.startS = leadS + at.applyAsDouble(job.startS);
+      job.dueS = leadS + (job.staged && !job.split ? job.splitAtS : job.endS);
+      job.endS = Math.max(job.opensS, leadS + at.applyAsDouble(job.endS));
     }
     night.spells.replaceAll(spell -> end.of(spell).delayed(leadS));
     return new Forecast(
         stopped
             ? Double.POSITIVE_INFINITY
             : movable.stream()
-                .mapToDouble(job -> job.endS)
+                .mapToDouble(job -> job.endS + job.unluckyS)
                 .reduce(leadS + end.at(night.nowS), Math::max),
         floorS,
         movable.stream().mapToDouble(job -> job.memoryBytes).sum(),
@@ -197,9 +198,14 @@ final class Rehearsal {
             .mapToDouble(job -> job.timeS * (job.moves.size() > 1 ? GROUP_DOUBT : LONE_DOUBT))
             .max()
             .orElse(0);
-    return Math.min(busyS, LEAST_DOUBT_S)
-        + FLOW_DOUBT * busyS
+    return flowDoubtS(busyS)
+        + 2 * jobs.stream().mapToDouble(job -> job.unluckyS).max().orElse(0)
         + Math.min(lastS, serialS - busyS + RESEND_DOUBT * busyS);
+  }
+
+  /** How much longer any copying of this length may take. */
+  static double flowDoubtS(double busyS) {
+    return Math.min(busyS, LEAST_DOUBT_S) + FLOW_DOUBT * busyS;
   }
 
   private void enqueue(Job job) {
@@ -209,11 +215,10 @@ final class Rehearsal {
     job.crossed = false;
     job.precedence = Precedence.IN_TURN;
     job.waitedForWindow = forwards && job.aheadS > 0;
-    List<PlannedMove> longestFirst = new ArrayList<>(job.moves);
-    longestFirst.sort((one, other) -> Double.compare(other.timeS(), one.timeS()));
-    for (PlannedMove move : longestFirst) {
+    boolean firstBinds = forwards && job.staged && Double.isFinite(job.closesS);
+    for (PlannedMove move : Precedence.ofMembers(job.moves, PlannedMove::timeS, firstBinds)) {
       var stream = new Transfer(job, move, waiting.size());
-      stream.longest = move.equals(longestFirst.getFirst());
+
       carried.add(stream.needs, move.bytes);
       left.add(stream.needs, move.bytes);
       waiting.add(stream);
@@ -315,8 +320,6 @@ final class Rehearsal {
         job.underBytesPerS = before + (job.split ? 0 : cut.riseWithOthers(job.vms()));
       }
       cut.flip(stream.move);
-      // Shorter moves may end sooner, but the night need not give them their turn as early.
-      job.dueS = stream.longest ? nowS : job.dueS;
     }
     if (--job.copying > 0) {
       return;

@@ -10,11 +10,13 @@ final class Transfer {
   /** One that is still behind after so many further rounds is taken to have converged. */
   private static final int MOST_ROUNDS = 12;
 
+  private static final double SLOWED_SHARE = 0.9;
+
   final Job job;
   final PlannedMove move;
   final Needs needs;
   final int turn;
-  boolean longest;
+
   double bytesPerS;
   double endS = Double.NaN;
 
@@ -26,6 +28,9 @@ final class Transfer {
 
   /** When it would have sent those bytes at its top rate, once it has begun. */
   private double promptEndS = Double.NaN;
+
+  /** What it had left when it was last given much less than its top rate. */
+  private double slowedWithBytes;
 
   private int rounds;
 
@@ -45,6 +50,9 @@ final class Transfer {
     if (bytesPerS > 0) {
       bytes = Math.max(0, bytesPerS * (endS - nowS));
     }
+    if (bytes > 0 && newBytesPerS < SLOWED_SHARE * move.topBytesPerS) {
+      slowedWithBytes = bytes;
+    }
     bytesPerS = newBytesPerS;
     endS = bytesPerS > 0 ? nowS + bytes / bytesPerS : Double.NaN;
     if (bytesPerS > 0 && Double.isNaN(promptEndS)) {
@@ -58,15 +66,32 @@ final class Transfer {
    * the guest is throttled, as the dispatcher would to keep a window.
    */
   boolean fallsBehind(double nowS) {
-    double writes = move.writesBytesPerS * (rounds > 0 ? 1 - move.vm.maxThrottle() : 1);
-    double dirtyBytes = Math.min(move.workingSetBytes, writes * (nowS - promptEndS));
-    double load = job.throttled ? 0 : Math.min(PreCopy.MOST_LOAD, writes / move.topBytesPerS);
-    double againBytes = Math.min(move.bytes, dirtyBytes / (1 - load));
+    Writes slowed = move.writes.throttled(job.throttled || rounds > 0 ? move.vm.maxThrottle() : 0);
+    double packed = move.ports.packed();
+    double memoryBytesPerS = move.topBytesPerS / packed;
+    Writes writes = rounds > 0 ? slowed : move.writes;
+    // A page that was to be sent again anyway costs nothing more.
+    double anywayBytes =
+        rounds > 0
+            ? 0
+            : Math.min(
+                writes.dirtyAfter(move.packedBytes() / move.topBytesPerS),
+                slowedWithBytes / packed);
+    double dirtyBytes = writes.dirtyAfter(anywayBytes, Math.max(0, nowS - promptEndS));
+    double againBytes =
+        packed
+            * (catchUpBytes(dirtyBytes, slowed, memoryBytesPerS)
+                - catchUpBytes(anywayBytes, slowed, memoryBytesPerS));
     if (againBytes <= LEAST_RESENT_SHARE * move.bytes || ++rounds > MOST_ROUNDS) {
       return false;
     }
     bytes = againBytes;
     promptEndS = nowS + bytes / move.topBytesPerS;
     return true;
+  }
+
+  private static double catchUpBytes(double dirtyBytes, Writes writes, double bytesPerS) {
+    return PreCopy.predict(dirtyBytes, writes, bytesPerS, PauseBudget.SHORT_COPY_S * bytesPerS)
+        .bytes();
   }
 }

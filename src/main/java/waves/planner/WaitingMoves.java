@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ final class WaitingMoves {
   /** The groups that are crossing VM by VM. Another is staged only once there is none. */
   private final List<Job> apart = new ArrayList<>();
 
+  /** The jobs that their windows have released, until they have crossed. */
+  private final Set<Job> pressing = new HashSet<>();
+
   WaitingMoves(boolean forwards, Consumer<Precedence> makeWay) {
     this.forwards = forwards;
     this.makeWay = makeWay;
@@ -76,6 +81,9 @@ final class WaitingMoves {
     while (early.peek() instanceof Transfer first && first.job.releaseS() <= nowS + INSTANT_S) {
       rank(first.job, nowS);
       due.add(early.remove());
+      if (first.job.precedence.isDue() && !first.job.staged && first.job.follows.isEmpty()) {
+        pressing.add(first.job);
+      }
       makeWay.accept(first.job.precedence);
     }
     for (Job job : apart) {
@@ -116,7 +124,7 @@ final class WaitingMoves {
     while (nextDue(nowS) instanceof Transfer stream) {
       Job job = stream.job;
       boolean setsOut = job.staged && !apart.contains(job);
-      if ((setsOut && !job.split && !apart.isEmpty())
+      if ((setsOut && !job.split && !mayStage(job, nowS))
           || (forwards && job.follows.stream().anyMatch(leader -> !leader.crossed))) {
         held.add(stream);
       } else if (setsOut) {
@@ -132,6 +140,15 @@ final class WaitingMoves {
       }
     }
     return null;
+  }
+
+  private boolean mayStage(Job job, double nowS) {
+    return apart.isEmpty()
+        && pressing.stream()
+            .noneMatch(other ->
+                other.closesS < job.closesS
+                    && Precedence.stagingWaits(
+                        job.timeS, job.maxSplitS, other.opensS - nowS, other.timeS));
   }
 
   private @Nullable Transfer nextDue(double nowS) {
@@ -153,7 +170,8 @@ final class WaitingMoves {
   /** The job has switched over, so those that waited for it may go. */
   void crossed(Job job) {
     job.crossed = true;
-    if (apart.remove(job) || job.leads) {
+    boolean wasInTheWay = job.staged ? apart.remove(job) : pressing.remove(job);
+    if (wasInTheWay || job.leads) {
       due.addAll(held);
       held.clear();
     }

@@ -2,7 +2,6 @@ package waves.planner;
 
 import org.jspecify.annotations.Nullable;
 import waves.site.SwitchWindow;
-import waves.site.Times;
 
 /** Says why a window cannot be kept, for the plan and for the night. */
 public final class WindowMisses {
@@ -36,12 +35,19 @@ public final class WindowMisses {
                 + (window.reserveMs() > 0 ? ", and for copying a lost member again" : ""));
   }
 
-  static Obstacle forecast(Job job) {
+  /** For a group that was found split. No move passes the opening of a window, even for that. */
+  public static Obstacle opensTooLate(String group, String opens) {
+    return new Obstacle(
+        "group %s is split, and its window opens at %s, after max_split_s is up; put not_before earlier in vms.csv"
+            .formatted(group, opens),
+        null);
+  }
+
+  static Obstacle crowdedOut(Job job) {
     return missed(
         job.window,
-        "needs "
-            + Times.words(Math.ceil(job.dueS - job.closesS))
-            + " more, behind the moves that come first");
+        "is forecast to be too short for it behind the moves that come first, though it will be"
+            + " tried");
   }
 
   private static Obstacle missed(SwitchWindow window, String how) {

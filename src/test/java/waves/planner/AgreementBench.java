@@ -46,7 +46,11 @@ final class AgreementBench {
 
     /** Whether some deadline would make it fit. */
     boolean canFit() {
-      return new Advice(plan, new Trunk(plan.backlog(), Map.of()), 0).isSound();
+      return advice().isSound();
+    }
+
+    Advice advice() {
+      return new Advice(plan, new Trunk(plan.backlog(), Map.of()), 0);
     }
 
     List<String> disagreements() {

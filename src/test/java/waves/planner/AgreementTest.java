@@ -2,10 +2,12 @@ package waves.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
+import waves.audit.Summary;
 import waves.planner.AgreementBench.Trial;
 
 /**
@@ -64,9 +66,31 @@ class AgreementTest {
     assertThat(Trial.of(6590).disagreements()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {492, 622, 634})
+  void whereAWindowHasTooManyVmsBothLeaveTheSameOnes(long seed) {
+    assertThat(Trial.of(seed).disagreements()).isEmpty();
+  }
+
   @Test
-  @KnownBug(value = "crowded-window-leaves-other-vms", failsWith = "blocks")
-  void whereAWindowHasTooManyVmsBothLeaveTheSameOnes() {
-    assertThat(Trial.of(634).disagreements()).isEmpty();
+  void whereTheyDifferThePlanHasNamedEveryVmThatMayBeLeft() {
+    Trial trial = Trial.of(2452);
+    assertThat(trial.night().blocked())
+        .extracting(Summary.Blocked::vm)
+        .isNotEmpty()
+        .isSubsetOf(Sets.union(trial.plan().missedWindows(), Set.copyOf(trial.plan().contested())));
+    assertThat(trial.advice().binds())
+        .anyMatch(bind -> bind.matches("windows: about \\d+ of the \\d+ VMs .*"));
+  }
+
+  @Test
+  void noGroupIsStagedWhileItsSplitWouldStarveAWindowThatPresses() {
+    assertThat(Trial.of(502).disagreements()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {421, 1064})
+  void bothSplitAStagedGroupByItsSmallestMember(long seed) {
+    assertThat(Trial.of(seed).disagreements()).isEmpty();
   }
 }

@@ -153,14 +153,14 @@ class PlannerTest {
             backlog,
             Map.of(),
             Map.of(),
-            new Progress(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of()));
+            new Progress(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of(), Set.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("two");
     again =
         Planner.replan(
             backlog,
             Map.of(),
             Map.of(),
-            new Progress(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of()));
+            new Progress(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of(), Set.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("three");
   }
 

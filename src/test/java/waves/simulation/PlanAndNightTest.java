@@ -2,13 +2,19 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.io.Resources;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
@@ -17,6 +23,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
+import waves.control.proto.SetBudget;
 import waves.control.proto.SplitState;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
@@ -38,6 +45,7 @@ import waves.world.Fault;
 import waves.world.GuestLoad;
 import waves.world.Steps;
 import waves.world.World;
+import waves.world.WorldReader;
 
 /** The plan judges by the rules that the night obeys, and the night follows changes of the work. */
 class PlanAndNightTest {
@@ -54,6 +62,63 @@ class PlanAndNightTest {
             35);
     assertThat(plan(world).fits()).isTrue();
     assertThat(new Drill(world).evacuate().finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void aMoveWhoseChatterIsInTheWayOfAWindowIsPutBack() throws Exception {
+    World world = stored("chatter-before-window");
+    assertThat(plan(world).fits()).isTrue();
+    assertThat(new Drill(world).evacuate().finish().blocked()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"busy-guest-on-shared-port", "window-at-end-of-night"})
+  void aHallFitsOnlyIfTheNightKeepsItsWindows(String hall) throws Exception {
+    World world = stored(hall);
+    boolean kept = new Drill(world).evacuate().finish().blocked().isEmpty();
+    assertThat(kept || !plan(world).fits()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, true", "600, false"})
+  void aGuestThatGainsTooSlowlyIsThrottledOnlyIfItsWindowNeedsIt(
+      double closesS, boolean throttled) {
+    World world =
+        Drill.hall(
+            1, vm -> timed(vm.withMemory(8L << 30).withGuesses(700 * Units.MB, null), 0, closesS));
+    var drill = new Drill(world).evacuate().untilSeen(Event.Sending.class);
+    drill.ask(
+        Command.newBuilder()
+            .setSetBudget(SetBudget.newBuilder().setLink("link").setBytesPerS(6.1 * Units.GBPS)));
+    Summary night = drill.finish();
+    assertThat(night.moved()).isOne();
+    assertThat(night.throttleS() > 0).isEqualTo(throttled);
+  }
+
+  @Test
+  void aGroupThatIsFoundSplitIsBlockedIfItsWindowOpensTooLate() {
+    World world =
+        Drill.hall(
+            2, vm -> timed(Drill.inGroup(vm.name().equals("vm0") ? vm.on("b0") : vm), 900, 2000));
+    var drill = new Drill(world).evacuate().pass(10);
+    assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("after max_split_s is up");
+    assertThat(drill.pass(920).ledger().fleet().vmsLeft()).isZero();
+  }
+
+  @Test
+  void aGroupThatEndsTheNightAloneIsForecastWithItsRaggedEnd() {
+    World world = Drill.hall(5, vm -> Drill.inGroup(vm).withMemory(8L << 30));
+    assertThat(plan(world).timeS())
+        .isCloseTo(new Drill(world).evacuate().finish().timeS(), withinPercentage(5));
+  }
+
+  /** Each switchover is a matter of luck, so the hall is large enough to even that out. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.015, 0.017})
+  void switchoversThatWillBeGivenUpAreForecast(double limitS) {
+    World world = Drill.hall(150, vm -> vm.withLimits(limitS, 0.99));
+    assertThat(plan(world).timeS())
+        .isCloseTo(new Drill(world).evacuate().finish().timeS(), withinPercentage(15));
   }
 
   @Test
@@ -348,6 +413,11 @@ class PlanAndNightTest {
     var mate = new Constraint.Placed(byRack, new Host("b0", "b", "r", 8, 8, 1));
     assertThat(Constraint.broken(byHost, new Host("b1", "b", "r", 8, 8, 1), List.of(mate)))
         .isInstanceOf(Constraint.Spread.class);
+  }
+
+  private static World stored(String hall) throws Exception {
+    return WorldReader.read(
+        Path.of(Resources.getResource(PlanAndNightTest.class, "halls/" + hall).toURI()));
   }
 
   private static World toStage(int members) {

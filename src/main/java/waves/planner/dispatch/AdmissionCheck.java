@@ -162,9 +162,11 @@ final class AdmissionCheck {
       return null;
     } else if (feasibility.staged()
         && !split
-        && (splits.isStagingAny() || windows.isInTheWay(entry))) {
+        && (splits.isStagingAny() || windows.isInTheWay(entry, groups.all()))) {
       queue.setAside(
-          entry, "another staged group has first call on the links", nowS + LOOK_AGAIN_S);
+          entry,
+          "another staged group, or a window, has first call on the links",
+          nowS + LOOK_AGAIN_S);
       return null;
     }
     return new Start(members, feasibility.staged());

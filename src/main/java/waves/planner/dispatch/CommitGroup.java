@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
+import waves.site.Vm;
 
 /**
  * VMs that are on their way to one commit: a declared group, a lone VM, or one of a staged group.
@@ -21,6 +22,7 @@ final class CommitGroup {
   private boolean split;
   private boolean paused;
   private boolean early;
+  private double dueInS = Double.POSITIVE_INFINITY;
   private boolean probing;
   private boolean hurried;
   private @Nullable String abandoned;
@@ -57,6 +59,10 @@ final class CommitGroup {
   /** In the order in which to serve them. */
   List<Migration> members() {
     return view;
+  }
+
+  List<Vm> vms() {
+    return members.stream().map(Migration::vm).toList();
   }
 
   List<Member> toJudge() {
@@ -105,9 +111,19 @@ final class CommitGroup {
     hurried = true;
   }
 
-  /** Notes whether its window has yet to open. */
-  void setEarly(boolean shut) {
+  /**
+   * Takes in how its window stands.
+   *
+   * @param shut it has yet to open
+   * @param closesInS infinite if it does not close
+   */
+  void setWindow(boolean shut, double closesInS) {
     early = shut;
+    dueInS = closesInS;
+  }
+
+  double closesInS() {
+    return dueInS;
   }
 
   /** Notes whether it is copied only to measure the path, and may not be stopped. */

@@ -69,6 +69,17 @@ final class Convergence {
   private static final double TELLING_COPIES = 4;
   private static final double TELLING_S = 200;
 
+  /** A window is safe while it leaves a group this many times as long as it needs to catch up. */
+  private static final double WINDOW_TIMES = 2;
+
+  /** Under a throttle it is given this many times as long, and this long to take effect. */
+  private static final double THROTTLED_TIMES = 3;
+
+  private static final double THROTTLE_LEAD_S = 5;
+
+  /** A window slows no guest that writes less than this share of its rate. */
+  private static final double CALM_LOAD = 0.1;
+
   private static final String BREAKS = "dips or busy spells keep undoing its copy";
   private static final String NO_CONVERGENCE = "it did not converge within its limits";
 
@@ -453,10 +464,14 @@ final class Convergence {
   private void throttle(List<Member> members, Verdict present, Verdict overCycle) {
     // A throttle does nothing for a group that is ready, and is kept from stopping by other things.
     boolean ready = group.members().stream().allMatch(Migration::isReady);
+    boolean late = wouldMissItsWindow();
     double busiest = members.stream().mapToDouble(m -> m.writes().bytesPerS()).max().orElse(0);
     for (int i = 0; i < members.size(); i++) {
       Migration member = group.members().get(i);
       double least = Math.max(present.throttles().get(i), overCycle.throttles().get(i));
+      if (late && member.writesBytesPerS() > CALM_LOAD * member.bytesPerS()) {
+        least = Math.max(least, Double.MIN_VALUE);
+      }
       double throttle = CostModel.throttleFor(least, member.vm());
       // The culprits are not ready, or take much of the rate that would make the others so.
       boolean culprit = !member.isReady() || members.get(i).writes().bytesPerS() >= busiest / 2;
@@ -475,6 +490,31 @@ final class Convergence {
         strikes > 0
             ? new FinalCopy(present.windowS(), FinalCopy.Length.LONGEST)
             : FinalCopy.of(estimators, present.windowS(), bandwidth.costs(), bandwidth.usual());
+  }
+
+  /**
+   * Whether it gains too slowly on its writes, at the rates that it has, to be ready before its
+   * window closes, and a throttle can be put off no longer.
+   */
+  private boolean wouldMissItsWindow() {
+    if (Double.isInfinite(group.closesInS()) || group.schedule().phase() != Phase.CONVERGING) {
+      return false;
+    }
+    double leftBytes = 0;
+    double bytesPerS = 0;
+    double writtenBytes = 0;
+    for (Migration member : group.members()) {
+      leftBytes += member.leftBytes();
+      bytesPerS += member.bytesPerS();
+    }
+    double roundS = leftBytes / (1 + bytesPerS);
+    for (Migration member : group.members()) {
+      writtenBytes +=
+          member.wireBytesPerS(member.estimator().writes.dirtyAfter(Math.min(1, roundS)));
+    }
+    double gainedShare = 1 - writtenBytes / (1 + bytesPerS * Math.min(1, roundS));
+    return gainedShare * group.closesInS() < WINDOW_TIMES * roundS
+        && group.closesInS() < THROTTLED_TIMES * roundS + THROTTLE_LEAD_S;
   }
 
   private boolean savesMuch() {

@@ -1,7 +1,7 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import waves.planner.ClusterView;
@@ -9,6 +9,7 @@ import waves.planner.JointConvergence.Member;
 import waves.planner.Lookahead;
 import waves.planner.Needs;
 import waves.planner.NightEnd;
+import waves.planner.Precedence;
 import waves.planner.dispatch.Replanner.Current;
 import waves.planner.room.ChatterGuard;
 import waves.site.Host;
@@ -47,6 +48,8 @@ final class Launcher {
   // For one round.
   private double wantedBytesPerS;
   private boolean launched;
+  private boolean clearing;
+  private final List<CommitGroup> inTheWay = new ArrayList<>();
 
   private int wave;
 
@@ -93,11 +96,14 @@ final class Launcher {
     double idleBytesPerS = rates.idleBytesPerS();
     wantedBytesPerS = idleBytesPerS + rates.endingBytesPerS();
     launched = false;
+    clearing = false;
     bringBack(plan, nowS);
     launchSplitGroups(plan, nowS);
     if (!holding) {
       launchPressing(windows.pressing(), plan, nowS);
-      if (!chatter.needsOrder()) {
+      if (clearing) {
+        return launched; // Any other unit would take the room that is being cleared.
+      } else if (!chatter.needsOrder()) {
         launchPressing(criticalPath.pressing(), plan, nowS);
       }
       launchInTurn(plan, idleBytesPerS > 0, nowS);
@@ -141,11 +147,48 @@ final class Launcher {
       boolean free = queue.ready().contains(entry) || (entry.awaitsQuiet && queue.isAside(entry));
       if (free
           && (wantedBytesPerS > 0 || !isCrowded(entry))
-          && (entry.isPressed() ? !isCrowded(entry) : hasPorts(entry, false))
-          && chatter.admits(entry.unit, nowS)) {
-        start(entry, plan, nowS);
+          && (entry.isPressed() ? !isCrowded(entry) : hasPorts(entry, false))) {
+        if (chatter.admits(entry.unit, nowS)) {
+          start(entry, plan, nowS);
+        } else if (entry.isPressed() && entry.closesS < Precedence.DUE_LAST && !clearing) {
+          clearWayFor(entry, plan, nowS);
+        }
       }
     }
+  }
+
+  /**
+   * The links may lack room for the chatter of both a unit whose window presses and the moves under
+   * way. Those that it outranks then give way, the most talkative first, if that is enough.
+   */
+  private void clearWayFor(QueueEntry entry, Current plan, double nowS) {
+    List<CommitGroup> kept = new ArrayList<>(groups.all());
+    List<CommitGroup> lower =
+        kept.stream()
+            .filter(group -> !group.isStopping() && !group.isUrgent())
+            .filter(group -> entry.precedence.outranks(queue.precedence(group)))
+            .sorted(Comparator.comparingDouble(group -> -chatter.riseBytesPerS(group.vms())))
+            .toList();
+    for (int count = 1; count <= lower.size() && !clearing; count++) {
+      kept.remove(lower.get(count - 1));
+      if (chatter.wouldAdmitBeside(entry.unit, Lists.transform(kept, CommitGroup::vms))) {
+        if (admissionCheck.inspect(entry, plan.book(), nowS) == null) {
+          return;
+        }
+        clearing = true;
+        lower.stream()
+            .limit(count)
+            .filter(group -> group.abandoned() == null)
+            .forEach(inTheWay::add);
+      }
+    }
+  }
+
+  /** The groups that must be put back for a window's sake. Each is given once. */
+  List<CommitGroup> inTheWay() {
+    List<CommitGroup> found = List.copyOf(inTheWay);
+    inTheWay.clear();
+    return found;
   }
 
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
@@ -223,13 +266,13 @@ final class Launcher {
     launched = true;
     queue.remove(entry);
 
-    List<Member> members = new ArrayList<>(start.members());
-    members.sort(Comparator.comparingLong(member -> -member.vm().memoryBytes()));
+    // A window binds only the first commit, and the smallest is the quickest to take back.
     boolean oneAtATime = bandwidth.usableBytesPerS() <= entry.ports.getFirst().topPerS();
-    if (start.staged() && (entry.isPressed() || oneAtATime)) {
-      // A window binds only the first commit, and the smallest is the quickest to take back.
-      Collections.rotate(members, 1);
-    }
+    List<Member> members =
+        Precedence.ofMembers(
+            start.members(),
+            member -> member.vm().memoryBytes(),
+            start.staged() && (Double.isFinite(entry.unit.closesS()) || oneAtATime));
     for (CommitGroup group : groups.launch(entry.unit.name(), members, start.staged())) {
       for (Migration migration : group.members()) {
         sampler.refresh(migration.estimator(), FRESH_S, nowS);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -191,7 +192,12 @@ final class Replanner {
     cluster
         .splits()
         .forEach(split -> splitsLeftS.put(split.group(), SplitGuard.leftS(split, cluster)));
-    var progress = new Progress(earlier, revised ? Map.of() : groups.leftShares(), splitsLeftS);
+    var progress =
+        new Progress(
+            earlier,
+            revised ? Map.of() : groups.leftShares(),
+            splitsLeftS,
+            current == null || revised ? Set.of() : current.plan.missedWindows());
     cluster.background(
         () ->
             prepare(

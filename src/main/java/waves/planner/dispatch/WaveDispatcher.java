@@ -215,7 +215,7 @@ public final class WaveDispatcher implements Dispatcher {
     int stuck = 0;
     for (CommitGroup group : List.copyOf(groups.all())) {
       group.members().forEach(Migration::learn);
-      group.setEarly(windows.isShut(group));
+      group.setWindow(windows.isShut(group), windows.closesInS(group));
       group.setProbing(
           group.isStaged() && !group.isSplit() && path.isTooLongFor(splits.due(group)));
       Convergence.Failure failure = group.convergence().review(room, nowS);
@@ -223,7 +223,7 @@ public final class WaveDispatcher implements Dispatcher {
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
-      } else if (group.abandoned() == null && !group.isStopping() && windows.closesInS(group) < 0) {
+      } else if (group.abandoned() == null && !group.isStopping() && group.closesInS() < 0) {
         abandon(group, "its window closed", false, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);
@@ -247,6 +247,10 @@ public final class WaveDispatcher implements Dispatcher {
       if (stuck < MOST_STUCK && launcher.launch(current, rates, holding, nowS)) {
         directives.paces.clear();
         rates.share(groups.all(), directives.paces, nowS);
+      }
+      for (CommitGroup group : launcher.inTheWay()) {
+        putBack(group, "its chatter would take the room that another VM's window needs", nowS);
+        abortIfAbandoned(group, directives);
       }
       splits.steer(room, directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S

@@ -3,16 +3,18 @@ package waves.planner.dispatch;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Blocked;
 import waves.planner.ClusterView;
+import waves.planner.ClusterView.Split;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
 import waves.planner.Precedence;
@@ -72,9 +74,7 @@ final class Windows {
    */
   void adopt(Plan plan, boolean revised, double nowS) {
     late =
-        plan.blocked().stream()
-            .filter(blocked -> blocked.cause() == Blocked.Cause.WINDOW)
-            .map(Blocked::vm)
+        plan.missedWindows().stream()
             .filter(vm -> late.contains(vm) || !plan.backlog().inFlight().containsKey(vm))
             .collect(toSet());
     pressed.retainAll(revised ? Set.of() : plan.backlog().inFlight().keySet());
@@ -146,6 +146,8 @@ final class Windows {
       queue.setAside(entry, miss.words(), nowS + BLOCKED_LOOK_AGAIN_S);
     } else if (waitS > 0) {
       String opens = SwitchWindow.words(unit.window().opensEpochMs());
+      entry.blocked =
+          keepsSplitTooLong(unit) ? WindowMisses.opensTooLate(unit.name(), opens) : null;
       queue.setAside(entry, Waits.FOR_WINDOW + opens, nowS + Math.min(waitS, BLOCKED_LOOK_AGAIN_S));
     }
     return miss != null || waitS > 0;
@@ -153,15 +155,24 @@ final class Windows {
 
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
     double neededS = unit.staged() ? 0 : LEAST_TIME_SHARE * unit.timeS();
-    SwitchWindow window = isSplit(unit) ? unit.window().forRejoining() : usable(unit, splitting);
+    SwitchWindow window =
+        unit.split() || split(unit).isPresent()
+            ? unit.window().forRejoining()
+            : usable(unit, splitting);
     return WindowMisses.hopeless(window, cluster.epochMs(), neededS);
   }
 
+  /** Whether its group is split, and its window opens only after {@code max_split_s} is up. */
+  private boolean keepsSplitTooLong(Unit unit) {
+    double opensInS = unit.window().opensInS(cluster.epochMs());
+    return split(unit).filter(split -> opensInS > SplitGuard.leftS(split, cluster)).isPresent();
+  }
+
   /** A group can have been split since its plan. */
-  private boolean isSplit(Unit unit) {
-    return unit.split()
-        || (unit.declared()
-            && cluster.splits().stream().anyMatch(split -> split.group().equals(unit.name())));
+  private Optional<Split> split(Unit unit) {
+    return unit.declared()
+        ? cluster.splits().stream().filter(split -> split.group().equals(unit.name())).findAny()
+        : Optional.empty();
   }
 
   private SwitchWindow usable(Unit unit, boolean splitting) {
@@ -172,7 +183,19 @@ final class Windows {
    * Whether staging this group now would cost another its window. One is staged at a time, and the
    * plan may have counted on an earlier start.
    */
-  boolean isInTheWay(QueueEntry entry) {
+  boolean isInTheWay(QueueEntry entry, Collection<CommitGroup> groups) {
+    double maxSplitS = cluster.inventory().limits().maxSplitS();
+    for (CommitGroup group : groups) {
+      if (queue.of(group.first().vm().name()) instanceof QueueEntry other
+          && other.precedence.dueS() < entry.closesS
+          && Precedence.stagingWaits(
+              entry.unit.timeS(),
+              maxSplitS,
+              other.unit.window().opensInS(cluster.epochMs()),
+              other.unit.timeS())) {
+        return true;
+      }
+    }
     double endsS = STAGING_TIMES * (entry.unit.endS() - entry.unit.startS());
     return toStage.stream()
         .filter(other -> !other.staging && other.blocked == null)

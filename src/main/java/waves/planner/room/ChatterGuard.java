@@ -168,8 +168,7 @@ public final class ChatterGuard {
     if (cut == null) {
       return true;
     } else if (Double.isNaN(underWayBytesPerS)) {
-      List<Vm> vms = underWay.get();
-      underWayBytesPerS = Math.max(0, cut.changeIfCrossed(vms)) + unseenBytesPerSAVm * vms.size();
+      underWayBytesPerS = riseBytesPerS(underWay.get());
     }
     double change = cut.changeIfCrossed(unit.vms());
     if (meter.unlistedBytesPerS() > meter.predictedBytesPerS()) {
@@ -192,6 +191,26 @@ public final class ChatterGuard {
           && retry(change);
     }
     return false;
+  }
+
+  /**
+   * Whether the links would have room for the unit's chatter if only these moves were under way.
+   */
+  public boolean wouldAdmitBeside(Unit unit, List<List<Vm>> others) {
+    if (cut == null) {
+      return true;
+    }
+    double rise =
+        cut.changeIfCrossed(unit.vms())
+            + riseBytesPerS(others.stream().flatMap(List::stream).toList());
+    return fits(unit, rise + meter.doubtBytesPerS(others.size() + 1), freeBytesPerS);
+  }
+
+  /** How much the switchover of these VMs may add to the chatter. */
+  public double riseBytesPerS(List<Vm> vms) {
+    return cut == null
+        ? 0
+        : Math.max(0, cut.changeIfCrossed(vms)) + unseenBytesPerSAVm * vms.size();
   }
 
   /** Whether a move that is predicted to add so much goes ahead, to test the unlisted chatter. */

@@ -1,0 +1,10 @@
+links:
+  - {name: l1, between: [a, b], gbps: 10}
+migration_share: 0.7
+rack_uplink_gbps: 100
+stream_gbps: 10
+max_downtime_ms: 300
+max_throttle_pct: 99
+max_split_s: 600
+vcpus_per_core: 4
+evacuate: {from: a, to: b, within: 30m}
