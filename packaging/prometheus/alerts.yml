@@ -57,8 +57,10 @@ groups:
         annotations: {summary: "{{ $value }} agents do not answer. Their racks are not known empty."}
       - alert: WavesVmsGone
         expr: max(waves_gone_vms) > min(min_over_time(waves_gone_vms[10m]))
+        # A VM that its tenant ended stops counting after two minutes.
+        for: 4m
         labels: {severity: warning}
-        annotations: {summary: "VMs have stopped running. See `waves status --list gone`."}
+        annotations: {summary: "VMs were lost with a host, or around a move. See `waves status`."}
       - alert: WavesVmsUnknown
         expr: max(waves_unknown_vms) > 0
         for: 2m

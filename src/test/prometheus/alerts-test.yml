@@ -32,9 +32,17 @@ tests:
           - {value: 1, labels: '{alertname="WavesGuestStopped"}'}
           - {value: 1, labels: '{alertname="WavesHostsSilent"}'}
           - {value: 1, labels: '{alertname="WavesVmsBlocked"}'}
-          - {value: 1, labels: '{alertname="WavesVmsGone"}'}
-      - {eval_time: 5m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsGone"}'}]}
+      - {eval_time: 7m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsGone"}'}]}
       - {eval_time: 12m, expr: *firing, exp_samples: []}
+
+  - name: a tenant deletes a VM
+    interval: 30s
+    input_series:
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1x20}
+      - {series: 'waves_gone_vms{instance="a"}', values: 0 0 1x4 0x14}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 6m, expr: *firing, exp_samples: []}
 
   - name: a planner that fails for a while
     interval: 30s

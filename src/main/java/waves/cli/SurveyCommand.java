@@ -268,7 +268,7 @@ final class SurveyCommand extends SteeringCommand {
             .toList());
     add(
         problems,
-        "An agent is connected, but hosts.csv lacks its host",
+        "An agent is or was connected, but hosts.csv lacks its host",
         known.status().hosts().unlisted());
     known.status().hosts().failing().forEach(host -> problems.add(host.reason()));
     if (measured.uncheckedHosts() > 0) {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -34,6 +35,7 @@ import waves.scheduler.view.PastNights;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
+import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
@@ -185,7 +187,9 @@ class SafeRacksTest {
 
     drill.ask(Command.newBuilder().setResolveGone("hidden"));
     assertThat(status(drill).racks().safe()).contains("r2");
-    assertThat(status(drill).gone()).extracting(VmStatus::vm).containsExactly("hidden");
+    assertThat(drill.lookAtRacks().vms(VmStatus.State.GONE))
+        .extracting(VmStatus::vm)
+        .containsExactly("hidden");
   }
 
   @Test
@@ -298,6 +302,32 @@ class SafeRacksTest {
     evacuate(drill, whole);
     assertThat(status(drill.pass(60)).racks().safe()).containsExactly("r0", "r1", "r2");
     assertThat(drill.ledger().events().safeRacks()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSilentHostThatFilesDropKeepsItsRackUnknownUntilItIsDeclaredOff(boolean droppedFirst) {
+    Site one = Drill.hall(2).site();
+    Host spare = new Host("a2", "a", "r0", 64L << 30, 16, 1e9);
+    Site whole =
+        one.withHosts(one.hosts().stream().map(h -> h.name().equals("a2") ? spare : h).toList());
+    Site lacking = one.withHosts(one.hosts().stream().filter(h -> !h.name().equals("a2")).toList());
+    Drill drill = new Drill(World.asGuessed(whole)).evacuate().pass(30);
+    if (droppedFirst) {
+      evacuate(drill, lacking);
+    }
+    drill.fault(Fault.Action.KILL, "a2", 9_000).pass(10);
+    evacuate(drill, lacking);
+
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 10).pass(1_000);
+    assertThat(status(drill).racks().safe()).containsExactly("r1");
+    assertThat(status(drill).hosts().unlisted()).containsExactly("a2");
+    assertThat(rack(drill, "r0").reasons()).singleElement().asString().contains("--host-off a2");
+    assertThat(drill.ledger().events().safeRacks()).containsExactly("r1");
+
+    drill.ask(Command.newBuilder().setResolveHostOff("a2"));
+    assertThat(status(drill.pass(5)).racks().safe()).containsExactly("r0", "r1");
+    assertThat(status(drill).hosts().unlisted()).isEmpty();
   }
 
   @Test

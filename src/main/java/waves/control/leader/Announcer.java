@@ -3,11 +3,9 @@ package waves.control.leader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
@@ -51,7 +49,7 @@ final class Announcer {
   /** By rack that seems safe, the request for the listings that are to bear that out. */
   private final Map<String, Request> requests = new HashMap<>();
 
-  private @Nullable String judgedDoubt;
+  private Map<String, String> judgedDoubts = Map.of();
   private long judgedRevision = -1;
   private Inbound judgedInbound = Inbound.NONE;
   private double dueAtS;
@@ -89,11 +87,11 @@ final class Announcer {
     Fleet fleet = ledger.fleet();
     String hall = fleet.site().evacuation().from();
     var racks = new SafeRacks(ledger);
-    String doubt = check.outsiderDoubt(RackCheck.ANY_LISTING);
+    Map<String, String> doubts = check.outsiderDoubts(RackCheck.ANY_LISTING);
     if (judgedRevision != ledger.revision()
         || !judgedInbound.equals(racks.inbound())
-        || !Objects.equals(judgedDoubt, doubt)) {
-      judgedDoubt = doubt;
+        || !judgedDoubts.equals(doubts)) {
+      judgedDoubts = doubts;
       judgedRevision = ledger.revision();
       judgedInbound = racks.inbound();
       racksToJudge.addAll(fleet.racksToEmpty().keySet());
@@ -107,7 +105,7 @@ final class Announcer {
     for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
       String rack = left.next();
       PowerOff.Verdict objection = racks.objection(rack, this::sight);
-      if (objection == null && doubt != null) {
+      if (objection == null && doubts.get(rack) instanceof String doubt) {
         objection = new PowerOff.Verdict(PowerOff.State.UNKNOWN, doubt);
       }
       if ((objection == null) == ledger.events().safeRacks().contains(rack)) {

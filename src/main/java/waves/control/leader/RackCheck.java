@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import static waves.site.Problems.quote;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import waves.control.ledger.Ledger;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
 import waves.site.Host;
+import waves.site.Shell;
 
 /**
  * Has hypervisors list their guests afresh before a rack is called safe, and says what then remains
@@ -102,13 +104,13 @@ final class RackCheck {
 
   /** By host, why a rack that the log has empty may not be, if only that round's listings count. */
   Map<String, String> doubts(long number) {
-    String everywhere = outsiderDoubt(number);
+    Map<String, String> byRack = outsiderDoubts(number);
     Map<String, String> doubts = new HashMap<>();
-    if (everywhere != null || number != ANY_LISTING) {
+    if (!byRack.isEmpty() || number != ANY_LISTING) {
       for (String rack : ledger.fleet().racksToEmpty().keySet()) {
         for (String host : hostsIfVacant(rack)) {
-          if (everywhere != null) {
-            doubts.put(host, everywhere);
+          if (byRack.get(rack) instanceof String doubt) {
+            doubts.put(host, doubt);
           } else if (!isAccountedFor(host, number)) {
             doubts.put(host, host + " has yet to list its guests");
           }
@@ -120,12 +122,35 @@ final class RackCheck {
 
   /** Whether all that could stand in the rack have listed their guests for that round. */
   boolean hasListed(String rack, long number) {
-    return outsiderDoubt(number) == null
+    return !outsiderDoubts(number).containsKey(rack)
         && hostsIfVacant(rack).stream().allMatch(host -> isAccountedFor(host, number));
   }
 
-  /** Why a host that the inventory lacks keeps every rack from being safe, or null. */
-  @Nullable String outsiderDoubt(long number) {
+  /**
+   * By rack, why a host that the inventory lacks keeps it from being safe. A silent one that files
+   * have dropped counts in the rack that they last gave it, and any other in every rack.
+   */
+  Map<String, String> outsiderDoubts(long number) {
+    Fleet fleet = ledger.fleet();
+    Set<String> racks = fleet.racksToEmpty().keySet();
+    if (doubtOfEveryRack(number) instanceof String doubt) {
+      return Maps.toMap(racks, _ -> doubt);
+    }
+    Map<String, String> doubts = new HashMap<>();
+    for (String host : outsiders()) {
+      AgentState agent = ledger.agent(host);
+      if (!registry.isConnected(host) && fleet.mayStandInHall(agent)) {
+        String doubt =
+            "host %s does not answer, and may stand in this rack; start its agent, or say that it is off with `%s`"
+                .formatted(quote(host), Shell.option("waves resolve --host-off", host));
+        (agent.getLastRack().isEmpty() ? racks : Set.of(agent.getLastRack()))
+            .forEach(rack -> doubts.putIfAbsent(rack, doubt));
+      }
+    }
+    return doubts;
+  }
+
+  private @Nullable String doubtOfEveryRack(long number) {
     List<String> outsiders = outsiders();
     occupiedOutsiders.retainAll(outsiders);
     String unheard = null;

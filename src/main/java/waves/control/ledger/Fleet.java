@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked.Absentee;
+import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
@@ -71,6 +72,11 @@ public final class Fleet {
   /** The hosts of the hall that is being emptied, by rack. */
   public ListMultimap<String, Host> racksToEmpty() {
     return files.racksToEmpty();
+  }
+
+  /** Whether a host that the files lack was last in the hall being emptied, or was never listed. */
+  public boolean mayStandInHall(AgentState outsider) {
+    return outsider.getLastHall().isEmpty() || outsider.getLastHall().equals(files.fromHall());
   }
 
   /** What a host may spend on compression: nothing, if the inventory lacks it. */

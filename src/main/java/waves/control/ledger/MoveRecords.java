@@ -379,7 +379,7 @@ final class MoveRecords {
     put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.REVERTED));
     if (gone) {
       new Presences(ledger, told, epochMs)
-          .lose(fleet.get(attempt.getVm()), Presence.GONE, !ledger.agent(host).getOff());
+          .lose(fleet.get(attempt.getVm()), Presence.LOST, !ledger.agent(host).getOff());
     }
     fleet.observe(
         attempt.getVm(),

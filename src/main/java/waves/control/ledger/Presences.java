@@ -24,14 +24,16 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** Its host does not list it. */
   void vanished(Tracked vm) {
-    lose(vm, vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
+    long switchedMs = vm.journey().getSwitchedEpochMs();
+    boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
+    lose(vm, justMoved ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
     told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
     ledger.fleet().groups().review(vm.group(), epochMs);
   }
 
   /** The operator says that its host is off. */
   void poweredOff(Tracked vm) {
-    lose(vm, Presence.GONE, false);
+    lose(vm, vm.present() || vm.missing() ? Presence.LOST : vm.observed().getPresence(), false);
     if (vm.present()) {
       told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " was declared off");
     }
@@ -82,7 +84,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
       fleet.observe(name, ObservedVm.Builder::clearAwaitedUntilEpochMs);
       Tracked vm = fleet.get(name);
       var leftOut = new LeftOut(ledger, fleet.files());
-      if (!vm.inFiles() && !leftOut.keeps(vm)) {
+      if (vm.deleted() && !vm.inFiles() && !leftOut.keeps(vm)) {
         leftOut.forget(List.of(vm));
       }
       fleet.groups().review(vm.group(), epochMs);

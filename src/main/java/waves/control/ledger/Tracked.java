@@ -99,6 +99,11 @@ public record Tracked(
     return observed.getAwaitedUntilEpochMs() != 0;
   }
 
+  /** Whether it is gone for good, and nothing suggests a fault. Its tenant most likely ended it. */
+  public boolean deleted() {
+    return observed.getPresence() == Presence.GONE && !awaited();
+  }
+
   /** Whether it is not seen to run, and yet keeps its room, its rules and its group. */
   public boolean keepsPlace() {
     return missing() || awaited();

@@ -117,7 +117,7 @@ final class Conversion {
     if (vm.present()) {
       return ObservedVm.Presence.PRESENT;
     }
-    return vm.missing() ? ObservedVm.Presence.UNKNOWN : ObservedVm.Presence.GONE;
+    return vm.missing() ? ObservedVm.Presence.UNKNOWN : ObservedVm.Presence.LOST;
   }
 
   private static Journey.Builder journey(VmState state) {

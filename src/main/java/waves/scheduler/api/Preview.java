@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -32,6 +33,7 @@ import waves.planner.Writes;
 import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -45,6 +47,7 @@ public final class Preview {
   private final Set<String> listed;
   private final Set<String> cordoned;
   private final Set<String> resized;
+  private final Set<String> unknown = new HashSet<>();
   private final Set<String> addedToEmptying;
 
   /** By VM, the host that was declared off and that these files list it on. */
@@ -79,6 +82,11 @@ public final class Preview {
             .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
             .reduce(leastRoundTripS, Math::max);
     vms.forEach(vm -> known.put(vm.vm(), vm));
+    // Files that put an unknown VM on another host have it looked for afresh.
+    files.vms().stream()
+        .filter(vm -> isIn(VmStatus.State.UNKNOWN, vm))
+        .filter(vm -> requireNonNull(known.get(vm.name())).host().equals(vm.host()))
+        .forEach(vm -> unknown.add(vm.name()));
     Groundwork groundwork = measurements.groundwork();
     cordoned = groundwork.cordonedUnder(files, status.hosts().cordoned());
     addedToEmptying = groundwork.addedToEmptying(files);
@@ -425,6 +433,15 @@ public final class Preview {
           && !resized.contains(vm.vm())
           && !(cold.declared() && listed.contains(vm.vm()))) {
         guests.put(vm.vm(), new Impediment(new Obstacle(cold.reason(), cold.fix()), false));
+      }
+    }
+    for (Vm vm : site.vms()) {
+      if (!vm.affinityGroup().isEmpty() && unknown.contains(vm.name())) {
+        String reason =
+            "no agent has seen it, and it may be running; let its agent reach it, or say that it is"
+                + " gone";
+        var obstacle = new Obstacle(reason, Shell.option("waves resolve --gone", vm.name()));
+        guests.put(vm.name(), new Impediment(obstacle, false));
       }
     }
     onOffHosts.forEach((vm, host) -> {

@@ -75,7 +75,7 @@ final class HostCache {
     return silent;
   }
 
-  /** The first of the hosts that the inventory lacks, and that answer or last held a guest. */
+  /** The first of the hosts that the inventory lacks, and that answer or may hold a guest. */
   List<String> unlisted() {
     return unlisted.stream().limit(Status.MOST_LISTED).toList();
   }
@@ -128,8 +128,11 @@ final class HostCache {
 
   private void noteIfUnlisted(LeaderView view, String host) {
     AgentState agent = view.ledger().agent(host);
+    boolean mayHoldGuestInHall =
+        agent.getOccupiedOutsider()
+            || (agent.getIncarnation() > 0 && view.ledger().fleet().mayStandInHall(agent));
     if (!places.containsKey(host)
-        && (view.reachable(host) || (agent.getOccupiedOutsider() && !agent.getOff()))) {
+        && (view.reachable(host) || (!agent.getOff() && mayHoldGuestInHall))) {
       unlisted.add(host);
     } else {
       unlisted.remove(host);

@@ -31,7 +31,7 @@ final class StatusNotices {
     attention.vms(
         vms.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
     attention.vms(vms, VmStatus.State.UNKNOWN);
-    attention.vms(vms, VmStatus.State.GONE);
+    attention.vms(status.gone(), VmStatus.State.GONE);
     attention.leftBehind(status, vms);
     attention.racks(status);
     attention.hosts(status.hosts());
@@ -166,7 +166,9 @@ final class StatusNotices {
           null);
     }
     if (!hosts.unlisted().isEmpty()) {
-      String text = "No rack counts these hosts, and they may hold guests. Add them to hosts.csv.";
+      String text =
+          "No rack counts these hosts, and they may hold guests. Add them to hosts.csv, or say that"
+              + " they are off.";
       warn("not in the inventory", Notice.names(hosts.unlisted()), text, "waves survey SITE");
     }
     for (Status.Stray stray : hosts.strays()) {

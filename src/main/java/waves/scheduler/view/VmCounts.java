@@ -174,8 +174,10 @@ final class VmCounts {
     }
     switch (state) {
       case GONE -> {
-        goneVms++;
-        list(gone, vm);
+        if (!vm.deleted()) {
+          goneVms++;
+          list(gone, vm);
+        }
       }
       case UNKNOWN -> {
         unknownVms++;

@@ -22,6 +22,7 @@ class NightReportTest {
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
         "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
+        "gone": [],
         "waiting": [{"vms": 1, "example": "wiki", "reason": "why", "routine": true}]},
        "vms": [
         {"vm": "trial", "state": "MOVED", "hall": "a", "home": "a-1", "host": "a-1",
@@ -51,7 +52,7 @@ class NightReportTest {
         "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
           "failing": [], "slow": []},
           "failed_programs": [],
-          "stopped": [], "moving": [], "splits": [], "warnings": [], "waiting": []},
+          "stopped": [], "moving": [], "splits": [], "warnings": [], "waiting": [], "gone": []},
          "vms": [
           {"vm": "committed", "state": "STOPPED", "hall": "b", "due_in": "b", "home": "a-1",
            "host": "b-1", "memory_bytes": 400},

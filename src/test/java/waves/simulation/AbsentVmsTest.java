@@ -1,0 +1,56 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.StatusReader;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.World;
+
+/** What the operator is told of VMs that stop, are deleted or were never seen. */
+class AbsentVmsTest {
+  private static Status status(Drill drill) {
+    return drill.look(StatusReader::snapshot).status();
+  }
+
+  @Test
+  void aGroupIsBlockedByAMemberThatNoAgentHasSeenUntilItIsSaidToBeGone() {
+    World world = Drill.hall(1, Drill::inGroup);
+    Vm member = world.site().vms().getFirst();
+    Vm unseen =
+        new Vm(
+            "db", "a1", 1 << 30, 1, "", member.affinityGroup(), "", 0.3, 0, null, null, List.of());
+    Site files = world.site().withVms(List.of(member, unseen));
+    var drill = new Drill(world);
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(files)));
+    assertThat(drill.survey(files).blocked()).hasSize(2);
+
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+    assertThat(status(drill.pass(900)).blocked())
+        .extracting(VmStatus::fix)
+        .containsExactly("waves resolve --gone db");
+    assertThat(drill.ledger().events().blocked()).containsExactly("vm0");
+
+    drill.ask(Command.newBuilder().setResolveGone("db"));
+    assertThat(drill.pass(30).runs("vm0").getLast()).startsWith("b");
+  }
+
+  @Test
+  void aDeletedVmLeavesStatusAndOneThatEndedAfterItsMoveStays() {
+    var drill = new Drill(Drill.hall(2)).evacuate().pass(30);
+    drill.simulation.halls.host(drill.runs("vm0").getLast()).shutDown("vm0");
+    drill.pass(300).simulation.halls.host(drill.runs("vm1").getLast()).shutDown("vm1");
+    assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(2);
+    assertThat(status(drill.pass(120)).gone()).extracting(VmStatus::vm).containsExactly("vm0");
+
+    drill.ask(Command.newBuilder().setResolveGone("vm0"));
+    assertThat(status(drill).vms().gone()).isZero();
+  }
+}
