@@ -142,9 +142,12 @@ class LabIT {
         ProcessHandle.of(process.get("pid").asLong()).orElseThrow().destroyForcibly();
       }
     }
+    await().atMost(Duration.ofMinutes(1)).until(() -> steer("why", "vm-0").contains("--gone vm-2"));
+    steer("resolve", "--gone", "vm-2");
     await().atMost(Duration.ofMinutes(2)).until(() -> steer("racks").contains("safe to power off"));
     assertThat(steer("status", "late")).contains("on b in new: moved", "3 vCPUs");
-    assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved; 2 VMs gone.");
+    assertThat(steer("status")).startsWith("Done: 11 of 11 VMs moved");
+    assertThat(steer("status", "--list", "gone")).contains("vm-2 ", "vm-11 ");
     assertThat(succeed("lab", "down", out(), "--json")).containsPattern("\"stopped\" : [1-9]");
     assertThat(survivors()).isEmpty();
 
