@@ -205,6 +205,30 @@ class DoubtTest {
         .satisfies(host -> assertThat(host.reason()).contains("b0", Defects.Kind.NO_RESUME.words));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noWordEndsTheOnlyCopyOfAGuestWhoseResumeWasRefused(boolean sourceIsBack) {
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          drill.simulation.injector.cutStorage(attempt.getDestination(), 8);
+          drill.fault(Fault.Action.KILL, attempt.getDestination(), 1);
+          powerOn = drill.simulation.injector.cutPower("a0");
+        });
+    String destination = drill.evacuate().pass(30).events(Event.Receiving.class).getLast().host();
+    if (sourceIsBack) {
+      powerOn.run();
+    } else {
+      hostOff("a0");
+    }
+
+    drill.pass(5);
+    assertThat(resolve().getMessage()).contains(destination + " holds the only copy");
+    assertThat(hypervisor(destination).resume(VM)).isTrue();
+    drill.pass(5);
+    assertThat(vm().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
   @Test
   void aSourceThatRefusesTheResumeIsShownWithItsCauseUntilItIsMended() {
     drill.at(

@@ -115,7 +115,10 @@ final class Resolutions {
           .formatted(vm);
     }
     String source = flight.sender.host;
-    if (ledger.agent(source).getOff()) {
+    if (holdsOnlyCopy(flight)) {
+      return "%s holds the only copy of %s, which this would end; mend what stops it and resume it there by hand, or end that copy yourself"
+          .formatted(flight.receiver.host, vm);
+    } else if (ledger.agent(source).getOff()) {
       return null;
     }
     boolean listed =
@@ -134,6 +137,17 @@ final class Resolutions {
             "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
                 .formatted(vm, host, source))
         .orElse(null);
+  }
+
+  /**
+   * Whether the destination has the committed guest whole, and the source has nothing to resume.
+   */
+  private boolean holdsOnlyCopy(Flight flight) {
+    return !flight.attempt.getDoubted()
+        && !ledger.agent(flight.receiver.host).getOff()
+        && flight.reports.destination().getCopy() == GuestState.PAUSED
+        && (ledger.agent(flight.sender.host).getOff()
+            || flight.reports.source().getCopy() == GuestState.ABSENT);
   }
 
   /** A revert ends the destination's own stopped copy, and no other. */
