@@ -14,6 +14,7 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Attempt;
+import waves.control.proto.Command;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
@@ -48,6 +49,7 @@ final class Upheavals {
     this.files = files;
     site = simulation.scene.world.site();
     simulation.halls.watchSteps(this::reached);
+    simulation.scene.agenda.every(1, this::tendRefusedCopies);
   }
 
   List<String> hostsOff() {
@@ -137,6 +139,38 @@ final class Upheavals {
         hypervisor(attempt.getSource()).delete(attempt.getVm());
       }
     }
+  }
+
+  /**
+   * As the runbook says for a guest in doubt that its destination refused, and never ran. The
+   * operator resolves it, or resumes it there if its source has no copy.
+   */
+  private void tendRefusedCopies() {
+    Replica leader = simulation.log.leader();
+    if (leader != null
+        && leader.core() instanceof SchedulerCore core
+        && core.ledger().attempts().all().stream().anyMatch(this::waitsAtDestination)) {
+      core.read(view -> view.ifPresent(this::tendRefusedCopies), leader.node.nowS());
+    }
+  }
+
+  private void tendRefusedCopies(LeaderView view) {
+    for (LeaderView.Unsettled move : view.unsettled()) {
+      Attempt attempt = move.attempt();
+      if (move.destination() != Step.IN_DOUBT || !waitsAtDestination(attempt)) {
+        continue;
+      }
+      if (isHeldAtSource(attempt)) {
+        simulation.operator.ask(Command.newBuilder().setResolveVm(attempt.getVm()), _ -> {});
+      } else {
+        hypervisor(attempt.getDestination()).resume(attempt);
+      }
+    }
+  }
+
+  private boolean waitsAtDestination(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.COMMITTED
+        && hypervisor(attempt.getDestination()).neverResumed(attempt);
   }
 
   private boolean isHeldAtSource(Attempt attempt) {
