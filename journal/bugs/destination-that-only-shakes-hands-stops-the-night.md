@@ -1,11 +1,11 @@
 # A path that drops only large packets stops the night
 
-**Open. Found by** a model-run test of the QEMU driver. With unequal MTUs to one destination, its moves were not given up in
+**Found by** a model-run test of the QEMU driver. With unequal MTUs to one destination, its moves were not given up in
 177 s, and took the link's whole room (3 of 3).
 
 **Cause,** as read from the code. `Receipts.watchAnswers` counts the handshake of each new connection as an answer. Only
 acknowledged payload should count.
 
-**Fix.** None has been tried.
+**Fix.** [Only delivered memory counts](../stuck-copies.md). Behind the same path the attempt was given up 46 s after its destination started.
 
-**Test.** `checks/known/drivers/destination-that-only-shakes-hands-stops-the-night` is expected to fail.
+**Test.** `StuckCopiesTest`, whose lanes are answered and deliver nothing.

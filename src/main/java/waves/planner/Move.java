@@ -75,7 +75,9 @@ public interface Move {
   /** Whether a host or the path has gone quiet, so that a rate would be wasted on it. */
   boolean stalled();
 
-  /** While every lane that it tries stalls, the rate that is enough to try again. Else infinite. */
+  /**
+   * While it delivers nothing of its lease, the rate that is enough to try again. Else infinite.
+   */
   default double probeBytesPerS() {
     return Double.POSITIVE_INFINITY;
   }

@@ -340,7 +340,7 @@ class WindowsTest {
     };
   }
 
-  private static Vm timed(Vm vm, @Nullable Double opensS, double closesS) {
+  static Vm timed(Vm vm, @Nullable Double opensS, double closesS) {
     return vm.withRules(
         vm.rules().withWindow(opensS == null ? null : Moment.after(opensS), Moment.after(closesS)));
   }

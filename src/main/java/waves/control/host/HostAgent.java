@@ -27,6 +27,7 @@ import waves.control.proto.Progress;
 import waves.control.proto.Sample;
 import waves.control.proto.Sampled;
 import waves.control.proto.Step;
+import waves.control.proto.TimeOfDay;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Welcome;
@@ -153,6 +154,10 @@ public final class HostAgent {
         samplers.put(message.getSampleCompression().getVm(), scheduler);
         effects.sampleCompression(message.getSampleCompression().getVm());
         return;
+      }
+      case TIME_OF_DAY -> {
+        TimeOfDay.Builder answer = message.getTimeOfDay().toBuilder().setEpochMs(effects.epochMs());
+        effects.send(scheduler, ToScheduler.newBuilder().setTimeOfDay(answer).build());
       }
       case BELONGS -> effects.answered(message.getBelongs());
       case BODY_NOT_SET -> {}

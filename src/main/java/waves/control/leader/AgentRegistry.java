@@ -101,6 +101,10 @@ final class AgentRegistry {
     return session != null && session.connected;
   }
 
+  List<String> someConnected(int most) {
+    return sessions.values().stream().filter(session -> session.connected).limit(most).map(session -> session.host).toList();
+  }
+
   /** Whether some agent of an earlier leader may yet be heard. */
   boolean isCallingRoll() {
     return !unheard.isEmpty();

@@ -43,7 +43,7 @@ final class Flight implements Move {
   final LastCall lastCall = new LastCall();
   final Pause pause = new Pause();
   final Throughput throughput = new Throughput();
-  final Answers answers = new Answers();
+  final Delivery delivery = new Delivery();
 
   Pace pace = Pace.PARKED;
 
@@ -114,7 +114,7 @@ final class Flight implements Move {
   }
 
   void checkHosts(double nowS) {
-    answers.age(nowS);
+    delivery.age(nowS);
     quiet =
         !sender.connected
             || !receiver.connected
@@ -386,7 +386,7 @@ final class Flight implements Move {
 
   @Override
   public double probeBytesPerS() {
-    return answers.probeBytesPerS();
+    return delivery.mostBytesPerS();
   }
 
   @Override

@@ -155,6 +155,8 @@ final class ImpedimentTracker {
         && !flight.reports.source().getOverran()
         && !flight.reports.source().getHeldBack()) {
       guests.failed(vm, to, flight.reports.source().getFailure(), wasCopied(flight), nowS);
+    } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.SOURCE) {
+      guests.failed(vm, to, Delivery.Layer.SOURCE.words(flight), wasCopied(flight), nowS);
     }
   }
 
@@ -180,6 +182,8 @@ final class ImpedimentTracker {
     double ageS = nowS - flight.seenAtS;
     if (flight.reports.destinationStep() == Step.FAILED) {
       return flight.reports.destination().getFailure();
+    } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.DESTINATION) {
+      return Delivery.Layer.DESTINATION.words(flight);
     } else if (flight.reports.destinationHeard()
         && flight.reports.destinationStep() == Step.ASSIGNED
         && flight.receiver.silentS(nowS) < Timing.LEASE_S

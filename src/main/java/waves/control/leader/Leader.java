@@ -86,6 +86,7 @@ public final class Leader {
   private final Switchovers switchovers;
   private final Steering steering;
   private final Resolutions resolutions;
+  private final WallClockCheck wallClock;
   private final UsageRecorder usage;
   private final Announcer announcer;
   private final Supervisor planner;
@@ -128,6 +129,7 @@ public final class Leader {
         new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
     steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
+    wallClock = new WallClockCheck(ledger, registry, effects);
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
@@ -259,6 +261,7 @@ public final class Leader {
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case BELONGS -> prover.read(_ -> registry.answer(host, message.getBelongs()), nowS);
+      case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
       case BODY_NOT_SET -> {}
     }
@@ -317,7 +320,7 @@ public final class Leader {
     Outbox.Then answer =
         (applied, atS) ->
             budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
-    resolutions.whenKnown(command, atS -> submit(entry, answer, atS), nowS);
+    wallClock.whenChecked(entry, checkedAtS -> resolutions.whenKnown(command, atS -> submit(entry, answer, atS), checkedAtS), nowS);
   }
 
   private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
@@ -465,6 +468,7 @@ public final class Leader {
     registry.tick(nowS);
     rackCheck.tick(nowS);
     resolutions.tick(nowS);
+    wallClock.tick(nowS);
     budgets.review(nowS);
     flights.remind(nowS);
     prover.tick(nowS);
@@ -481,7 +485,7 @@ public final class Leader {
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {
-      steering.follow(directives);
+      steering.follow(directives, nowS);
     } else {
       // Nobody knows the links' room now, so only final copies go on.
       flights.undecided().stream()

@@ -39,7 +39,7 @@ public final class LeaderView {
       Attempt attempt, Step source, Step destination, double stoppedForS, Hindrance hindrance) {}
 
   /**
-   * What keeps a host from carrying out an outcome.
+   * What keeps a copy from going on, or a host from carrying out an outcome.
    *
    * @param words names the host, and quotes its hypervisor; empty if nothing is in the way
    * @param sourceCopy what the source last knew of its own copy
@@ -166,6 +166,8 @@ public final class LeaderView {
     boolean uncommitted = flight.undecided() || flight.attempt.getOutcome() == Outcome.ABORTED;
     if (unanswered || (uncommitted && flight.reports.stoppedUnheard())) {
       return new Hindrance("", GuestState.UNKNOWN, true);
+    } else if (flight.undecided() && flight.delivery.stuckAt() instanceof Delivery.Layer layer) {
+      return new Hindrance(layer.words(flight), GuestState.UNKNOWN, false);
     } else if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
       return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy, false);
     } else if (!destination.isEmpty()) {

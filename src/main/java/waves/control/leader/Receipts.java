@@ -38,6 +38,11 @@ final class Receipts {
    * @param progressSeq likewise, when it read the lanes' figures
    */
   boolean hear(Flight flight, AttemptReport report, long grantSeq, long progressSeq, double nowS) {
+    if (flight.streaming()) {
+      // Twice the least rate at which a lane that waits is taken to have stalled.
+      double trickleBytesPerS = 2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S;
+      flight.delivery.hear(report.getProgress(), owesMemory(flight, nowS) && !flight.lease.isYielding() ? flight.leasedBytesPerS() : 0, trickleBytesPerS, nowS);
+    }
     boolean freed = false;
     for (LaneLease lane : flight.lease.lanes) {
       long heldBefore = lane.heldBytesPerS + lane.heldAllowanceBytes;
@@ -113,6 +118,13 @@ final class Receipts {
         && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS();
   }
 
+  /** A hypervisor that no longer says what is left is taken to have plenty. */
+  private static boolean owesMemory(Flight flight, double nowS) {
+    return flight.stage() == Stage.COPYING
+        && (nowS - flight.measuredAtS() > Timing.LEASE_S
+            || (!flight.near() && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS()));
+  }
+
   private void hearUse(Flight flight, LaneLease lane, long progressSeq, double nowS) {
     LaneUse use = useOf(lane, flight.reports.progress());
     double beforeS = lane.account.roundTrip.seconds();
@@ -151,13 +163,12 @@ final class Receipts {
     double stalledS = Math.min(use.getStalledS(), nowS - lane.leasedSinceS);
     if (stalledS > Timing.STALLED_S) {
       lane.avoidUntilS = nowS + AVOID_S;
-      // Twice the least rate at which a lane that waits is taken to have stalled.
-      flight.answers.stalled(2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S, nowS);
+      flight.delivery.laneStalled(nowS);
       reroute.run();
     }
     if (use.getCarriedBytes() <= lane.carriedBytes) {
       // A destination that has never answered says nothing of the link.
-      if (stalledS > CUT_OFF_S + use.getRoundTripS() && flight.answers.everCame()) {
+      if (stalledS > CUT_OFF_S + use.getRoundTripS() && flight.delivery.everFlowed()) {
         lane.account.outages.stalled(nowS - stalledS, nowS);
       }
     } else if (stalledS <= Timing.STALLED_S) {
@@ -165,8 +176,9 @@ final class Receipts {
         lane.account.outages.answered(nowS - use.getStalledS());
       }
       // Dialling is counted as carried too, and a first figure holds earlier lanes' bytes.
-      if (use.getRoundTripS() > 0 || (use.getStalledS() == 0 && lane.carriedBytes > 0)) {
-        flight.answers.answered(nowS);
+      boolean answered = use.getRoundTripS() > 0 || (use.getStalledS() == 0 && lane.carriedBytes > 0);
+      if (answered && flight.stage() == Stage.COPYING && !owesMemory(flight, nowS)) {
+        flight.delivery.flowed(nowS);
       }
     }
   }

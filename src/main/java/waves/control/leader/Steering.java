@@ -49,7 +49,7 @@ final class Steering {
   }
 
   /** Carries out the directives. */
-  void follow(Directives directives) {
+  void follow(Directives directives, double nowS) {
     directives.paces.forEach(this::pace);
     directives.aborts.forEach((attempt, reason) -> {
       Flight flight = flights.find(attempt);
@@ -57,6 +57,7 @@ final class Steering {
         switchovers.abort(List.of(flight), reason);
       }
     });
+    abortStuck(nowS);
     abortHeldBack();
     abortTooNear();
     admit(directives.admissions);
@@ -69,6 +70,14 @@ final class Steering {
   private void turn(String group, Entry.Builder entry) {
     if (turning.add(group)) {
       outbox.submit(entry, (_, _) -> turning.remove(group));
+    }
+  }
+
+  private void abortStuck(double nowS) {
+    for (Flight flight : flights.undecided()) {
+      if (!flight.isSwitching() && flight.delivery.failedAt(nowS) instanceof Delivery.Layer layer) {
+        switchovers.abort(List.of(flight), layer.words(flight));
+      }
     }
   }
 

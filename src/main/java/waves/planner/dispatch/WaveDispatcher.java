@@ -354,10 +354,12 @@ public final class WaveDispatcher implements Dispatcher {
   private void aborted(Migration migration, String reason, double nowS) {
     CommitGroup group = migration.group();
     boolean late = migration.isStopping();
+    boolean stuck = migration.isUnanswered();
     migration.failed(nowS);
     if (group.abandoned() != null) {
       dismiss(migration);
     } else if (!group.isAdmitted()
+        || stuck
         || migration.failures() > MOST_RESTARTS
         || cluster.goal(migration.vm().name()) == null) {
       abandon(group, reason, late, nowS);

@@ -304,9 +304,14 @@ record VmRows(
       }
     }
     if (flight.stalled()) {
+      String cause = flight.hindrance().words();
       return new Reason(
-          "Stalled: the path to %s has gone quiet. %s"
-              .formatted(copy.destination(), whetherItRuns(flight)));
+          "Stalled: %s. %s"
+              .formatted(
+                  cause.isEmpty()
+                      ? "the path to %s has gone quiet".formatted(copy.destination())
+                      : cause,
+                  whetherItRuns(flight)));
     } else if (flight.deferred()) {
       return new Reason(
           "Copied. It runs on until other switchovers end, and the schedulers commit quickly enough"

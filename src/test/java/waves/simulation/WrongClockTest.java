@@ -1,0 +1,60 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Reply;
+import waves.world.World;
+
+/** A time that is logged by a wrong clock would stay wrong once the clock is mended. */
+class WrongClockTest {
+  private static final World WINDOWED = Drill.hall(2, vm -> WindowsTest.timed(vm, 20.0, 80.0));
+
+  private static Reply evacuate(Drill drill, Evacuate.Builder how) {
+    how.setInventory(Inventories.encode(drill.simulation.scene.world.site()));
+    return drill.pass(2).ask(Command.newBuilder().setEvacuate(how));
+  }
+
+  private static Drill withSchedulersAhead(World world, double aheadS) {
+    var drill = new Drill(world);
+    drill.schedulers().forEach(node -> node.wallOffsetS = aheadS);
+    return drill;
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {27, -27})
+  void windowsDoNotCountFromAWrongClock(double aheadS) {
+    Drill drill = withSchedulersAhead(WINDOWED, aheadS);
+    Reply reply = evacuate(drill, Evacuate.newBuilder());
+    assertThat(reply.getResult()).isEqualTo(Reply.Result.REFUSED);
+    assertThat(reply.getMessage()).contains("the leader's clock differs");
+
+    drill.schedulers().forEach(node -> node.wallOffsetS = 0);
+    assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void aStartIsNotJudgedByAWrongClock() {
+    Drill drill = withSchedulersAhead(Drill.hall(2), 45);
+    Reply reply = evacuate(drill, Evacuate.newBuilder().setStartEpochMs(Scene.EPOCH_MS + 30_000));
+    assertThat(reply.getResult()).isEqualTo(Reply.Result.REFUSED);
+  }
+
+  @Test
+  void anEvacuationThatNamesNoTimeNeedsNoClock() {
+    Drill drill = withSchedulersAhead(Drill.hall(2), 45);
+    assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void oneHostsWrongClockRefusesNothing() {
+    var drill = new Drill(WINDOWED);
+    drill.simulation.halls.host("a0").node.wallOffsetS = 3_600;
+    assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+}
