@@ -1,6 +1,6 @@
 # A report's pause or throttle was off after two faults
 
-**Open in part.** Found by `bench/faults`, which compares every VM's figures with the hypervisors', and allows a figure only to be right or
+**Found by** `bench/faults`, which compares every VM's figures with the hypervisors', and allows a figure only to be right or
 flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off.
 
 | how it showed | cause | now | test in `TrueReportTest` |
@@ -12,13 +12,17 @@ flagged as a bound. In 2,000 seeds of d55b6fb, 4 of about 23,500 pauses were off
 
 [A third reading](../costs.md#the-last-thirty) had been tried for the second, and failed.
 
-**Open.** In the same 2,000 seeds, three pauses are still off, where four were.
+Three more causes were left after that.
 
-- In two, the source's clock leapt in the pause while no leader heard it: 0.34 s for 0.21. A leap that is shorter than the silence around it
-  fits every other clock. Only QEMU's own times could show it, and flagging every pause in a failover would blank the figures that matter most.
-  `aLeapThatNoLeaderSawDoesNotLengthenAPause` is expected to fail.
-- In one (21717), a source resumed its guest while cut off and later lost power, and the row says 0. It was not traced further.
+| how it showed | cause | now | test in `TrueReportTest` |
+| --- | --- | --- | --- |
+| 0.34 s for 0.21 | The source's clock leapt in the pause while no leader heard it. A leap that is short beside the silence fits every other clock. | A source reads its clock every 50 ms in a pause, so a leap shows as a gap. A gap that no leader timed closely is left out, and the rest is a lower bound. | `aLeapThatNoLeaderSawDoesNotLengthenAPause` |
+| 0 for 0.25 s | A new leader took a report from before the stop as proof that there was none, and the source then lost power. | Only a report that answers this leader proves that, and never against the log. | none: it was seen in one seed |
+| `sent_gib` 0.1 to 0.3 too low | A stream closed with no last look at it, so up to a report's worth was lost from each attempt. A killed source lost the same, unflagged. | The source reckons the rest from its wire bytes. A killed source's figure is always a lower bound. | `whatWasSentSinceTheLastReportCounts`, `whatAKilledSourceHadSentIsALowerBound` |
 
-In 7,000 further seeds there were more of both, some with a lower bound that a leap had made too high (31727, 51107), and one throttle that was too low (41185).
+Giving every pause in a failover as not timed had been declined for its cost. Looking for gaps keeps those with none. It was also tried to drop
+the comparison of two leaders' clocks, and leave out every gap across a failover. That saved 50 lines, and turned five exact figures of `CostRecordTest` into bounds, so it was undone.
 
-**Cost.** Two fields in an agent's report, and a few figures that were right are now given only as bounds.
+Before the second row's fix, 1,500 seeds had 16,627 pauses, of which 802 were bounds and one was off. Of 187 throttles none was off.
+
+**What is left.** A leap of the destination's clock while it holds the guest is caught only if a leader watches it.

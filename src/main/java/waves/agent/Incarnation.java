@@ -310,6 +310,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public double carriedBytes(Attempt attempt) {
+    return transfers.get(attempt.getId()) instanceof Sending sending ? sending.carriedBytes() : 0;
+  }
+
+  @Override
   public double closeStream(Attempt attempt) {
     neverResumed.remove(attempt.getId());
     Transfer transfer = transfers.remove(attempt.getId());

@@ -72,6 +72,10 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     stream.lease(leases);
   }
 
+  double carriedBytes() {
+    return stream.status().carriedBytes();
+  }
+
   double owedUntilS() {
     return stream.owedUntilS();
   }

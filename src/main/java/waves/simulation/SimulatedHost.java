@@ -317,6 +317,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
+  public double carriedBytes(Attempt attempt) {
+    return outgoing(attempt) instanceof Stream stream ? stream.progress().getCarriedBytes() : 0;
+  }
+
+  @Override
   public double closeStream(Attempt attempt) {
     Stream stream = outgoing(attempt);
     if (stream != null) {

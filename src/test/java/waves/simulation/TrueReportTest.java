@@ -1,10 +1,12 @@
 package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -13,6 +15,7 @@ import waves.report.Report;
 import waves.report.VmRow;
 import waves.scheduler.view.StatusReader;
 import waves.site.Site;
+import waves.site.Units;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -119,7 +122,6 @@ class TrueReportTest {
   }
 
   @Test
-  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the longest pause")
   void aLeapThatNoLeaderSawDoesNotLengthenAPause() {
     Drill drill = new Drill(Drill.hall(1));
     var leap =
@@ -132,6 +134,24 @@ class TrueReportTest {
           drill.simulation.scene.agenda.after(0.01, () -> drill.simulation.injector.inject(leap));
         });
     assertTrueOrUnknown(drill.evacuate().pass(60));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.1, 1.2, 1.3, 1.4})
+  void whatWasSentSinceTheLastReportCounts(double afterS) {
+    Drill drill = new Drill(Drill.hall(1)).evacuate().untilSeen(Event.Sending.class).pass(afterS);
+    drill.fault(
+        Fault.Action.KILL, drill.ledger().attempts().ofVm("vm0").getFirst().getDestination(), 0.01);
+    drill.pass(60);
+    double trueBytes = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
+    assertThat((double) row(drill).sentBytes()).isCloseTo(trueBytes, within(0.02 * Units.GIB));
+  }
+
+  @Test
+  void whatAKilledSourceHadSentIsALowerBound() {
+    Drill drill = new Drill(Drill.hall(1)).evacuate().untilSeen(Event.Sending.class).pass(1.2);
+    assertThat(row(drill.fault(Fault.Action.KILL, "a0", 2).pass(60)).unmeasured())
+        .contains("lower bounds");
   }
 
   private static void assertTrueOrUnknown(Drill drill) {

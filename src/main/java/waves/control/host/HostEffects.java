@@ -87,6 +87,11 @@ public interface HostEffects {
   /** Answered by {@link HostAgent#progressed}, with only the stream's figures before round one. */
   void poll(Attempt attempt);
 
+  /** All that a source's open stream has put on the wire by now, or 0. */
+  default double carriedBytes(Attempt attempt) {
+    return 0;
+  }
+
   void throttle(Attempt attempt, double throttle);
 
   /** Stops the guest and sends the rest. Answered by {@link HostAgent#confirmed}. */

@@ -21,7 +21,16 @@ final class Meter {
   /** A source reports more often than this, unless it is frozen or its clock leaps. */
   private static final double GAP_S = 1.2 * Timing.REPORT_S;
 
-  private record Stretch(double fromS, double untilS, double throttle, boolean stopped) {
+  /** The same while its guest has just stopped. */
+  private static final double URGENT_GAP_S = 1.6 * Source.URGENT_REPORT_S;
+
+  /**
+   * A time between two readings of the clock.
+   *
+   * @param isGap it is so long that the agent was frozen in it, or its clock leapt
+   */
+  private record Stretch(
+      double fromS, double untilS, double throttle, boolean stopped, boolean isGap) {
     double lengthS() {
       return untilS - fromS;
     }
@@ -53,6 +62,8 @@ final class Meter {
   private boolean stopped;
   private double throttleS;
   private double stoppedS;
+  private double stoppedInGapsS;
+  private double urgentUntilS;
   private boolean pauseMayBeShort;
   private boolean throttleMayBeShort;
 
@@ -72,6 +83,7 @@ final class Meter {
   void setStopped(boolean isStopped, double nowS) {
     advance(nowS);
     stopped = isStopped;
+    urgentUntilS = nowS + Source.URGENT_FOR_S - URGENT_GAP_S;
   }
 
   /** The guest has run again since this time, which may be some way back. */
@@ -82,8 +94,8 @@ final class Meter {
       if (stretch.stopped() && stretch.untilS() > atS) {
         double fromS = Math.max(atS, stretch.fromS());
         stoppedS -= stretch.untilS() - fromS;
-        each.set(new Stretch(stretch.fromS(), fromS, stretch.throttle(), true));
-        each.add(new Stretch(fromS, stretch.untilS(), stretch.throttle(), false));
+        each.set(new Stretch(stretch.fromS(), fromS, stretch.throttle(), true, stretch.isGap()));
+        each.add(new Stretch(fromS, stretch.untilS(), stretch.throttle(), false, stretch.isGap()));
       }
     }
   }
@@ -91,7 +103,9 @@ final class Meter {
   private void advance(double nowS) {
     double lengthS = nowS - readAtS;
     if (lengthS > 0 && (throttle > 0 || stopped || lengthS > GAP_S)) {
-      unsure.add(new Stretch(readAtS, nowS, throttle, stopped));
+      boolean gap = lengthS > (stopped && readAtS < urgentUntilS ? URGENT_GAP_S : GAP_S);
+      unsure.add(new Stretch(readAtS, nowS, throttle, stopped, gap));
+      stoppedInGapsS += stopped && gap ? lengthS : 0;
       count(unsure.getLast(), lengthS);
     }
     readAtS = nowS;
@@ -121,6 +135,8 @@ final class Meter {
     double mostS = Math.max(0, clocks.getReportArrivedAtS() - markS);
     if (spanS > (1 + DRIFT) * mostS) {
       takeOut(spanS - mostS, ownS, sameLeader);
+    } else {
+      leaveOutUnwatched(spanS, ownS);
     }
     int before = unsure.size();
     while (!unsure.isEmpty() && unsure.getFirst().untilS() <= ownS) {
@@ -155,6 +171,29 @@ final class Meter {
         throttleMayBeShort |= stretch.throttle() > 0;
       }
     }
+  }
+
+  /**
+   * A leap that is short beside the silence around it fits the leader's clock as well as a freeze
+   * does. So a gap counts only if it takes up most of the span that the leader has timed.
+   */
+  private void leaveOutUnwatched(double spanS, double untilS) {
+    List<Stretch> gaps =
+        unsure.stream().filter(stretch -> stretch.isGap() && stretch.untilS() <= untilS).toList();
+    double gapsS = gaps.stream().mapToDouble(Stretch::lengthS).sum();
+    if (spanS - gapsS > Math.max(2 * GAP_S, gapsS)) {
+      for (Stretch gap : gaps) {
+        count(gap, -gap.lengthS());
+        pauseMayBeShort |= gap.stopped();
+        throttleMayBeShort |= gap.throttle() > 0;
+      }
+    }
+  }
+
+  /** How much of the pause so far has passed in gaps. */
+  double stoppedInGapsS(double nowS) {
+    advance(nowS);
+    return stoppedInGapsS;
   }
 
   /**

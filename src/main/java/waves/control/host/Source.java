@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Clocks;
 import waves.control.proto.Grant;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
@@ -23,12 +24,15 @@ import waves.control.proto.Step;
  * stopped.
  */
 final class Source extends Side {
-  private static final double URGENT_REPORT_S = 0.05;
-  private static final double URGENT_FOR_S = 2;
+  static final double URGENT_REPORT_S = 0.05;
+  static final double URGENT_FOR_S = 2;
   private static final double LEAST_POLL_S = 0.002;
 
   /** The hypervisor checks the guest's disks each time that it is asked again. */
   private static final double AFTER_REFUSAL_S = 1;
+
+  /** A reckoned figure errs low, since it may later be given as a lower bound. */
+  private static final double LOW_SIDE = 0.99;
 
   private List<Lane> lanes = List.of();
   private double bytesPerS;
@@ -50,6 +54,7 @@ final class Source extends Side {
   private double stoppedAtS = NEVER;
   private boolean asksFirst;
   private double confirmedAtS = NEVER;
+  private double unwatchedS;
   private boolean ready;
   private double timedPauseS = NEVER;
   private double resumedAtS = NEVER;
@@ -160,7 +165,11 @@ final class Source extends Side {
   }
 
   private boolean mayStop(Order order, Grant grant, double nowS) {
-    return order.getStopForS() > 0
+    Clocks clocks = grant.getClocks();
+    double atLeaderS = clocks.getGrantSentAtS() - clocks.getReportArrivedAtS();
+    // An order that has used up its time on the way is from a leader that has given it up, or gone.
+    double onTheWayS = nowS - grant.getHeardAtS() - atLeaderS;
+    return order.getStopForS() > Math.max(0, onTheWayS)
         && nowS - grant.getHeardAtS() <= Timing.JUST_HEARD_S
         && nowS - progressAtS + progress.getPeerSilentS() <= Timing.JUST_HEARD_S;
   }
@@ -258,7 +267,10 @@ final class Source extends Side {
     if (step != Step.STOPPED || outcome != Outcome.UNDECIDED) {
       return false;
     }
-    confirmedAtS = Math.min(confirmedAtS, nowS);
+    if (confirmedAtS == NEVER) {
+      confirmedAtS = nowS;
+      unwatchedS = meter.stoppedInGapsS(nowS);
+    }
     if (!asksFirst) {
       becomeReady(nowS);
     }
@@ -272,17 +284,26 @@ final class Source extends Side {
     } else {
       step = Step.READY;
       ready = true;
-      countFinalCopy();
       closeStream();
       watchAtS = nowS + WATCH_S;
       retryAt(watchAtS);
     }
   }
 
-  /** The stream closes without another poll, and has carried what the last one found left. */
-  private void countFinalCopy() {
-    double carriedBytes = progress.getCarriedBytes() + packed() * progress.getRemainingBytes();
-    progress = progress.toBuilder().setCarriedBytes(carriedBytes).build();
+  /** A stream closes without another poll, so its memory since the last is reckoned by the wire. */
+  private void countRest() {
+    double moreBytes = effects.carriedBytes(attempt) - progress.getCarriedBytes();
+    if (moreBytes > 0 && started) {
+      double memoryShare =
+          compressing
+              ? 1 / packed()
+              : Math.min(1, progress.getSentBytes() / Math.max(1, progress.getCarriedBytes()));
+      progress =
+          progress.toBuilder()
+              .setCarriedBytes(progress.getCarriedBytes() + moreBytes)
+              .setSentBytes(progress.getSentBytes() + moreBytes * memoryShare * LOW_SIDE)
+              .build();
+    }
   }
 
   private double packed() {
@@ -303,6 +324,7 @@ final class Source extends Side {
   private void closeStream() {
     if (!streamClosed) {
       streamClosed = true;
+      countRest();
       owedUntilS = effects.closeStream(attempt);
     }
   }
@@ -540,7 +562,9 @@ final class Source extends Side {
       report.setConfirmed(asksFirst);
     }
     if (ready) {
-      report.setReadyAfterS(confirmedAtS - stoppedAtS - report.getStopLagS());
+      report
+          .setReadyAfterS(confirmedAtS - stoppedAtS - report.getStopLagS())
+          .setUnwatchedS(unwatchedS);
     }
     return report;
   }

@@ -243,7 +243,7 @@ final class Flights {
     flight.switchover.heard(part.getStep() == Step.COPYING, dated ? report.getSentAfterS() : nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
     if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {
-      flight.pause.hearFirstAgent(part);
+      flight.pause.hearFirstAgent(part, report.getTerm() == term);
     }
     if (part.getUnsure()) {
       flight.sender.metered.add(flight);
@@ -277,8 +277,8 @@ final class Flights {
               .setCopyUndercounted(
                   part.getThrottleMayBeShort()
                       || (adopted
-                          && part.getOutcome() == Outcome.ABORTED
-                          && !flight.pause.heardFirstAgent())));
+                          && (part.getOutcome() == Outcome.ABORTED
+                              || flight.attempt.getUncharged()))));
     }
     if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));

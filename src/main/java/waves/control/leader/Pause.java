@@ -27,6 +27,9 @@ final class Pause {
   /** From the stop until the destination's confirmation, on the source's clock, or 0. */
   private double readyAfterS;
 
+  /** The part of that which may be a leap of that clock. */
+  private double unwatchedS;
+
   /** Takes a source's report, which can be dated only if it answers this leader's grant. */
   void hearSource(Report report, AttemptReport part, boolean answersUs) {
     if (answersUs && report.hasSentAfterS() && Reports.isStopped(part.getStep())) {
@@ -35,24 +38,25 @@ final class Pause {
     lagS = Math.max(lagS, part.getStopLagS());
     if (part.getReadyAfterS() > 0) {
       readyAfterS = part.getReadyAfterS();
+      unwatchedS = part.getUnwatchedS();
     }
   }
 
   /**
    * Takes a report of the agent that began the attempt. A later one has timed and counted nothing.
    */
-  void hearFirstAgent(AttemptReport part) {
-    heardFirstAgent = true;
+  void hearFirstAgent(AttemptReport part, boolean answersUs) {
+    // Until it has heard this leader, it may yet obey an earlier one.
+    heardFirstAgent |= answersUs;
     began |= part.getStoppedForS() > 0;
-  }
-
-  boolean heardFirstAgent() {
-    return heardFirstAgent;
   }
 
   /** Whether this leader knows that the attempt did not stop its guest. */
   boolean neverBegan(Flight flight) {
-    return heardFirstAgent && !began && flight.switchover.firstOrderedAtS() == Flight.NEVER;
+    return heardFirstAgent
+        && !began
+        && flight.attempt.getStoppedEpochMs() == 0
+        && flight.switchover.firstOrderedAtS() == Flight.NEVER;
   }
 
   boolean dated() {
@@ -87,7 +91,7 @@ final class Pause {
     }
 
     // Both hosts count the time for which the confirmation was on its way.
-    double leastS = Math.max(copyS, part.getHeldForS());
+    double leastS = Math.max(copyS - unwatchedS, part.getHeldForS());
     double likelyS = Math.max(leastS, Math.min(copyS, plannedCopyS) + part.getHeldForS());
     double untilCommitS = dated() ? soonestS - stoppedAtS : 0;
     double slackS = SLACK_S + SLACK_SHARE * mostS;

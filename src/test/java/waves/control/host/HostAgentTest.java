@@ -222,6 +222,16 @@ class HostAgentTest {
   }
 
   @Test
+  void anOrderThatIsOlderThanTheTimeThatItAllowsStopsNothing() {
+    copying();
+    agent.progressed(ID, Progress.getDefaultInstance(), 1);
+    order(Order.newBuilder().setStopForS(0.17), 0.68, 1);
+    assertThat(did.take()).isEmpty();
+    order(Order.newBuilder().setStopForS(0.17), 0.9, 1);
+    assertThat(did.take()).containsExactly("stop");
+  }
+
+  @Test
   void aStaleOrderStopsNothing() {
     copying();
     order(Order.newBuilder().setStopForS(0.25), 0.5, 1);
