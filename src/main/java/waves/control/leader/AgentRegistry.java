@@ -102,7 +102,11 @@ final class AgentRegistry {
   }
 
   List<String> someConnected(int most) {
-    return sessions.values().stream().filter(session -> session.connected).limit(most).map(session -> session.host).toList();
+    return sessions.values().stream()
+        .filter(session -> session.connected)
+        .limit(most)
+        .map(session -> session.host)
+        .toList();
   }
 
   /** Whether some agent of an earlier leader may yet be heard. */

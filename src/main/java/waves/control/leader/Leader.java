@@ -320,7 +320,10 @@ public final class Leader {
     Outbox.Then answer =
         (applied, atS) ->
             budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
-    wallClock.whenChecked(entry, checkedAtS -> resolutions.whenKnown(command, atS -> submit(entry, answer, atS), checkedAtS), nowS);
+    wallClock.whenChecked(
+        entry,
+        checkedAtS -> resolutions.whenKnown(command, atS -> submit(entry, answer, atS), checkedAtS),
+        nowS);
   }
 
   private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {

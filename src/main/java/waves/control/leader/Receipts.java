@@ -41,7 +41,11 @@ final class Receipts {
     if (flight.streaming()) {
       // Twice the least rate at which a lane that waits is taken to have stalled.
       double trickleBytesPerS = 2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S;
-      flight.delivery.hear(report.getProgress(), owesMemory(flight, nowS) && !flight.lease.isYielding() ? flight.leasedBytesPerS() : 0, trickleBytesPerS, nowS);
+      flight.delivery.hear(
+          report.getProgress(),
+          owesMemory(flight, nowS) && !flight.lease.isYielding() ? flight.leasedBytesPerS() : 0,
+          trickleBytesPerS,
+          nowS);
     }
     boolean freed = false;
     for (LaneLease lane : flight.lease.lanes) {
@@ -176,7 +180,8 @@ final class Receipts {
         lane.account.outages.answered(nowS - use.getStalledS());
       }
       // Dialling is counted as carried too, and a first figure holds earlier lanes' bytes.
-      boolean answered = use.getRoundTripS() > 0 || (use.getStalledS() == 0 && lane.carriedBytes > 0);
+      boolean answered =
+          use.getRoundTripS() > 0 || (use.getStalledS() == 0 && lane.carriedBytes > 0);
       if (answered && flight.stage() == Stage.COPYING && !owesMemory(flight, nowS)) {
         flight.delivery.flowed(nowS);
       }

@@ -16,7 +16,8 @@ import waves.control.proto.ToAgent;
 
 /**
  * Holds this leader's time of day against some agents' before a command is stamped with it. A start
- * time is judged by that stamp and windows count from it, so an error would outlast the wrong clock.
+ * time is judged by that stamp and windows count from it, so an error would outlast the wrong
+ * clock.
  */
 final class WallClockCheck {
   private static final int MOST_ASKED = 7;
