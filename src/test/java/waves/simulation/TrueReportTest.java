@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -144,7 +145,8 @@ class TrueReportTest {
         Fault.Action.KILL, drill.ledger().attempts().ofVm("vm0").getFirst().getDestination(), 0.01);
     drill.pass(60);
     double trueBytes = drill.events(Event.Sent.class).stream().mapToDouble(Event.Sent::bytes).sum();
-    assertThat((double) row(drill).sentBytes()).isCloseTo(trueBytes, within(0.02 * Units.GIB));
+    assertThat((double) requireNonNull(row(drill).sentBytes()))
+        .isCloseTo(trueBytes, within(0.02 * Units.GIB));
   }
 
   @Test
