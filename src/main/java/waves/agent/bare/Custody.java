@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;

@@ -30,7 +30,7 @@ final class Facts {
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
         state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp, phase, risks),
+        obstacle(qmp, risks),
         uuid(qmp));
   }
 
@@ -40,12 +40,12 @@ final class Facts {
   }
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */
-  private static String obstacle(Qmp qmp, Phase phase, DiskRisks risks) throws IOException {
+  private static String obstacle(Qmp qmp, DiskRisks risks) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
     Hardware.obstacle(qmp).ifPresent(reasons::add);
-    if (reasons.isEmpty() && !phase.isAtSource()) {
+    if (reasons.isEmpty()) {
       risks.obstacle(qmp).ifPresent(reasons::add);
     }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {

@@ -24,6 +24,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
@@ -268,7 +269,7 @@ final class QemuGuest implements DrivenGuest {
   public void stopAndFinish() throws IOException {
     Outgoing copy = outgoing();
     Qmp qmp = requireRunning();
-    DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"));
+    DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"), false);
     Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
     copy.stop(() -> {
       custody(qmp).beginStop();

@@ -11,6 +11,7 @@ import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.libvirt.Note.Stage;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
@@ -31,6 +32,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     if (earlier.isPresent()) { // The log sends it from here, so that move left it here.
       definitions.keep(domain, earlier.get().owed());
     }
+    DiskLatches.open(libvirt.monitor(domain));
     var settings = MigrationSettings.of(libvirt.monitor(domain));
     var disks = DiskLayout.read(libvirt.monitor(domain));
     notes.write(
@@ -68,6 +70,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
   /** Runs the attempt's own copy, if it is the attempt that keeps it stopped. */
   void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
     suspendAgain(domain, attempt);
+    if (notes.read(vm, attempt).filter(found -> !found.arriving()).isPresent()) {
+      DiskLatches.open(libvirt.monitor(domain));
+    }
     mendDisks(domain, attempt);
     Note note = notes.read(vm, attempt).orElse(null);
     Stage stage = note == null ? Stage.STOPPED : note.stage();

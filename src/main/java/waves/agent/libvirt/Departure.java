@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Libvirt.State;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
@@ -41,6 +42,7 @@ final class Departure implements ReadableByteChannel {
   private final Libvirt libvirt;
   private final Notes notes;
   private final StalledReboot reboot;
+  private final Path latchImage;
   private final boolean preservesCrash;
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private final AtomicBoolean open = new AtomicBoolean(true);
@@ -71,6 +73,7 @@ final class Departure implements ReadableByteChannel {
     this.attempt = attempt;
     notes = attachment.notes;
     preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
+    latchImage = attachment.streamSocket();
     reboot = new StalledReboot(libvirt, domain);
     Path socket = attachment.streamSocket();
     Watchdog watchdog = attachment.watchdog(domain.name());
@@ -133,6 +136,8 @@ final class Departure implements ReadableByteChannel {
   void stopAndFinish() throws IOException {
     digestAtStop = liveDigest();
     requireRunning();
+    // The job keeps others out only until the final copy is over.
+    var _ = DiskLatches.close(libvirt.monitor(domain), latchImage, true);
     copy.stop(this::suspend);
   }
 

@@ -27,7 +27,7 @@ public final class DiskRisks {
   /** Why the guest should not move live, if so. */
   public Optional<String> obstacle(QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
-    if (graph.nodes.equals(passed)) {
+    if (graph.nodes.equals(passed) || graph.nodes.stream().anyMatch(DiskLatches::isLatch)) {
       return Optional.empty();
     }
     Optional<String> found;

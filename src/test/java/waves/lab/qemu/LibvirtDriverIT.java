@@ -845,6 +845,33 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(definition(SOURCE)).isEqualTo("autostart");
   }
 
+  /** The destination would write to the image beneath it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
+  void aSnapshotIsKeptOutOfThePause(boolean lands) throws IOException {
+    var _ = bootWithImage();
+    WritableByteChannel in = destination.startReceiving(WITH_IMAGE, 1, MEMORY_BYTES);
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(WITH_IMAGE);
+    String snapshot = "snapshot-create-as --disk-only --no-metadata";
+    assertThatIOException()
+        .isThrownBy(() -> virsh(WITH_IMAGE, snapshot))
+        .withMessageContaining("is busy");
+    changeCheck(source).requireUnchanged(WITH_IMAGE, 1);
+    if (lands) {
+      destination.resume(WITH_IMAGE, 1);
+      assertThat(destination.guest(WITH_IMAGE).orElseThrow().state())
+          .isEqualTo(Guest.State.RUNNING);
+    } else {
+      source.resume(WITH_IMAGE, 1);
+      assertThat(nodesOfImage()).noneMatch(node -> node.startsWith("waves"));
+      virsh(WITH_IMAGE, snapshot);
+    }
+  }
+
   /** libvirt lets a stop by a disk error lead to a final copy, which such a bitmap fails. */
   @Test
   @Execution(CONCURRENT)

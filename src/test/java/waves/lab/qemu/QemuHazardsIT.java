@@ -368,7 +368,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
 
   @Test
   void aBlockJobEndsACopyAndKeepsOffTheNext() throws IOException {
-    boot(withDisk(), 64 * MIB);
+    boot(withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 64 * MIB);
     CompletableFuture<Boolean> finished = discard(source.startSending(VM, 1));
     monitor("drive-mirror", Map.of("device", "d", "target", root + "/mirror", "sync", "full"));
     assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);

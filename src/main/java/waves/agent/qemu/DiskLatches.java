@@ -1,4 +1,4 @@
-package waves.agent.bare;
+package waves.agent.qemu;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,19 +7,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
-import waves.agent.qemu.BlockGraph;
-import waves.agent.qemu.QemuCommands;
 
 /**
- * Keeps other monitors from changing a guest's disks in its switchover. The destination would know
- * nothing of a snapshot or a new medium, and a block job can crash a QEMU that gives its disks up.
+ * Keeps others from changing a guest's disks in its switchover. The destination would know nothing
+ * of a snapshot or a new medium, and a block job can crash a QEMU that gives its disks up.
  *
  * <p>A latch is an empty, unused overlay on a disk. QEMU refuses to snapshot, mirror, resize or
  * eject a node that backs another. It refuses any other job once the disk is inactive.
  *
  * @param disks the top node of each
  */
-record DiskLatches(QemuCommands qmp, List<String> disks) {
+public record DiskLatches(QemuCommands qmp, List<String> disks) {
   private static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
 
@@ -27,8 +25,10 @@ record DiskLatches(QemuCommands qmp, List<String> disks) {
    * It is for just before the stop.
    *
    * @param image where to put the file that QEMU opens for them
+   * @param active true if a migration is to give the disks up, which passes over those beneath an
+   *     inactive node. False for {@link #deactivateDisks}, which is refused beneath an active one
    */
-  static DiskLatches close(QemuCommands qmp, Path image) throws IOException {
+  public static DiskLatches close(QemuCommands qmp, Path image, boolean active) throws IOException {
     List<String> disks =
         qmp.call("query-block")
             .valueStream()
@@ -51,7 +51,7 @@ record DiskLatches(QemuCommands qmp, List<String> disks) {
                 "read-only",
                 true,
                 "active",
-                false,
+                active,
                 "file",
                 file,
                 "backing",
@@ -67,19 +67,23 @@ record DiskLatches(QemuCommands qmp, List<String> disks) {
    * Gives the stopped guest's disks up. QEMU refuses that for a disk on which a job has just put
    * its filter, whereas a migration would give it up under the job.
    */
-  void deactivateDisks() throws IOException {
+  public void deactivateDisks() throws IOException {
     for (String disk : disks) {
       qmp.call("blockdev-set-active", Map.of("node-name", disk, "active", false));
     }
   }
 
   /** Removes them all, whichever agent has left them. */
-  static void open(QemuCommands qmp) throws IOException {
+  public static void open(QemuCommands qmp) throws IOException {
     for (String node : new BlockGraph(qmp).nodes) {
-      if (node.startsWith(PREFIX)) {
+      if (isLatch(node)) {
         qmp.call("blockdev-del", Map.of("node-name", node));
       }
     }
+  }
+
+  static boolean isLatch(String node) {
+    return node.startsWith(PREFIX);
   }
 
   /** A qcow2 image of version 2 and no size: a header, and then an empty table of refcounts. */
