@@ -15,8 +15,10 @@ image is then asked whether it has been dropped.
 
 **Cost.** A few commands for each image, only during such an outage.
 
-**Still open.** If a disk error stops such a guest in mid-copy, QEMU drops its other disks that are away, and they are mended
+**What was left.** If a disk error stopped such a guest in mid-copy, QEMU dropped its other disks that were away, and they were mended
 later. We first blamed the guard, but it happens with the guard on. QEMU cannot store the bitmap as it gives up the disks
-("Lost persistent bitmaps during inactivation"), so it fails the final copy by itself and at once takes the others back. Only
-a copy that is broken before that would spare them, which is a race. No fix was built.
-`QemuHazardsIT.anOutageCostsNoDiskOfAGuestWithAStoredBitmap` is expected to fail.
+("Lost persistent bitmaps during inactivation"), so it fails the final copy by itself and at once takes the others back. The bare
+driver now stops QEMU before that, by `pause-before-switchover`: `QemuHazardsIT.anOutageCostsNoDiskOfAGuestWithAStoredBitmap`.
+libvirt passes that pause by itself, so there a guest with a stored bitmap and a second qcow2 disk is listed and not moved:
+`LibvirtDriverIT.aGuestWithAStoredBitmapAndAnotherImageIsListedAndNotSent`. That costs such guests their live move, unless their
+checkpoints are deleted.

@@ -1,7 +1,5 @@
 # A block job that begins just after the stop crashes a bare QEMU
 
-Open.
-
 **Found by** a model-run test that gave `block-stream` on hearing the `STOP` event.
 
 **Seen.** QEMU aborted on a write to an inactive image, and the guest was gone.
@@ -9,7 +7,10 @@ Open.
 **Cause.** The last check for jobs comes before the stop. QEMU accepts a job until it gives up its disks, and then gives
 them up under it. The agent hears of the job and ends the attempt, but drains the final copy.
 
-**Why it is open.** No fix was built. To cancel the job or break the copy on hearing of it would only race with QEMU, and a
-broken copy puts the disks at risk. We know of no command that keeps another monitor from beginning a job.
+**Fix.** The agent gives each disk up itself, by name, right after its stop. QEMU refuses that if a job has just put its filter
+on the disk, and refuses a job on a disk that has been given up. See [the design](../others-acts.md).
 
-**Test.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`, expected to fail. The crash is a race, so it shows what that takes.
+**Left,** by reading. A job on a lower image of a chain that begins between the last check and that command, about a
+millisecond, is still given up under.
+
+**Test.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`.

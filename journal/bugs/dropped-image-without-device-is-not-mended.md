@@ -6,8 +6,10 @@ earlier form, an encrypted image with none, still leaves the guest stopped, and 
 **Cause.** The repair opens a new node and points a device at it. Here there is no device to point, and it cannot make
 anew a filter whose options QEMU does not tell.
 
-**Fix.** **Open.** The repair covers devices on `qcow2`, `throttle`, `copy-on-read` and `compress` nodes.
+**Fix.** The repair covers devices on `qcow2`, `throttle`, `copy-on-read` and `compress` nodes. A guest with any other qcow2
+image is listed with the reason, and not moved live.
 
-**Test.** `QemuHazardsIT.anEncryptedImageWithNoDeviceThatQemuHasDroppedIsTakenBack`, expected to fail.
+**Test.** `QemuHazardsIT.anImageThatCouldNotBeMendedIsAnObstacle`.
 
-**Cost.** None.
+**Cost.** A listing reads the block graph. It reads the images only when that has changed, since QEMU holds the guest up
+while it waits for their storage.

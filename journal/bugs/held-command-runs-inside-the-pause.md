@@ -19,4 +19,9 @@ the control state was `ok`, the domain's state was the same, and a monitor comma
 So nothing that the agent can ask shows it, and waiting 30 s does not help, since a call may come in the last of them. Once it has the domain, the resume
 after an abort waits for it too. No fix was built: the first option is what d6cb82d did, and it [ran a guest twice](../libvirt-custody.md#the-sources-job).
 
+**Weighed again.** `max_queued` in `qemu.conf` makes libvirt refuse a call instead of holding it. By its source it counts the
+migration's own calls and the agent's too, so one waiting call could fail the move, and it is a setting for the whole host. It
+was not tried. The [disk latches](../others-acts.md) make a held snapshot or block job fail at once, but do nothing for a held
+`detach-disk`. So this is part of the [assumption](../../docs/promises.md#what-is-assumed) that nobody acts on a guest in its switchover.
+
 **Test.** `LibvirtDriverIT.aCallThatLibvirtHoldsBackInTheCopyDoesNotRunInThePause`, expected to fail.

@@ -1,6 +1,6 @@
 # An edit after the stop stays at the source
 
-**Open**, in part. Found by a reading of the libvirt driver.
+Found by a reading of the libvirt driver.
 
 **How it shows.** The definition and autostart are read for the last time in the pause. A `virsh edit` or `virsh autostart` at the
 source after that, and before the source drops its copy, does not reach the destination. That is under a second, unless a
@@ -11,9 +11,12 @@ Turning it off changes nothing that can be seen, since the agent has already don
 boot would have run a second copy. That is now turned off. `LibvirtDriverIT.aDefinitionThatIsLeftAtTheSourceNeverAutostarts`
 shows it.
 
-**Why the rest stays.** libvirt cannot refuse a definition: on 11.3, `virsh define` succeeded even while the migration held its job. So the edit cannot be kept out.
-A later reading only moves the gap, since the destination resumes on the log's word alone. To carry it after the commit,
-the two agents would need an exchange that outlives the attempt, and a rule for a definition that was edited at both ends.
-That was not built.
+**Fix.** libvirt cannot refuse a definition: on 11.3, `virsh define` succeeded even while the migration held its job. So an edit
+before `READY` aborts the move, and a later one is sent after the landing, with any autostart that was turned on. The
+destination takes it only from that move's source, checks it like any definition, and refuses it if its own was edited too.
+With real agents, a `virsh desc --config` during the destination's Finish arrived, and the source kept nothing.
 
-**Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, expected to fail.
+**Left.** An edit that is not taken within 5 s, as when the destination's agent has restarted, is kept at the source and logged.
+Waiting longer would keep the source's rack from being safe. To turn autostart off in the pause still changes nothing.
+
+**Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, `aLateEditThatTheDestinationMustRefuseStaysAtTheSource` and `LateEditRelayTest`.

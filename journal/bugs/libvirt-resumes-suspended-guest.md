@@ -1,6 +1,6 @@
 # libvirt resumes a suspended guest whose copy breaks
 
-**Open.** Found by a reading of the libvirt driver.
+**Open,** in part. Found by a reading of the libvirt driver.
 
 **How it shows.** Someone suspends a guest in mid-copy, and its source's agent or daemon dies before the agent has drained
 that copy. The guest runs again.
@@ -19,4 +19,11 @@ suspended. `LibvirtDriverIT.aDrainThatOutlastsOneWaitIsStillWaitedFor` shows the
 | Built: suspend the guest for Begin, and continue it through the monitor, so that libvirt thinks it was never running. | The guest stayed suspended when the agent was killed, but ran when the daemon was. By libvirt's source, its lock manager also gives the guest's leases up at the stop, and takes them back only at its own resume. The guest would run without them for the whole copy. Not kept. |
 | Measured: can a later agent tell that it should suspend the guest again? | After `suspend` and the agent's death, the domain is `running (migration canceled)`. After `suspend`, a `resume` that libvirt held back, and the same death, it is the same, and the `resume` fails as "already running". A backup tool's brief stop would thus become one for good. |
 
-**Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`, expected to fail.
+**Fixed for the daemon's death.** A daemon that dies fails every call that it holds, so the last order that succeeded is the
+suspend. The agent hears QEMU's `STOP`, notes it when the daemon hangs up, and suspends the guest again as soon as it has
+attached to the next one. It does so only if the guest still runs by that daemon's resume. The guest runs for that moment.
+
+**Open for the agent's death,** for the reason in the table: a later agent cannot tell, and to stop a guest on a guess is a harm too.
+
+**Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`. `aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies`
+is expected to fail.

@@ -1,7 +1,5 @@
 # A `virsh reboot` that outlasts the move becomes a power-off
 
-Open.
-
 **Found by** a model-run test whose guest ended its shutdown only after the switchover.
 
 **Seen.** The guest stayed shut off at its destination.
@@ -9,7 +7,15 @@ Open.
 **Cause,** by reading. libvirt reboots a guest by asking it to shut down, and keeps the pending reboot in the source's daemon
 alone. `virsh migrate` was not tried.
 
-**Why it is open.** No fix was built. We know of no call that tells of a pending reboot, and to start a guest that has shut
-down would be a guess.
+**Fix.** A guest whose power button has been pressed is not moved until it has shut down or been reset, or for 15 minutes.
 
-**Test.** `checks/known/run drivers/reboot`.
+| option | what it showed |
+| --- | --- |
+| read `<fakereboot/>` in the daemon's status file | It is there on 11.3. But only the daemon's user may read that file, and the packaged agent is not root. |
+| **hear QEMU's `POWERDOWN` through libvirt** | It needs no privilege, but cannot tell a reboot from a shutdown, so the reboot cannot be carried along. Alone, it missed a reboot that was given while the agents started. |
+| **both: the file once, on attaching** | It finds that one too, where the agent may read the file. |
+
+**Left.** An agent that is not root misses a reboot that was asked for while it was down. A shutdown of over 15 minutes can
+still end at the destination. Without a limit, a guest that ignores its button would never move.
+
+**Test.** `LibvirtDriverIT.aGuestThatWasAskedToRebootMovesOnlyOnceItHas`.

@@ -6,9 +6,9 @@ snapshot.
 
 **Cause.** The disks are last compared before the stop. QEMU has no lock or event for such a change.
 
-**Fix.** **Open.** None was built. A further comparison before `READY` would narrow the gap at a cost to the pause, and
-leave the commit uncovered.
+**Fix.** An empty overlay on each disk makes QEMU refuse it, from just before the stop until the source resumes or ends.
+libvirt had the same gap once its job was over, and has the same fix. See [the design](../others-acts.md).
 
-**Test.** `QemuHazardsIT.aSnapshotIsKeptOutOfThePause`, expected to fail.
+**Test.** `aSnapshotIsKeptOutOfThePause`, in `QemuHazardsIT` and `LibvirtDriverIT`.
 
-**Cost.** None.
+**Cost.** A command for each disk before the stop, and one more in the pause of a move that is aborted.

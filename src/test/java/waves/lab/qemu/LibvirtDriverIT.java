@@ -1010,6 +1010,20 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "libvirt-resumes-suspended-guest", failsWith = "the suspended guest")
+  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      administer(SOURCE, Libvirt::suspend);
+      source.close();
+      source = attach(SOURCE, () -> {});
+      await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
+    }
+    assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
+  }
+
   /** A slow one would lengthen the pause by all of its time. */
   @Test
   @Execution(CONCURRENT)

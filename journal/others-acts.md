@@ -1,0 +1,37 @@
+# Others' acts on a moving guest
+
+Eight bugs had one cause: an operator, a backup tool or the guest itself can act while the guest moves, and each verb had
+been chased by itself. There are now three layers: keep out what QEMU can be made to refuse, check for the rest just before
+`READY`, and assume only what is left after that.
+
+## Keeping others out
+
+| option | why not |
+| --- | --- |
+| route every monitor through the agent | Every tool on the host would depend on the agent, and guests that already run would have to restart. |
+| throw other clients off their monitors, and occupy those | It breaks tools that only watch, and the agent may not reach their sockets. |
+| an idle block job on each disk, which blocks all else | By QEMU's source each kind either needs to write, or puts in a filter that keeps the disk from being given up. |
+| under libvirt, a job through the commit | It [can run the guest twice](libvirt-custody.md#the-sources-job). |
+| **an empty overlay on each disk** | |
+
+QEMU blocks snapshots, mirrors, resizing and ejection on a node that backs another, whether or not anything uses that other.
+The overlay is a qcow2 header of 1 KiB, which is deleted as soon as QEMU has opened it. It leaves `block-stream` and backups open.
+Those need a filter above the disk, and QEMU puts no active node above an inactive one. So the bare driver also gives the
+disks up itself, with `blockdev-set-active`. That command is refused beneath an active parent, which makes it the check for a
+job and the act in one. Under libvirt, its own job keeps others out until the disks have been given up.
+
+That needs a monitor that answers after the stop, and QEMU makes its final copy under its global lock. `pause-before-switchover`
+gives that moment. It mends two more bugs, since a stop by anybody else now ends there too, with the disks untouched. The agent
+polls for the pause: the `events` capability would also send an event for each of thousands of looks for dirty pages a second.
+libvirt uses the same pause, and passes it by itself, so the guard against storage outages stays for it.
+
+## The check
+
+It runs after the destination's confirmation. To run it at the stream's end would hide it behind the last round trip, but
+would miss all that happens while a destination is slow. libvirt's driver checks at both points, since the first decides
+whether autostart goes off.
+
+## What is left
+
+After `READY` the source cannot abort, so a resume, a reset or a change of device there is not undone. An edit of the stored
+definition is [sent on](bugs/late-edit-stays-at-source.md).
