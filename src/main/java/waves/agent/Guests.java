@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -12,12 +13,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.hypervisor.ChangeCheck;
+import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.hypervisor.Storage;
+import waves.agent.storage.Volumes;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.proto.Attempt;
@@ -25,6 +29,7 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
 import waves.site.Addresses;
 
 /** The effects that look at guests or carry out an outcome, and so need no stream. */
@@ -35,6 +40,8 @@ final class Guests {
   private final Machinery machinery;
   private final Hypervisor hypervisor;
   private final @Nullable Recovery recovery;
+  private final Volumes volumes = new Volumes(List.of());
+  private final @Nullable DiskServers diskServers;
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
@@ -46,6 +53,11 @@ final class Guests {
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
     this.recovery = hypervisor.capability(Recovery.class).orElse(null);
+    this.diskServers =
+        hypervisor
+            .capability(Storage.class)
+            .map(storage -> new DiskServers(storage, volumes::servers))
+            .orElse(null);
     this.commands = machinery.commands();
     this.loop = machinery.loop();
   }
@@ -53,13 +65,24 @@ final class Guests {
   void list() {
     commands.aside(
         () -> {
-          List<Guest> guests = hypervisor.guests().stream().map(this::withAddresses).toList();
-          loop.post((core, nowS) -> core.listed(guests, nowS));
+          List<Guest> seen = hypervisor.guests().stream().map(this::withAddresses).toList();
+          List<Guest> guests = diskServers == null ? seen : diskServers.addTo(seen);
+          Listing facts = hostFacts();
+          loop.post((core, nowS) -> core.listed(guests, facts, nowS));
         },
         failure -> {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
+  }
+
+  private Listing hostFacts() throws IOException {
+    Listing.Builder facts =
+        Listing.newBuilder().setTellsNeeds(hypervisor.capability(Compatibility.class).isPresent());
+    if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
+      facts.addAllServesAt(volumes.ownAddresses()).addAllShutOff(new TreeSet<>(storage.shutOff()));
+    }
+    return facts.build();
   }
 
   /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */

@@ -28,9 +28,14 @@ final class RacksCommand extends ClientCommand {
         out -> {
           // Both halls may use the same rack names, and `return` swaps the halls.
           out.printf("In %s:%n", racks.getFirst().hosts().getFirst().hall());
-          racks.forEach(rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack)));
+          racks.forEach(rack ->
+              out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack) + shutOff(rack)));
         });
     return Exit.OK;
+  }
+
+  private static String shutOff(RackStatus rack) {
+    return rack.shutOff().isEmpty() ? "" : "; shut off there: " + String.join(", ", rack.shutOff());
   }
 
   private static String words(RackStatus rack) {

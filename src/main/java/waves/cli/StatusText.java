@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import waves.report.Notice;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
@@ -281,6 +282,10 @@ final class StatusText {
       out.println(
           "    Only on your word that a host is off, which no listing bears out: "
               + names(racks.safeOnWord()));
+    }
+    if (racks.shutOffCount() > 0) {
+      out.println(
+          "Shut off, and so left behind: " + Notice.names(racks.shutOff(), racks.shutOffCount()));
     }
     if (!racks.unknown().isEmpty()) {
       out.println("Racks UNKNOWN, for a silent host or an unknown VM: " + names(racks.unknown()));

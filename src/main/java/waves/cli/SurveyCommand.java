@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ import waves.world.WorldWriter;
 final class SurveyCommand extends SteeringCommand {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_PATHS_SHOWN = 5;
+  private static final int MOST_REASONS_SHOWN = 20;
 
   /** Longer than the samples of one guest take. */
   private static final int MOST_QUIET_PERIODS = 50;
@@ -119,18 +122,30 @@ final class SurveyCommand extends SteeringCommand {
     if (writeLab) {
       WorldWriter.writeLab(world(site, measured).withSite(files), lab);
     }
-    var known = new Ahead<>(() -> Knowledge.of(client, measured, sampled));
+    var trying = new Ahead<>(client::paths);
+    Cpus cpus = client.cpus();
+    // The leader now knows what the destinations lack, and the plan must too.
+    Measurements latest =
+        cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
+    var known = new Ahead<>(() -> Knowledge.of(client, latest, sampled));
     var planning = new Ahead<>(() -> known.get().appliedTo(files).ofHall());
-    var asking = new Ahead<>(client::cpus);
-    Paths paths = client.paths();
-    Cpus cpus = asking.get();
+    Paths paths = trying.get();
     List<String> problems = problems(files, hosts, known.get());
+    addColdMoves(problems, known.get().vms(), cpus);
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
         .forEach(problems::add);
-    cpus.misfits().stream().map(SurveyCommand::words).forEach(problems::add);
-    add(problems, "No word on processors", cpus.unanswered());
+    cpus.misfits().stream()
+        .limit(MOST_REASONS_SHOWN)
+        .map(SurveyCommand::words)
+        .forEach(problems::add);
+    if (cpus.misfits().size() > MOST_REASONS_SHOWN) {
+      problems.add(
+          "Destinations lack %,d more things: see --json."
+              .formatted(cpus.misfits().size() - MOST_REASONS_SHOWN));
+    }
+    add(problems, "No word on what guests need", cpus.unanswered());
     if (trafficFile != null && sampled.coverage().seenShare() > 0) {
       SiteWriter.writeTraffic(site.traffic(), trafficFile);
     } else if (trafficFile != null) {
@@ -258,8 +273,8 @@ final class SurveyCommand extends SteeringCommand {
             .toList());
     add(
         problems,
-        "Cannot move live (see waves status --cold)",
-        known.vms().stream().filter(vm -> vm.coldMove() != null).map(VmStatus::vm).toList());
+        "Its rack will not be safe to power off",
+        hosts.stream().map(HostStatus::serves).filter(Objects::nonNull).distinct().toList());
     add(
         problems,
         "Strays, which will not be moved (see waves status)",
@@ -283,6 +298,25 @@ final class SurveyCommand extends SteeringCommand {
     return problems;
   }
 
+  /** A line for each of the first reasons, but for what a misfit's own line says. */
+  private static void addColdMoves(List<String> problems, List<VmStatus> vms, Cpus cpus) {
+    Set<String> told =
+        cpus.misfits().stream()
+            .flatMap(misfit -> misfit.vms().stream())
+            .collect(Collectors.toSet());
+    Map<String, List<String>> byReason = new LinkedHashMap<>();
+    for (VmStatus vm : vms) {
+      if (vm.coldMove() instanceof VmStatus.ColdMove cold && !told.contains(vm.vm())) {
+        boolean shown = byReason.size() < MOST_REASONS_SHOWN || byReason.containsKey(cold.reason());
+        byReason.computeIfAbsent(shown ? cold.reason() : "", _ -> new ArrayList<>()).add(vm.vm());
+      }
+    }
+    byReason.forEach((reason, names) ->
+        problems.add(
+            "Cannot move live (see waves status --cold): %s%s"
+                .formatted(StatusText.names(names), reason.isEmpty() ? "" : ", as " + reason)));
+  }
+
   private static String words(Paths.Failure path) {
     return "%s cannot reach %s over %s, at %s: %s"
         .formatted(path.source(), path.destination(), path.link(), path.address(), path.error());
@@ -296,7 +330,7 @@ final class SurveyCommand extends SteeringCommand {
             misfit.reason(),
             misfit.otherHosts() == 0
                 ? "No destination can: mend that, or move them cold."
-                : "Keep them to the other destinations with labels and needs.");
+                : "They will go to the other destinations.");
   }
 
   private static void add(List<String> problems, String what, List<String> names) {

@@ -37,6 +37,12 @@ public interface SchedulerEffects {
   /** Runs the work off the core's thread, then the consumer on it. */
   <T> void background(Supplier<T> work, Consumer<T> then);
 
+  /**
+   * Asks the destinations about all that the guests need, and gives what they say to {@link
+   * waves.control.leader.LeaderView#foundMisfits}. It is called only if some agent can tell.
+   */
+  default void checkFit() {}
+
   /** The core has met a bug of its own, such as a broken invariant, and goes on as best it can. */
   void faulted(Throwable cause);
 }

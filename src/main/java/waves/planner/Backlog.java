@@ -39,7 +39,9 @@ public record Backlog(
   }
 
   public Backlog with(Impediments known) {
-    return new Backlog(site, goals, inFlight, controls, epochMs, known, compressions, roundTripS);
+    Site labelled = Impediments.labelled(site, known.refusals());
+    return new Backlog(
+        labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripS);
   }
 
   public Backlog withCompressions(Map<String, Compression> measured) {

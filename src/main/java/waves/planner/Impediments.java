@@ -3,10 +3,21 @@ package waves.planner;
 import static java.util.Objects.requireNonNullElse;
 import static waves.planner.Blocked.Cause.CANNOT_MOVE_LIVE;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.site.Host;
+import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /**
  * What the hypervisors have shown to be impossible as things stand. It never changes, so any thread
@@ -14,9 +25,63 @@ import waves.site.Vm;
  *
  * @param guests by VM, why it cannot move live, whether or not it has been asked to
  * @param hosts by host, why guests are not sent there
+ * @param refusals by VM, the hosts that have said that they cannot take it
  */
-public record Impediments(Map<String, Impediment> guests, Map<String, Impediment> hosts) {
+public record Impediments(
+    Map<String, Impediment> guests, Map<String, Impediment> hosts, Map<String, Refusal> refusals) {
   public static final Impediments NONE = new Impediments(Map.of(), Map.of());
+
+  public Impediments(Map<String, Impediment> guests, Map<String, Impediment> hosts) {
+    this(guests, hosts, Map.of());
+  }
+
+  /**
+   * Hosts that lack something that a VM needs.
+   *
+   * @param need for people, as in "bridge br7"
+   */
+  public record Refusal(String need, Set<String> hosts) {
+    public Refusal and(Refusal other) {
+      return hosts.containsAll(other.hosts)
+          ? this
+          : new Refusal(need + " and " + other.need, Set.copyOf(Sets.union(hosts, other.hosts)));
+    }
+  }
+
+  /**
+   * The site with a label for each set of hosts that refuse some VM. Those VMs need it, and all
+   * other hosts have it, so that the plan follows a refusal as it does the operator's own rules.
+   */
+  public static Site labelled(Site site, Map<String, Refusal> refusals) {
+    if (refusals.isEmpty()) {
+      return site;
+    }
+    Map<Set<String>, String> labels = new LinkedHashMap<>();
+    Multiset<String> names = HashMultiset.create();
+    List<Vm> vms = new ArrayList<>(site.vms());
+    vms.replaceAll(vm -> {
+      if (!(refusals.get(vm.name()) instanceof Refusal refusal)) {
+        return vm;
+      }
+      String label =
+          labels.computeIfAbsent(
+              refusal.hosts,
+              _ -> "[%s]%s".formatted(refusal.need, "'".repeat(names.add(refusal.need, 1))));
+      VmRules rules = vm.rules();
+      return vm.withRules(
+          rules.withPlacement(
+              Stream.concat(rules.needs().stream(), Stream.of(label)).toList(),
+              rules.spreadByRack(),
+              rules.softSpreadGroup()));
+    });
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.replaceAll(host -> {
+      List<String> offered = new ArrayList<>(host.labels());
+      offered.addAll(Maps.filterKeys(labels, refusing -> !refusing.contains(host.name())).values());
+      return host.withLabels(offered);
+    });
+    return site.withHosts(hosts).withVms(vms);
+  }
 
   /**
    * One finding.

@@ -79,8 +79,9 @@ public final class Planner {
 
     traffic = new Traffic(backlog.site());
     trunk = new Trunk(backlog, links);
+    Impediments impediments = StoresInTheWay.addedTo(backlog);
     for (Job job : Job.of(backlog)) {
-      List<Blocked> members = backlog.impediments().blocking(job);
+      List<Blocked> members = impediments.blocking(job);
       immovable.addAll(members);
       if (members.isEmpty()) {
         jobs.add(job);

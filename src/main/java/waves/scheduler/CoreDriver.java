@@ -64,7 +64,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final HandshakeQueue handshakes;
   private final AgentLines agents;
   private final PathCheck paths;
-  private final CpuCheck cpus;
+  private final FitCheck cpus;
   private final LogFeed feed;
   private final Intakes intakes = new Intakes();
   private final ReplicatedLog log;
@@ -101,7 +101,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     opening = new Opening(clock::nowS);
     agents = new AgentLines(loop, new FromAgents());
     paths = new PathCheck(agents::send);
-    cpus = new CpuCheck(agents::send, loop::post);
+    cpus = new FitCheck(agents::send, loop::post, clock::nowS);
     statusCache = new StatusCache(id);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -334,6 +334,11 @@ final class CoreDriver implements Backend, AutoCloseable {
       byte[] bytes = intakes.encode(entry);
       // No other entry relies on a command that is still unanswered.
       var _ = entry.hasCommand() ? log.submitAside(term, bytes) : log.submit(term, bytes);
+    }
+
+    @Override
+    public void checkFit() {
+      Thread.startVirtualThread(CoreDriver.this::cpus);
     }
 
     @Override

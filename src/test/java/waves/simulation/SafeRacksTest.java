@@ -87,7 +87,9 @@ class SafeRacksTest {
                 List.of(),
                 List.of(),
                 List.of("r0", "r1", "r2"),
-                List.of("vm0 was asked to move back")));
+                List.of("vm0 was asked to move back"),
+                List.of(),
+                0));
     assertThat(report(drill).notices()).extracting(Notice::label).contains("reserved");
 
     drill.ask(Command.newBuilder().setSetPaused(false));

@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.util.List;
 import org.w3c.dom.Element;
 
 /**
@@ -13,14 +14,16 @@ record Landing(long attempt, Domain domain, String digest) {
     return new Landing(attempt, domain, new Definitions(libvirt).digest(domain));
   }
 
-  /** The edit is checked like any definition that comes from another host. */
-  Landing edited(Definition edit, Libvirt libvirt, DefinitionCheck check) throws IOException {
+  /** The edit is checked and fitted like any definition that comes from another host. */
+  Landing edited(Definition edit, Libvirt libvirt, DefinitionCheck check, List<Need> needs)
+      throws IOException {
     Element xml = check.admit(Mark.strip(edit.xml()));
     if (!Xml.uuid(xml).equals(domain.uuid())) {
       throw new IOException("it is the definition of another guest");
     } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {
       throw new IOException("the definition has been changed here too");
     }
+    ListenAddress.fit(xml, needs);
     new Definitions(libvirt).takeEdit(domain, xml, edit.autostart());
     return of(attempt, domain, libvirt);
   }

@@ -60,6 +60,7 @@ final class LibvirtGuest implements DrivenGuest {
   private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
   private volatile @Nullable Landing landing;
+  private volatile List<Need> arrivedNeeds = List.of();
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
 
@@ -332,6 +333,7 @@ final class LibvirtGuest implements DrivenGuest {
     requireFit(libvirt.objection());
     arrival = null;
     var reception = new Reception(vm, attempt, description, libvirt, attachment);
+    arrivedNeeds = reception.needs;
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
@@ -405,7 +407,8 @@ final class LibvirtGuest implements DrivenGuest {
         last.edited(
             edit,
             client(),
-            new DefinitionCheck(vm, attachment.host(client()).places(), client()::pool));
+            new DefinitionCheck(vm, attachment.host(client()).places(), client()::pool),
+            arrivedNeeds);
   }
 
   @Override

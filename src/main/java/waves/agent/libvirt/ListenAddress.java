@@ -38,8 +38,16 @@ record ListenAddress(String address, String card) implements Need {
     return found;
   }
 
-  /** At the destination: gives the definition this host's address in place of this one. */
-  void fit(Element domain) throws IOException {
+  /** At the destination: gives the definition this host's address in place of each of these. */
+  static void fit(Element domain, List<Need> needs) throws IOException {
+    for (Need need : needs) {
+      if (need instanceof ListenAddress console) {
+        console.fit(domain);
+      }
+    }
+  }
+
+  private void fit(Element domain) throws IOException {
     String own = counterpart().orElse(address);
     attributes(domain).stream()
         .filter(attribute -> attribute.getValue().equals(address))

@@ -17,6 +17,9 @@ import waves.agent.storage.Disk;
 final class Reception {
   private static final String TRIAL_MEMORY_KIB = "16384";
 
+  /** Those that only the source knows. */
+  final List<Need> needs;
+
   private final String vm;
   private final long attempt;
   private final Libvirt libvirt;
@@ -24,7 +27,6 @@ final class Reception {
   private final DefinitionCheck check;
   private final Definitions definitions;
   private final Description description;
-  private final List<Need> needs;
   private final Domain expected;
   private final boolean found;
   private Definition described;
@@ -151,11 +153,7 @@ final class Reception {
     if (!Xml.uuid(xml).equals(expected.uuid())) {
       throw new IOException("the definition that came with %s is another guest's".formatted(vm));
     }
-    for (Need need : needs) {
-      if (need instanceof ListenAddress console) {
-        console.fit(xml);
-      }
-    }
+    ListenAddress.fit(xml, needs);
     return xml;
   }
 

@@ -3,6 +3,7 @@ package waves.agent.storage;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -122,7 +123,7 @@ public final class Volumes {
     }
   }
 
-  /** The addresses of the other machines that a disk is served from, as far as they are known. */
+  /** The addresses of the machines that a disk is served from. It throws if it cannot tell. */
   public Set<String> servers(Disk disk) throws IOException {
     List<String> servers = new ArrayList<>();
     if (!disk.hasPath()) {
@@ -140,11 +141,15 @@ public final class Volumes {
       }
     }
     Set<String> addresses = new TreeSet<>();
-    servers.stream()
-        .filter(server -> !server.startsWith("/"))
-        .flatMap(server -> Machine.resolve(server).stream())
-        .filter(address -> !Machine.isLocal(address))
-        .forEach(address -> addresses.add(Machine.text(address)));
+    for (String server : servers.stream().filter(each -> !each.startsWith("/")).toList()) {
+      List<InetAddress> resolved = Machine.resolve(server);
+      if (resolved.isEmpty()) {
+        throw new UnknownHostException(server);
+      }
+      resolved.stream()
+          .filter(address -> !Machine.isLocal(address))
+          .forEach(address -> addresses.add(Machine.text(address)));
+    }
     return addresses;
   }
 

@@ -34,6 +34,8 @@ final class Census {
   private Set<String> glanced = Set.of();
   private double dueAtS;
   private List<String> withheld = List.of();
+  private Listing facts = Listing.getDefaultInstance();
+  private boolean factsChanged;
 
   private Listing latest = Listing.getDefaultInstance();
   private long acknowledged;
@@ -102,7 +104,9 @@ final class Census {
     return !latest.getProgramsList().equals(programs.results());
   }
 
-  void listed(@Nullable List<Guest> guests, double nowS) {
+  void listed(@Nullable List<Guest> guests, Listing hostFacts, double nowS) {
+    factsChanged |= !facts.equals(hostFacts);
+    facts = hostFacts;
     asking = false;
     double againS = guests == null ? SILENT_AFTER_S : LIST_EVERY_S;
     dueAtS = isUpToDate() ? nowS + againS : nowS;
@@ -117,9 +121,11 @@ final class Census {
         || latest.getRelist() != relistWhenAsked
         || !latest.getGuestsList().equals(known)
         || !latest.getWithheldList().equals(withheld)
+        || factsChanged
         || hasProgramNews()) {
+      factsChanged = false;
       latest =
-          Listing.newBuilder()
+          facts.toBuilder()
               .setIncarnation(incarnation)
               .setSeq(latest.getSeq() + 1)
               .setFinished(finishedWhenAsked)

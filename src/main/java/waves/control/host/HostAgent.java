@@ -308,8 +308,13 @@ public final class HostAgent {
 
   /** The hypervisor's guests, or null if it did not answer. */
   public void listed(@Nullable List<Guest> guests, double nowS) {
+    listed(guests, Listing.getDefaultInstance(), nowS);
+  }
+
+  /** The same, with the parts of a listing that are about the host itself. */
+  public void listed(@Nullable List<Guest> guests, Listing facts, double nowS) {
     if (member != null) {
-      member.census().listed(guests, nowS);
+      member.census().listed(guests, facts, nowS);
       if (guests != null) {
         flows.listed(guests);
       }

@@ -39,6 +39,7 @@ final class AgentRegistry {
 
   final ImpedimentTracker impediments;
   final Sightings sightings;
+  final DiskDependents dependents;
   final FlowSummaries flows = new FlowSummaries();
   private final Ledger ledger;
   private final Outbox outbox;
@@ -73,6 +74,7 @@ final class AgentRegistry {
     this.outbox = outbox;
     this.effects = effects;
     this.toGrant = toGrant;
+    dependents = new DiskDependents(ledger);
     sightings = new Sightings(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
   }
@@ -254,6 +256,7 @@ final class AgentRegistry {
       session.listing = listing;
       unheard.remove(host);
       flows.listed(host, listing);
+      dependents.listed(host, listing);
       changed(host);
       toCheck.add(session);
     }
@@ -325,6 +328,9 @@ final class AgentRegistry {
     }
     if (ledger.hasInventory()) {
       impediments.tick(nowS);
+      if (!isCallingRoll() && impediments.misfits.takeTurn(nowS)) {
+        effects.checkFit();
+      }
       flows.review(ledger.fleet().site(), nowS);
       for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
         reconcile(toCheck.removeFirst());

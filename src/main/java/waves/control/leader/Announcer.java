@@ -1,11 +1,14 @@
 package waves.control.leader;
 
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
@@ -14,6 +17,7 @@ import waves.control.ledger.SafeRacks;
 import waves.control.proto.Entry;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
+import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
@@ -36,6 +40,8 @@ final class Announcer {
   /** Keeps an entry short enough not to hold up a commit. */
   private static final int MOST_EVENTS = 100;
 
+  private static final int MOST_CHARS = 600;
+
   private record Request(long number, double atS) {}
 
   private final Ledger ledger;
@@ -52,6 +58,7 @@ final class Announcer {
   private Map<String, String> judgedDoubts = Map.of();
   private long judgedRevision = -1;
   private Inbound judgedInbound = Inbound.NONE;
+  private Map<String, String> judgedServed = Map.of();
   private double dueAtS;
   private boolean submitted;
 
@@ -87,13 +94,18 @@ final class Announcer {
     Fleet fleet = ledger.fleet();
     String hall = fleet.site().evacuation().from();
     var racks = new SafeRacks(ledger);
-    Map<String, String> doubts = check.outsiderDoubts(RackCheck.ANY_LISTING);
+    Map<String, String> doubts = check.rackDoubts(RackCheck.ANY_LISTING);
     if (judgedRevision != ledger.revision()
         || !judgedInbound.equals(racks.inbound())
         || !judgedDoubts.equals(doubts)) {
       judgedDoubts = doubts;
       judgedRevision = ledger.revision();
       judgedInbound = racks.inbound();
+      racksToJudge.addAll(fleet.racksToEmpty().keySet());
+    }
+    Map<String, String> served = registry.dependents.serving();
+    if (!served.equals(judgedServed)) {
+      judgedServed = served;
       racksToJudge.addAll(fleet.racksToEmpty().keySet());
     }
     for (String name : registry.takeChangedForRacks()) {
@@ -104,7 +116,7 @@ final class Announcer {
     // A rack is judged until the ledger agrees, since it may refuse what is found here.
     for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
       String rack = left.next();
-      PowerOff.Verdict objection = racks.objection(rack, this::sight);
+      PowerOff.Verdict objection = racks.objection(rack, this::sight, served);
       if (objection == null && doubts.get(rack) instanceof String doubt) {
         objection = new PowerOff.Verdict(PowerOff.State.UNKNOWN, doubt);
       }
@@ -131,12 +143,25 @@ final class Announcer {
   }
 
   private String caveat(String rack) {
-    List<String> off =
-        ledger.fleet().racksToEmpty().get(rack).stream()
-            .map(Host::name)
-            .filter(host -> ledger.agent(host).getOff())
-            .toList();
-    return off.isEmpty() ? "" : PowerOff.onWord(off);
+    List<String> off = new ArrayList<>();
+    List<String> shutOff = new ArrayList<>();
+    for (Host host : ledger.fleet().racksToEmpty().get(rack)) {
+      String name = host.name();
+      if (ledger.agent(name).getOff()) {
+        off.add(name);
+      } else if (registry.currentListing(name) instanceof Listing listing) {
+        Census.shutOff(ledger, name, listing).forEach(vm -> shutOff.add(vm + " on " + name));
+      }
+    }
+    List<String> caveats = new ArrayList<>();
+    if (!off.isEmpty()) {
+      caveats.add(PowerOff.onWord(off));
+    }
+    if (!shutOff.isEmpty()) {
+      caveats.add(
+          Ascii.truncate("shut off there: " + String.join(", ", shutOff), MOST_CHARS, "..."));
+    }
+    return String.join("; ", caveats);
   }
 
   /** Whether its hosts have just listed their guests. If not, they are asked to. */

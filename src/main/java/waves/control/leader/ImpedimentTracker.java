@@ -40,6 +40,7 @@ final class ImpedimentTracker {
    */
   private static final double HUNG_S = 40;
 
+  final Misfits misfits = new Misfits(this::refitted);
   private final Ledger ledger;
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
@@ -59,6 +60,7 @@ final class ImpedimentTracker {
   Impediments current() {
     if (snapshot == null) {
       Map<String, Impediment> byVm = new TreeMap<>(guests.impediments());
+      misfits.homeless().forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       listed.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       // What a hypervisor has shown is not hidden, since it holds under any files.
       declared.forEach((vm, obstacle) ->
@@ -66,7 +68,7 @@ final class ImpedimentTracker {
               vm,
               new Impediment(obstacle, false),
               (shown, said) -> shown.onTrial() ? said : shown));
-      snapshot = new Impediments(byVm, hosts.impediments());
+      snapshot = new Impediments(byVm, hosts.impediments(), misfits.refusals());
     }
     return snapshot;
   }
@@ -81,8 +83,17 @@ final class ImpedimentTracker {
     revision++;
   }
 
+  /** Its failures so far were on the way to hosts that it is now kept from, or that were mended. */
+  private void refitted(String vm) {
+    guests.forget(vm);
+    changed();
+  }
+
   boolean mayGoTo(String vm, String host) {
-    return !hosts.isClosed(host) && !hosts.prefersOthersTo(vm, host) && !guests.shuns(vm, host);
+    return !misfits.bars(vm, host)
+        && !hosts.isClosed(host)
+        && !hosts.prefersOthersTo(vm, host)
+        && !guests.shuns(vm, host);
   }
 
   /** The VM that holds this one back: itself, or one of its declared group that must go with it. */
@@ -105,6 +116,9 @@ final class ImpedimentTracker {
   void listed(String host, Listing listing) {
     if (!Census.isCurrent(ledger, host, listing)) {
       return;
+    }
+    if (listing.getTellsNeeds()) {
+      misfits.heard(host);
     }
     for (Guest guest : listing.getGuestsList()) {
       Tracked tracked = ledger.fleet().find(guest.getVm());
@@ -148,6 +162,9 @@ final class ImpedimentTracker {
                     other.receiver.host.equals(to)
                         && other.reports.destinationStep() == Step.PREPARED);
         hosts.failed(to, vm, reason, flight.round() > 0, receivesOthers, nowS);
+      }
+      if (flight.reports.destination().getRefusedGuest()) {
+        misfits.review();
       }
       guests.failed(vm, to, reason, wasCopied(flight), nowS);
 
@@ -206,12 +223,18 @@ final class ImpedimentTracker {
         && fleet.site().hosts().stream()
             .filter(host -> host.hall().equals(goal.hall()) && untried.test(host.name()))
             .filter(host -> reachable.test(host.name()) && !hosts.isClosed(host.name()))
+            .filter(host -> !misfits.bars(vm, host.name()))
             .anyMatch(host -> Admissions.fits(ledger, tracked, host));
   }
 
   /** Gives another try to whatever an accepted command, or an agent's restart, may have mended. */
   void applied(Entry entry, double nowS) {
     Command command = entry.getCommand();
+    if (entry.hasJoined()
+        || command.hasEvacuate()
+        || command.getMove().getVmsList().stream().anyMatch(misfits::concerns)) {
+      misfits.review();
+    }
     if (entry.hasJoined()) {
       String host = entry.getJoined().getHost();
       hosts.forget(host);
@@ -246,6 +269,7 @@ final class ImpedimentTracker {
     if (listed.keySet().removeIf(gone)) {
       changed();
     }
+    misfits.keepOnly((vm, host) -> !gone.test(vm) && fleet.get(vm).host().name().equals(host));
     guests.names().stream().filter(gone).forEach(guests::forget);
     hosts.names().stream().filter(host -> fleet.findHost(host) == null).forEach(hosts::forget);
   }

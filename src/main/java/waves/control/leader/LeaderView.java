@@ -192,6 +192,24 @@ public final class LeaderView {
     return rackDoubts.get();
   }
 
+  /** By host, whose disks it or a store in its rack serves. The ledger must have an inventory. */
+  public Map<String, String> disksServed() {
+    return registry.dependents.serving();
+  }
+
+  /**
+   * Takes what a check of the guests' needs has found. Unlike the rest, it may be called after the
+   * read, on the core's thread.
+   *
+   * @param destinations those that answered
+   * @param whole every host that was asked has answered
+   */
+  public void foundMisfits(
+      List<Misfit> misfits, Set<String> destinations, boolean whole, double atS) {
+    registry.impediments.misfits.found(misfits, destinations, whole, atS);
+    registry.impediments.followLedger();
+  }
+
   /** Whether the host's listing is due, and not yet overdue. */
   public boolean awaits(String host) {
     return registry.awaits(host);

@@ -104,7 +104,7 @@ final class RackCheck {
 
   /** By host, why a rack that the log has empty may not be, if only that round's listings count. */
   Map<String, String> doubts(long number) {
-    Map<String, String> byRack = outsiderDoubts(number);
+    Map<String, String> byRack = rackDoubts(number);
     Map<String, String> doubts = new HashMap<>();
     if (!byRack.isEmpty() || number != ANY_LISTING) {
       for (String rack : ledger.fleet().racksToEmpty().keySet()) {
@@ -122,19 +122,22 @@ final class RackCheck {
 
   /** Whether all that could stand in the rack have listed their guests for that round. */
   boolean hasListed(String rack, long number) {
-    return !outsiderDoubts(number).containsKey(rack)
+    return !rackDoubts(number).containsKey(rack)
         && hostsIfVacant(rack).stream().allMatch(host -> isAccountedFor(host, number));
   }
 
   /**
-   * By rack, why a host that the inventory lacks keeps it from being safe. A silent one that files
-   * have dropped counts in the rack that they last gave it, and any other in every rack.
+   * By rack, why a host that the inventory lacks, or an untraced disk, keeps it from being safe. A
+   * silent host that files have dropped counts in the rack that they last gave it, and any other in
+   * every rack.
    */
-  Map<String, String> outsiderDoubts(long number) {
+  Map<String, String> rackDoubts(long number) {
     Fleet fleet = ledger.fleet();
     Set<String> racks = fleet.racksToEmpty().keySet();
     if (doubtOfEveryRack(number) instanceof String doubt) {
       return Maps.toMap(racks, _ -> doubt);
+    } else if (registry.dependents.doubt() instanceof String untraced) {
+      return Maps.toMap(racks, _ -> untraced);
     }
     Map<String, String> doubts = new HashMap<>();
     for (String host : outsiders()) {

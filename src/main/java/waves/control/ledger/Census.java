@@ -97,8 +97,19 @@ public final class Census {
 
   private static boolean hasOtherDisks(Fleet fleet, String host, Guest guest) {
     return guest.getState() == GuestState.RUNNING
+        && !guest.getDiskServersUnknown()
         && fleet.residents(host).contains(guest.getVm())
         && !fleet.get(guest.getVm()).diskServers().equals(guest.getDiskServersList());
+  }
+
+  /** The listing's shut-off VMs. A definition whose VM runs on another host is only a leftover. */
+  public static List<String> shutOff(Ledger ledger, String host, Listing listing) {
+    return listing.getShutOffList().stream()
+        .filter(vm ->
+            !(ledger.fleet().find(vm) instanceof Tracked known
+                && known.present()
+                && !known.host().name().equals(host)))
+        .toList();
   }
 
   public static boolean holdsGuest(Listing listing) {

@@ -68,6 +68,11 @@ public record PowerOff(
     public Verdict unless(@Nullable String doubt) {
       return reason == null && doubt != null ? new Verdict(State.UNKNOWN, doubt) : this;
     }
+
+    /** Occupied, if it would be safe but for the guests' disks that it serves. */
+    public Verdict unlessServing(@Nullable String served) {
+      return reason == null && served != null ? new Verdict(State.OCCUPIED, served) : this;
+    }
   }
 
   public static PowerOff of(Ledger ledger, boolean closed) {

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff.Sight;
@@ -32,8 +33,11 @@ public final class SafeRacks {
   /**
    * The verdict on a host that keeps the rack from being safe, or null. A known reason outranks an
    * unknown host.
+   *
+   * @param served by host, whose disks it serves
    */
-  public @Nullable Verdict objection(String rack, Function<String, Sight> sights) {
+  public @Nullable Verdict objection(
+      String rack, Function<String, Sight> sights, Map<String, String> served) {
     Fleet fleet = ledger.fleet();
     List<Host> hosts = fleet.racksToEmpty().get(rack);
     Verdict unknown =
@@ -41,7 +45,8 @@ public final class SafeRacks {
     for (Host host : hosts) {
       String name = host.name();
       Verdict verdict =
-          rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen.count(name));
+          rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen.count(name))
+              .unlessServing(served.get(name));
       if (verdict.state() == State.UNKNOWN) {
         unknown = verdict;
       } else if (verdict.reason() != null) {
@@ -64,7 +69,8 @@ public final class SafeRacks {
                   false,
                   joined ? Integer.valueOf(0) : null,
                   "");
-            });
+            },
+            Map.of());
     return verdict == null ? null : verdict.reason();
   }
 }

@@ -3,10 +3,10 @@ package waves.scheduler.api;
 import java.util.List;
 
 /**
- * What the connected destinations say of the processors, paths and devices that the guests need.
- * Only libvirt can tell.
+ * What the connected destinations say of the processors, volumes, networks and all else that the
+ * guests need. Only libvirt can tell.
  *
- * @param checked how many guests' processors were put to them
+ * @param checked how many guests' needs were put to them
  * @param unanswered the hosts, of either hall, that did not say in time
  */
 public record Cpus(int checked, List<Misfit> misfits, List<String> unanswered) {

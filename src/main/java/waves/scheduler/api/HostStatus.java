@@ -2,6 +2,7 @@ package waves.scheduler.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param guests how many its hypervisor holds, stopped copies included; null if it has not said
  * @param unreachableLinks the links for which its agent gave no address
  * @param reason what keeps its rack from being safe to power off, if anything of its own does
+ * @param serves whose disks it or a store in its rack serves, in the hall that is being emptied
+ * @param shutOff the VMs that are defined on it and do not run. They are not moved
  */
 public record HostStatus(
     String host,
@@ -27,7 +30,13 @@ public record HostStatus(
     int vms,
     @Nullable Integer guests,
     List<String> unreachableLinks,
-    @Nullable String reason) {
+    @Nullable String reason,
+    @Nullable String serves,
+    List<String> shutOff) {
+  /** An earlier scheduler names no VM that is shut off. */
+  public HostStatus {
+    shutOff = Objects.requireNonNullElse(shutOff, List.of());
+  }
 
   /** Whether its agent or its hypervisor has let the time for an answer pass. */
   public boolean overdue() {
@@ -38,6 +47,7 @@ public record HostStatus(
   public enum State {
     /** Its hypervisor says that it holds no guest, and no move involves it. */
     EMPTY,
+    /** It holds a guest, or serves the disk of one. */
     OCCUPIED,
     /** Its agent or its hypervisor does not answer, or a VM that it should hold was never seen. */
     @JsonEnumDefaultValue

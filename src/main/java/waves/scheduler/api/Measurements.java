@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Compression;
+import waves.planner.Impediments.Refusal;
 import waves.planner.LinkState;
 
 /**
@@ -31,12 +32,17 @@ public record Measurements(
     int outdatedGuests,
     List<CountedLink> countedLinks,
     List<Excess> excess,
-    Groundwork groundwork) {
-  /** An earlier scheduler reports no excess and no groundwork. */
+    Groundwork groundwork,
+    List<Refused> refused) {
+  /** An earlier scheduler reports no excess, no groundwork and no refusals. */
   public Measurements {
     excess = Objects.requireNonNullElse(excess, List.of());
+    refused = Objects.requireNonNullElse(refused, List.of());
     groundwork = Objects.requireNonNullElse(groundwork, Groundwork.NONE);
   }
+
+  /** VMs that the same destinations have said that they cannot take. */
+  public record Refused(List<String> vms, Refusal by) {}
 
   /** The memory of a host's strays, and of its guests as far as they have outgrown their rows. */
   public record Excess(String host, long bytes) {}

@@ -57,6 +57,7 @@ public final class Preview {
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, Compression> compressions = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
+  private final Map<String, Impediments.Refusal> refusals = new HashMap<>();
   private final PastMoves pastMoves;
   private final double roundTripS;
 
@@ -82,6 +83,7 @@ public final class Preview {
             .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
             .reduce(leastRoundTripS, Math::max);
     vms.forEach(vm -> known.put(vm.vm(), vm));
+    measurements.refused().forEach(some -> some.vms().forEach(vm -> refusals.put(vm, some.by())));
     // Files that put an unknown VM on another host have it looked for afresh.
     files.vms().stream()
         .filter(vm -> isIn(VmStatus.State.UNKNOWN, vm))
@@ -384,7 +386,9 @@ public final class Preview {
             clock.acknowledgedEpochMs());
     return like(
         new Backlog(
-            turnsHalls() ? planned : onTheirClocks(planned, clock, request),
+            turnsHalls()
+                ? planned
+                : Impediments.labelled(onTheirClocks(planned, clock, request), refusals),
             goals,
             Map.of(),
             controls,

@@ -36,6 +36,13 @@ public record RackStatus(String rack, State state, List<HostStatus> hosts, List<
         .toList();
   }
 
+  /** Its VMs that do not run, each with its host. They do not keep it from being safe. */
+  public List<String> shutOff() {
+    return hosts.stream()
+        .flatMap(host -> host.shutOff().stream().map(vm -> vm + " on " + host.host()))
+        .toList();
+  }
+
   /** The rack that consists of these hosts. It is safe only if none of them has a reason. */
   public static RackStatus of(List<HostStatus> hosts) {
     List<String> reasons =

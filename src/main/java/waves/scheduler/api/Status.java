@@ -234,6 +234,7 @@ public record Status(
    * @param unknown none is known to hold a guest, but a host does not answer or a VM is unknown
    * @param reserved they are empty, but a move back may yet put a guest there
    * @param reservedFor the moves back for which they are kept
+   * @param shutOff the first of the VMs that are shut off in the hall, each with its host
    */
   public record Racks(
       int total,
@@ -241,5 +242,12 @@ public record Status(
       List<String> safeOnWord,
       List<String> unknown,
       List<String> reserved,
-      List<String> reservedFor) {}
+      List<String> reservedFor,
+      List<String> shutOff,
+      int shutOffCount) {
+    /** An earlier scheduler names no VM that is shut off. */
+    public Racks {
+      shutOff = Objects.requireNonNullElse(shutOff, List.of());
+    }
+  }
 }

@@ -144,7 +144,7 @@ final class Routes {
             steering::paths),
         steer(
             "/v1/cpus",
-            "Asks the destinations about the processors that the guests need.",
+            "Asks the destinations about all that the guests need. The plan follows their answers.",
             null,
             Cpus.class,
             steering::cpus),

@@ -80,6 +80,10 @@ final class StatusMetrics {
     gauge(
         "chatter.bytes.per.second", chatter, status.chatter().measuredBytesPerS(), "by", "samples");
     gauge("late", "1 if the deadline is or will be missed", status.late() ? 1 : 0);
+    gauge(
+        "racks.shut.off.vms",
+        "VMs that are shut off in the hall being emptied",
+        status.racks().shutOffCount());
     gauge("racks.safe", "Racks that are safe to power off", status.racks().safe().size());
     gauge(
         "racks.safe.on.word",

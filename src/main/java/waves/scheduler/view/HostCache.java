@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
@@ -57,17 +58,20 @@ final class HostCache {
     return facts;
   }
 
-  /** The same, with one read's doubts, which are by host. */
-  List<HostFacts> facts(Map<String, String> doubts) {
-    if (doubts.isEmpty()) {
+  /** The same, with one read's doubts and the disks that are served now, both by host. */
+  List<HostFacts> facts(Map<String, String> doubts, Map<String, String> served) {
+    if (doubts.isEmpty() && served.isEmpty()) {
       return facts;
     }
-    List<HostFacts> doubted = new ArrayList<>(facts);
-    doubts.forEach((host, why) -> {
-      int place = requireNonNull(places.get(host));
-      doubted.set(place, facts.get(place).withDoubt(why));
-    });
-    return doubted;
+    List<HostFacts> read = new ArrayList<>(facts);
+    doubts.forEach((host, why) -> change(read, host, known -> known.withDoubt(why)));
+    served.forEach((host, whom) -> change(read, host, known -> known.serving(whom)));
+    return read;
+  }
+
+  private void change(List<HostFacts> all, String host, UnaryOperator<HostFacts> change) {
+    int place = requireNonNull(places.get(host));
+    all.set(place, change.apply(all.get(place)));
   }
 
   /** The hosts whose agent the leader does not hear. The set never changes. */
@@ -158,7 +162,9 @@ final class HostCache {
         listing,
         strays,
         found.size(),
-        null);
+        null,
+        null,
+        listing == null ? List.of() : Census.shutOff(ledger, name, listing));
   }
 
   /** The guests that the leader is about to log as VMs of this host. */

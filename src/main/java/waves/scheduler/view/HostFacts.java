@@ -18,6 +18,8 @@ import waves.site.Link;
  * @param strays the guests in that listing that the log does not have on this host, and will not
  * @param found how many more it does not have yet, but is about to take in
  * @param doubt why its rack is not safe, though the log and that listing may have it empty
+ * @param serves whose disks it or a store in its rack serves
+ * @param shutOff the VMs that are defined there and do not run, but for those that run elsewhere
  */
 record HostFacts(
     Host host,
@@ -27,13 +29,21 @@ record HostFacts(
     @Nullable Listing listing,
     List<Stray> strays,
     int found,
-    @Nullable String doubt) {
+    @Nullable String doubt,
+    @Nullable String serves,
+    List<String> shutOff) {
   HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
-    this(host, agent, connected, false, listing, List.of(), 0, null);
+    this(host, agent, connected, false, listing, List.of(), 0, null, null, List.of());
   }
 
   HostFacts withDoubt(String why) {
-    return new HostFacts(host, agent, connected, awaited, listing, strays, found, why);
+    return new HostFacts(
+        host, agent, connected, awaited, listing, strays, found, why, serves, shutOff);
+  }
+
+  HostFacts serving(String whom) {
+    return new HostFacts(
+        host, agent, connected, awaited, listing, strays, found, doubt, whom, shutOff);
   }
 
   PowerOff.Sight sight() {

@@ -31,6 +31,7 @@ final class HostRows {
               .distinct()
               .limit(Status.MOST_LISTED)
               .toList();
+      List<String> shutOff = racks.stream().flatMap(rack -> rack.shutOff().stream()).toList();
       return new Status.Racks(
           racks.size(),
           in(HostStatus.State.EMPTY).map(RackStatus::rack).toList(),
@@ -40,7 +41,9 @@ final class HostRows {
               .toList(),
           in(HostStatus.State.UNKNOWN).map(RackStatus::rack).toList(),
           in(HostStatus.State.RESERVED).map(RackStatus::rack).toList(),
-          reservedFor);
+          reservedFor,
+          shutOff.stream().limit(Status.MOST_LISTED).toList(),
+          shutOff.size());
     }
 
     private Stream<RackStatus> in(HostStatus.State state) {
@@ -123,7 +126,10 @@ final class HostRows {
   private HostStatus row(HostFacts facts, int vms, int unknownVms, PowerOff rule) {
     Host host = facts.host();
     PowerOff.Sight sight = facts.sight();
-    PowerOff.Verdict verdict = rule.judge(host, sight, vms, unknownVms).unless(facts.doubt());
+    PowerOff.Verdict verdict =
+        rule.judge(host, sight, vms, unknownVms)
+            .unlessServing(facts.serves())
+            .unless(facts.doubt());
     return new HostStatus(
         host.name(),
         host.hall(),
@@ -136,7 +142,9 @@ final class HostRows {
         vms,
         sight.guests(),
         facts.unreachable(links),
-        verdict.reason());
+        verdict.reason(),
+        facts.serves(),
+        facts.shutOff());
   }
 
   private RackStatus rack(String name) {

@@ -61,6 +61,10 @@ public final class StatusCache {
       takenAtS = view.nowS();
     }
     return new LeaderFacts(
-        outlook, waits, hosts.facts(view.rackDoubts()), hosts.silent(), hosts.unlisted());
+        outlook,
+        waits,
+        hosts.facts(view.rackDoubts(), view.disksServed()),
+        hosts.silent(),
+        hosts.unlisted());
   }
 }

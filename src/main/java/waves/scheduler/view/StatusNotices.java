@@ -122,6 +122,16 @@ final class StatusNotices {
       notices.add(
           new Notice(Tone.PLAIN, "on your word", Notice.names(racks.safeOnWord()), text, null));
     }
+    if (racks.shutOffCount() > 0) {
+      String text = "They are not moved, and cannot be started once their racks are off.";
+      notices.add(
+          new Notice(
+              Tone.PLAIN,
+              "shut off",
+              Notice.names(racks.shutOff(), racks.shutOffCount()),
+              text,
+              null));
+    }
     if (!racks.reserved().isEmpty()) {
       String text =
           "Empty, but not safe to power off: %s. To free a rack now, cancel any such move, or cordon its hosts."

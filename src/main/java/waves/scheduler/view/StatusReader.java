@@ -112,7 +112,18 @@ public final class StatusReader {
     if (dispatcher == null) {
       return () ->
           new Measurements(
-              0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), Groundwork.NONE);
+              0,
+              List.of(),
+              List.of(),
+              0,
+              0,
+              0,
+              0,
+              0,
+              counted,
+              List.of(),
+              Groundwork.NONE,
+              List.of());
     }
     List<Tracked> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -161,8 +172,18 @@ public final class StatusReader {
           outdated,
           counted,
           excess,
-          groundwork.get());
+          groundwork.get(),
+          refused(impediments));
     };
+  }
+
+  private static List<Measurements.Refused> refused(Impediments impediments) {
+    Map<Impediments.Refusal, List<String>> vms = new LinkedHashMap<>();
+    new TreeMap<>(impediments.refusals())
+        .forEach((vm, refusal) -> vms.computeIfAbsent(refusal, _ -> new ArrayList<>()).add(vm));
+    return vms.entrySet().stream()
+        .map(each -> new Measurements.Refused(each.getValue(), each.getKey()))
+        .toList();
   }
 
   private VmRows rows(Map<String, OpenAttempt> flights, List<Tracked> vms) {

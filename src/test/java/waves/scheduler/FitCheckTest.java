@@ -3,6 +3,7 @@ package waves.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -13,20 +14,24 @@ import waves.control.proto.CpuQuestion;
 import waves.control.proto.ToAgent;
 import waves.scheduler.api.Cpus;
 
-class CpuCheckTest {
+class FitCheckTest {
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
-  private final CpuCheck check = new CpuCheck(this::play, loop);
+  private final FitCheck check = new FitCheck(this::play, loop, () -> 0);
 
   @Test
   void namesTheGuestsThatSomeDestinationsCannotRunThoughTheyNeedManyQuestions() {
     try (loop) {
       Cpus found =
           CompletableFuture.supplyAsync(
-                  () -> check.check(List.of("a", "b"), List.of("new", "old", "garbled")), loop)
+                  () ->
+                      check.check(
+                          List.of("a", "b"), List.of("new", "old", "garbled"), Set.of("a-98")),
+                  loop)
               .thenCompose(started -> started)
-              .join();
+              .join()
+              .toCpus();
       var misfit = new Cpus.Misfit(List.of("a-99", "b-99"), List.of("old"), "no AVX", 1);
-      assertThat(found).isEqualTo(new Cpus(200, List.of(misfit), List.of("garbled")));
+      assertThat(found).isEqualTo(new Cpus(199, List.of(misfit), List.of("garbled")));
     }
   }
 

@@ -1,0 +1,31 @@
+# A guest that a host cannot take is that guest's trouble
+
+**The problem.** `survey` said that a hall fitted, though its destination lacked a bridge, an ISO and a secret. In the night, three guests whose consoles listened at their source's
+address got a sound host called failing, and plain guests waited for it. An identical host refused any guest with two cores in a socket. All on system-mode libvirt 11.3.
+
+**Needs are atoms.** A survey used to send one question for each kind of guest. With a volume in it, every guest would be a kind of its own. Now each need is a question, so
+10,000 guests on one bridge ask about it once. An arrival judges the same list with the same code, so the two cannot disagree.
+
+**The plan follows the answers.** The leader keeps them, and asks again when a night begins, an agent joins or a guest is refused, and every 30 s while anything is lacking. They are not
+logged: a finding that is lost costs one attempt, which changes nothing. For the planner each set of refusing hosts becomes a label, so placement, repacking and advice needed no new rule.
+Before, a guest was given up after three destinations, even if a fourth had its bridge.
+
+**Whose fault is a failed start?** No list of needs is whole: a fixed port can be in use.
+
+| option | why not, or why |
+| --- | --- |
+| Every refusal is the guest's | A host that can start nothing stays the emptiest, and every guest tries it. |
+| Sort libvirt's error codes | A port in use and a missing `/dev/kvm` are both "internal error: process exited". |
+| **Start an empty guest** | Chosen. It is a second Prepare with the guest's name and machine and no device, cancelled at once. So it is under the same note and mark, and dies with its connection. |
+
+Under bare QEMU the operator's program starts the guest, and nothing can be asked of it beforehand. There only a wrong volume is told from a failing host.
+
+**Consoles.** Falling back to 127.0.0.1 would move every guest, and lose its console in silence. The same subnet alone fails where each hall has its own. So it is the same subnet, or else the
+interface of the same name, or else a refusal that `survey` reports.
+
+**Smaller causes.** QEMU 10 derives `ht` from the topology, and the comparison dropped the topology but kept `ht`. `virDomainGetInfo` counts all that a virtio-mem device could plug in.
+A permission error was taken for a local path. A local disk drew advice for `libvirt-allowed`, since destinations were asked about a guest that its own host would not send.
+
+**A trap.** libvirt holds back the live definition of an arriving domain for 30 s. My first count of virtio-mem asked for it in every listing, and so made a receiving host silent.
+
+**Tests.** `LibvirtFitIT`, `RefusingHostsTest`, `MisfitsTest`, `FitCheckTest`.

@@ -1,0 +1,165 @@
+package waves.control.leader;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.SiteIndex;
+import waves.control.ledger.Tracked;
+import waves.control.proto.Guest;
+import waves.control.proto.Listing;
+import waves.site.Host;
+import waves.site.Store;
+
+/**
+ * Which guests would lose a disk if a host of the hall that is being emptied lost its power. The
+ * log has each VM's store and its disks' servers, so a guest counts while its own host is silent.
+ * Only the leader knows of strays' disks, and a failover forgets those until their hosts list them
+ * again.
+ */
+final class DiskDependents {
+  private static final int MOST_NAMED = 3;
+
+  private final Ledger ledger;
+
+  /** By host, its last listing that was answered. */
+  private final Map<String, Listing> listings = new HashMap<>();
+
+  /** By address and host, the guests that those listings have with a disk there. */
+  private final Table<String, String, List<String>> listed = HashBasedTable.create();
+
+  /** By host, its guests whose disks it could not trace. */
+  private final Map<String, List<String>> untraced = new TreeMap<>();
+
+  /** By address, every VM that the log may have with a disk there. */
+  private final SetMultimap<String, String> logged = LinkedHashMultimap.create();
+
+  private final ListMultimap<String, String> vmsByStore = ArrayListMultimap.create();
+  private @Nullable SiteIndex indexed;
+
+  DiskDependents(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  void listed(String host, Listing listing) {
+    if (!listing.getAnswered()) {
+      return;
+    }
+    if (listings.put(host, listing) instanceof Listing earlier) {
+      for (Guest guest : earlier.getGuestsList()) {
+        guest.getDiskServersList().forEach(address -> listed.remove(address, host));
+      }
+    }
+    untraced.remove(host);
+    for (Guest guest : listing.getGuestsList()) {
+      for (String address : guest.getDiskServersList()) {
+        listed.row(address).computeIfAbsent(host, _ -> new ArrayList<>()).add(guest.getVm());
+        logged.put(address, guest.getVm());
+      }
+      if (guest.getDiskServersUnknown()) {
+        untraced.computeIfAbsent(host, _ -> new ArrayList<>()).add(guest.getVm());
+      }
+    }
+  }
+
+  /** By host, whose disks it or a store in its rack serves. The ledger must have an inventory. */
+  Map<String, String> serving() {
+    Fleet fleet = ledger.fleet();
+    index(fleet);
+    Map<String, String> reasons = new HashMap<>();
+    if (logged.isEmpty() && vmsByStore.isEmpty()) {
+      return reasons;
+    }
+    Map<Store, String> stores = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      stores.put(store, names(vmsByStore.get(store.name()).stream().filter(this::mayRun)));
+    }
+    for (Host host : fleet.racksToEmpty().values()) {
+      for (Store store : fleet.site().stores()) {
+        String users = stores.getOrDefault(store, "");
+        if (!users.isEmpty() && store.standsIn(host.hall(), host.rack())) {
+          reasons.putIfAbsent(
+              host.name(), "store %s serves the disks of %s".formatted(store.name(), users));
+        }
+      }
+      if (listings.get(host.name()) instanceof Listing own && !isOff(host.name())) {
+        String users = names(own.getServesAtList().stream().flatMap(this::usersOf));
+        if (!users.isEmpty()) {
+          reasons.put(host.name(), "%s serves the disks of %s".formatted(host.name(), users));
+        }
+      }
+    }
+    return reasons;
+  }
+
+  /** Why any rack may be serving a guest, or null. */
+  @Nullable String doubt() {
+    for (var each : untraced.entrySet()) {
+      for (String vm : isOff(each.getKey()) ? List.<String>of() : each.getValue()) {
+        Tracked known = ledger.fleet().find(vm);
+        if (known == null || (known.diskServers().isEmpty() && known.vm().store().isEmpty())) {
+          return ("%s cannot tell where the disks of %s are served from; mend its storage, or give"
+                  + " that VM a store in vms.csv")
+              .formatted(each.getKey(), vm);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void index(Fleet fleet) {
+    if (fleet.files().equals(indexed)) {
+      return;
+    }
+    indexed = fleet.files();
+    logged.clear();
+    vmsByStore.clear();
+    listed
+        .rowMap()
+        .forEach((address, row) -> row.values().forEach(vms -> logged.putAll(address, vms)));
+    for (Tracked vm : fleet.all()) {
+      vm.diskServers().forEach(address -> logged.put(address, vm.name()));
+      if (!vm.vm().store().isEmpty()) {
+        vmsByStore.put(vm.vm().store(), vm.name());
+      }
+    }
+  }
+
+  private Stream<String> usersOf(String address) {
+    return Stream.concat(
+        logged.get(address).stream()
+            .filter(vm -> mayRun(vm) && ledger.fleet().get(vm).diskServers().contains(address)),
+        listed.row(address).entrySet().stream()
+            .filter(each -> !isOff(each.getKey()))
+            .flatMap(each -> each.getValue().stream()));
+  }
+
+  /** One that has only just stopped, or was never seen, may be using its disks. */
+  private boolean mayRun(String vm) {
+    return ledger.fleet().find(vm) instanceof Tracked known
+        && (known.present() || known.keepsPlace());
+  }
+
+  private boolean isOff(String host) {
+    return ledger.agent(host).getOff();
+  }
+
+  /** It reads only as many as it names, since a store can serve every VM. */
+  private static String names(Stream<String> vms) {
+    List<String> first = vms.distinct().limit(MOST_NAMED + 1).toList();
+    return first.size() > MOST_NAMED
+        ? String.join(", ", first.subList(0, MOST_NAMED)) + " and others"
+        : String.join(", ", first);
+  }
+}

@@ -1,0 +1,138 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Guest;
+import waves.control.proto.Listing;
+import waves.control.proto.ToScheduler;
+import waves.planner.Assessment;
+import waves.planner.Blocked;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.RackStatus;
+import waves.scheduler.view.StatusReader;
+import waves.site.Site;
+import waves.site.Store;
+import waves.world.Fault;
+import waves.world.World;
+
+/** A rack is not safe while it serves a guest's disk. Rack {@code rN} has the one host N. */
+class ServedDisksTest {
+  private static final String A1 = "10.0.0.1";
+
+  private boolean serving = true;
+  private boolean traced = true;
+
+  @Test
+  void aHostThatServesADiskKeepsItsRackUnsafeUntilItStops() {
+    Drill drill = servedByA1().evacuate().pass(30);
+    assertThat(drill.ledger().fleet().vmsLeft()).isZero();
+    assertSafe(drill, "r0", "r2");
+    RackStatus rack = drill.lookAtRacks().racks().get(1);
+    assertThat(rack.state()).isEqualTo(HostStatus.State.OCCUPIED);
+    assertThat(rack.reasons()).containsExactly("a1 serves the disks of vm0");
+
+    serving = false;
+    drill.lookAtRacks();
+    assertSafe(drill.pass(5), "r0", "r1", "r2");
+    serving = true;
+    drill.lookAtRacks();
+    assertSafe(drill.pass(5), "r0", "r2");
+  }
+
+  @Test
+  void theGuestOfASilentHostStillCountsUnderANewLeader() {
+    Drill drill = servedByA1().evacuate().pass(30);
+    drill.fault(Fault.Action.KILL, drill.ledger().fleet().get("vm0").host().name(), 600);
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(200);
+    assertSafe(drill, "r0", "r2");
+  }
+
+  @Test
+  void noRackIsSafeWhileAGuestsDisksCannotBeTraced() {
+    traced = false;
+    Drill drill = servedByA1().evacuate().pass(30);
+    assertSafe(drill);
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons())
+        .singleElement()
+        .asString()
+        .contains("cannot tell where the disks of vm0 are served from");
+  }
+
+  @Test
+  void aVmThatIsShutOffIsNamedAndKeepsNoRackUnsafe() {
+    Drill drill =
+        listing(
+                (host, listing) -> {
+                  if (host.equals("a0")) {
+                    listing.addShutOff("old").addShutOff("vm1");
+                  }
+                })
+            .evacuate()
+            .pass(30);
+    assertSafe(drill, "r0", "r1", "r2");
+    assertThat(drill.lookAtRacks().status().racks().shutOff()).containsExactly("old on a0");
+    assertThat(drill.ledger().events().after(0, 1000))
+        .anyMatch(event -> event.getRack().equals("r0") && event.getReason().contains("old on a0"));
+  }
+
+  @Test
+  void aStoreBlocksItsVmsAndItsRackOnlyWhileItStandsInWhatIsEmptied() {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withStore("nfs") : vm);
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r2"), 0, "")));
+    Drill drill = new Drill(world.withSite(site));
+    Assessment plan = drill.survey(site);
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.blocked()).extracting(Blocked::vm).containsExactly("vm0");
+    assertThat(plan.blocked().getFirst().reason()).contains("store nfs");
+
+    var oneRack = Evacuate.newBuilder().setInventory(Inventories.encode(site)).addRacks("r0");
+    drill.simulation.begin(Command.newBuilder().setEvacuate(oneRack));
+    assertSafe(drill.pass(30), "r0");
+    assertThat(drill.lookAtRacks().racks().get(2).reasons())
+        .containsExactly("store nfs serves the disks of vm0");
+  }
+
+  /** Reads and events agree. */
+  private static void assertSafe(Drill drill, String... racks) {
+    var read = drill.lookAtRacks();
+    assertThat(read.status().racks().safe()).as("%s", read.racks()).containsExactly(racks);
+    assertThat(drill.look(StatusReader::snapshot).status().racks().safe()).containsExactly(racks);
+    assertThat(drill.ledger().events().safeRacks()).containsExactlyInAnyOrder(racks);
+  }
+
+  private Drill servedByA1() {
+    return listing((host, listing) -> {
+      if (host.equals("a1") && serving) {
+        listing.addServesAt(A1);
+      }
+      for (Guest.Builder guest : listing.getGuestsBuilderList()) {
+        if (guest.getVm().equals("vm0")) {
+          guest.setDiskServersUnknown(!traced).addAllDiskServers(traced ? List.of(A1) : List.of());
+        }
+      }
+    });
+  }
+
+  /** Two guests, whose hosts' listings are changed on their way. */
+  private static Drill listing(BiConsumer<String, Listing.Builder> change) {
+    return new Drill(
+        Drill.hall(2),
+        Spoilt.agents(host ->
+            (method, args, passOn) -> {
+              if (method.equals("send")
+                  && args.get(1) instanceof ToScheduler sent
+                  && sent.hasListing()) {
+                ToScheduler.Builder changed = sent.toBuilder();
+                change.accept(host, changed.getListingBuilder());
+                args.set(1, changed.build());
+              }
+              return passOn.get();
+            }));
+  }
+}
