@@ -38,7 +38,7 @@ public final class WindowMisses {
   /** For a group that was found split. No move passes the opening of a window, even for that. */
   public static Obstacle opensTooLate(String group, String opens) {
     return new Obstacle(
-        "group %s is split, and its window opens at %s, after max_split_s is up; put not_before earlier in vms.csv"
+        "group %s is split, and its window opens at %s, too late to be whole within max_split_s; put not_before earlier in vms.csv"
             .formatted(group, opens),
         null);
   }

@@ -95,13 +95,15 @@ class PlanAndNightTest {
     assertThat(night.throttleS() > 0).isEqualTo(throttled);
   }
 
-  @Test
-  void aGroupThatIsFoundSplitIsBlockedIfItsWindowOpensTooLate() {
+  @ParameterizedTest
+  @ValueSource(doubles = {598, 900})
+  void aGroupThatIsFoundSplitIsBlockedIfItsWindowOpensTooLate(double opensS) {
     World world =
         Drill.hall(
-            2, vm -> timed(Drill.inGroup(vm.name().equals("vm0") ? vm.on("b0") : vm), 900, 2000));
+            2,
+            vm -> timed(Drill.inGroup(vm.name().equals("vm0") ? vm.on("b0") : vm), opensS, 2000));
     var drill = new Drill(world).evacuate().pass(10);
-    assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("after max_split_s is up");
+    assertThat(drill.look(reader -> reader.vm("vm1")).reason()).contains("too late to be whole");
     assertThat(drill.pass(920).ledger().fleet().vmsLeft()).isZero();
   }
 

@@ -32,7 +32,7 @@ import waves.site.Vm;
  */
 final class SplitGuard {
   /** A way is allowed this many times its predicted time, and the way back this share besides. */
-  private static final double MARGIN = 1.5;
+  static final double MARGIN = 1.5;
 
   private static final double RESERVE_SHARE = 0.15;
 

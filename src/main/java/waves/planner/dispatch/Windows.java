@@ -162,10 +162,13 @@ final class Windows {
     return WindowMisses.hopeless(window, cluster.epochMs(), neededS);
   }
 
-  /** Whether its group is split, and its window opens only after {@code max_split_s} is up. */
+  /**
+   * Whether its group is split, and its window opens too late to be whole within {@code
+   * max_split_s}.
+   */
   private boolean keepsSplitTooLong(Unit unit) {
-    double opensInS = unit.window().opensInS(cluster.epochMs());
-    return split(unit).filter(split -> opensInS > SplitGuard.leftS(split, cluster)).isPresent();
+    double wholeInS = unit.window().opensInS(cluster.epochMs()) + SplitGuard.MARGIN * unit.timeS();
+    return split(unit).filter(split -> wholeInS > SplitGuard.leftS(split, cluster)).isPresent();
   }
 
   /** A group can have been split since its plan. */
