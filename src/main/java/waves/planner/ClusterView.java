@@ -78,6 +78,11 @@ public interface ClusterView {
   /** Whether the host is reachable and open, and has room beside what attempts hold there. */
   boolean fits(String vm, String host);
 
+  /** Why the agents of two hosts cannot share a stream, if so. No VM then {@link #fits}. */
+  default @Nullable String streamMismatch(String source, String destination) {
+    return null;
+  }
+
   /** False if the host is being emptied, and is not kept for this VM's way back. */
   default boolean mayEnter(String vm, String host) {
     return true;

@@ -7,6 +7,9 @@ package waves.site;
  * @param mtu the path's largest packet, or 0 to count no packet headers
  */
 public record Framing(int mtu) {
+  /** Two agents can share a stream only if they have the same. */
+  public static final int STREAM_FORMAT = 3;
+
   public static final int FRAME_HEADER_BYTES = Long.BYTES;
 
   /** Four TLS records. Longer frames are slower, since each is copied while it is in cache. */

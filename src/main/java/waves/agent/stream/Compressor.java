@@ -9,6 +9,7 @@ import waves.agent.compression.Codec;
 import waves.agent.compression.Cores;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
+import waves.agent.stream.Records.Kind;
 
 /**
  * The batches that a source has read and not yet put in its outbox. The host's cores compress them
@@ -64,6 +65,10 @@ final class Compressor {
 
   boolean isEmpty() {
     return batches.isEmpty();
+  }
+
+  int count() {
+    return batches.size();
   }
 
   /** Whether it holds as many buffers as it may. */
@@ -137,14 +142,13 @@ final class Compressor {
 
   /** If it fails, the batch is left as it was. */
   private void compress(Batch batch, Codec codec, Effort effort) throws IOException {
-    ByteBuffer spare = buffers.take(batch.memoryBytes).clear().position(Frames.BATCH_HEADER_BYTES);
+    ByteBuffer spare = buffers.take(batch.memoryBytes).clear().position(Records.BatchHeader.BYTES);
     try {
       codec.compress(batch.bytes.duplicate(), spare, effort);
       if (spare.position() <= MOST_LEFT * batch.memoryBytes) {
-        int length = spare.position() - Frames.BATCH_HEADER_BYTES;
         ByteBuffer memory = batch.bytes;
-        var header = new Frames.BatchHeader(length, batch.memoryBytes, stream.isHurried());
-        batch.bytes = spare.putLong(0, header.toLong()).flip();
+        var header = new Records.BatchHeader(batch.memoryBytes, stream.isHurried());
+        batch.bytes = spare.putInt(0, header.toInt()).flip();
         batch.compressed = true;
         spare = memory;
       }
@@ -161,12 +165,12 @@ final class Compressor {
       if (!passing) {
         passReady();
       }
-    } catch (IOException | RuntimeException | Error e) {
+    } catch (RuntimeException | Error e) {
       stream.fail(new IOException("passing on a batch failed: " + e, e));
     }
   }
 
-  private void passReady() throws IOException {
+  private void passReady() {
     passing = true;
     while (!batches.isEmpty() && batches.element().ready) {
       if (!stream.isClosed()) {
@@ -179,8 +183,9 @@ final class Compressor {
   }
 
   /** It lets go of the lock while it copies. */
-  private void pass(Batch batch) throws IOException {
+  private void pass(Batch batch) {
     ByteBuffer bytes = batch.bytes;
+    stream.outbox.begin(batch.compressed ? Kind.COMPRESSED_MEMORY : Kind.MEMORY, bytes.remaining());
     if (batch.compressed) {
       stream.outbox.compressedNext(bytes.remaining(), batch.memoryBytes);
       heldBytes -= batch.memoryBytes - bytes.remaining();

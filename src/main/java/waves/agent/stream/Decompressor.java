@@ -10,10 +10,11 @@ import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Job;
+import waves.agent.stream.Records.BatchHeader;
 
 /**
- * Has the host's cores decompress a stream's batches side by side, ahead of the one thread that
- * writes them to the hypervisor and calls this.
+ * Has the host's cores decompress a stream's compressed records side by side, ahead of the one
+ * thread that writes them to the hypervisor and calls this.
  */
 final class Decompressor implements AutoCloseable {
   private record Batch(int wireBytes, Job<ByteBuffer> memory) {}
@@ -24,11 +25,10 @@ final class Decompressor implements AutoCloseable {
   private final Codec codec;
   private final Executor queue;
   private final ArrayDeque<Batch> begun = new ArrayDeque<>();
-  private final ByteBuffer header = ByteBuffer.allocate(Frames.BATCH_HEADER_BYTES);
   private volatile boolean urgent;
 
-  /** Where the last batch that it began ends. */
-  private long begunUpTo;
+  /** Where the first record begins that it has yet to look at. */
+  private long nextAt;
 
   /** How far the stream must be whole before it can begin another. */
   private long neededUpTo;
@@ -43,28 +43,49 @@ final class Decompressor implements AutoCloseable {
 
   /** Begins the batches that have arrived whole, as many as keep the cores busy. */
   void beginArrived() throws ProtocolException {
-    while (begun.size() <= stage.cores().count()) {
-      long start = reassembly.nextCompressed(begunUpTo);
-      if (start == Reassembly.NOWHERE || !arrived(start + header.capacity())) {
+    nextAt = Math.max(nextAt, reassembly.rawUpTo());
+    while (begun.size() <= stage.cores().count() && arrived(nextAt + Records.HEADER_BYTES)) {
+      int header = reassembly.intAt(nextAt);
+      long bodyAt = nextAt + Records.HEADER_BYTES;
+      if (Records.is(Records.Kind.COMPRESSED_MEMORY, header)
+          && !begin(bodyAt, Records.length(header))) {
         return;
       }
-      reassembly.copy(start, header.clear());
-      var fields = Frames.BatchHeader.of(header.getLong(0), stage.mostBatchBytes());
-      int length = fields.length();
-      if (fields.urgent()) {
-        urgent = true;
-      }
-      if (!arrived(start + header.capacity() + length)) {
-        return;
-      }
-      ByteBuffer bytes = buffers.take(length);
-      reassembly.copy(start + header.capacity(), bytes);
-      begun.add(
-          new Batch(
-              header.capacity() + length,
-              Job.start(() -> decompress(bytes.flip(), fields.memoryBytes()), queue)));
-      begunUpTo = neededUpTo;
+      nextAt = bodyAt + Records.length(header);
     }
+  }
+
+  /** Returns false if the record has yet to arrive. */
+  private boolean begin(long bodyAt, int bodyBytes) throws ProtocolException {
+    long frameAt = bodyAt + BatchHeader.BYTES;
+    int frameBytes = requireInBatch("zstd", bodyBytes - BatchHeader.BYTES);
+    if (!arrived(frameAt)) {
+      return false;
+    }
+    var fields = BatchHeader.of(reassembly.intAt(bodyAt));
+    int memoryBytes = requireInBatch("memory", fields.memoryBytes());
+    if (fields.urgent()) {
+      urgent = true;
+    }
+    if (!arrived(frameAt + frameBytes)) {
+      return false;
+    }
+    ByteBuffer bytes = buffers.take(frameBytes);
+    reassembly.copy(frameAt, bytes);
+    begun.add(
+        new Batch(
+            Records.HEADER_BYTES + bodyBytes,
+            Job.start(() -> decompress(bytes.flip(), memoryBytes), queue)));
+    return true;
+  }
+
+  private int requireInBatch(String what, int bytes) throws ProtocolException {
+    if (bytes < 1 || bytes > stage.mostBatchBytes()) {
+      throw new ProtocolException(
+          "a compressed record has %d bytes of %s, and must have 1 to %d"
+              .formatted(bytes, what, stage.mostBatchBytes()));
+    }
+    return bytes;
   }
 
   boolean hasBegun() {

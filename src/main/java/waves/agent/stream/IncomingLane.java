@@ -33,7 +33,7 @@ final class IncomingLane implements Pump.Client {
   private final Runnable onClose;
   private final TlsChannel.Reader reader = this::take;
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
-  private final ByteBuffer reply = ByteBuffer.allocate(Frames.ACK_BYTES + 1);
+  private final ByteBuffer reply = ByteBuffer.allocate(Replies.MOST_BYTES);
   private volatile Pump.@Nullable Seat seat;
   private long offset;
   private long frameEnd;
@@ -142,13 +142,13 @@ final class IncomingLane implements Pump.Client {
   private boolean compose(long taken) {
     reply.clear();
     if (unanswered > 0 || (taken > toldBytes && offset == frameEnd)) {
-      int frames = Math.min(unanswered, Frames.MOST_FRAMES_AN_ACK);
-      reply.put((byte) Frames.ACK).put((byte) frames).putLong(taken);
+      int frames = Math.min(unanswered, Replies.MOST_FRAMES_AN_ACK);
+      Replies.putAck(reply, frames, taken);
       unanswered -= frames;
       toldBytes = taken;
     }
     if (stream.confirmed() && !toldConfirmed) {
-      reply.put((byte) Frames.CONFIRMED);
+      Replies.putConfirmed(reply);
       toldConfirmed = true;
     }
     return reply.flip().hasRemaining();
@@ -172,17 +172,10 @@ final class IncomingLane implements Pump.Client {
     }
   }
 
-  private void begin(long fields) throws ProtocolException {
-    if (Frames.length(fields) > Frames.MAX_PAYLOAD_BYTES) {
-      throw new ProtocolException(
-          "a frame is over the limit of " + Frames.MAX_PAYLOAD_BYTES + " bytes");
-    }
-    offset = Frames.offset(fields);
+  private void begin(long fields) {
+    offset = Frames.offset(fields, stream.reassembly.taken());
     frameEnd = offset + Frames.length(fields);
     used |= frameEnd > offset;
-    if (Frames.isCompressed(fields)) {
-      stream.reassembly.markCompressed(offset, frameEnd);
-    }
     if (!Frames.isBulk(fields)) {
       urgentUpTo = Math.max(urgentUpTo, frameEnd);
       if (frameEnd > offset) {

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,8 @@ public final class IncomingStream implements Closeable {
   private final Runnable onClose;
   private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile double hurriedAtS = Double.NEGATIVE_INFINITY;
-  private volatile boolean confirmed;
+  private volatile boolean loaded;
+  private volatile boolean ended;
   private volatile boolean closed;
 
   IncomingStream(
@@ -53,10 +53,13 @@ public final class IncomingStream implements Closeable {
     StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
   }
 
-  /** Tells the source, on every lane that it has or opens later, that the full state is here. */
+  /**
+   * The hypervisor has the full state. Once the stream has ended too, the source is told so on
+   * every lane that it has or opens later.
+   */
   public void confirm() {
-    confirmed = true;
-    lanes.values().forEach(IncomingLane::poke);
+    loaded = true;
+    pokeLanes();
   }
 
   /** Whether the source has lately sent bytes that it wanted written at once. */
@@ -71,7 +74,7 @@ public final class IncomingStream implements Closeable {
       closed = true;
     }
     onClose.run();
-    if (confirmed) {
+    if (confirmed()) {
       Linger.DESTINATION.then(this::closeLanes);
     } else {
       closeLanes();
@@ -126,18 +129,17 @@ public final class IncomingStream implements Closeable {
   }
 
   boolean confirmed() {
-    return confirmed;
+    return loaded && ended;
+  }
+
+  private void pokeLanes() {
+    lanes.values().forEach(IncomingLane::poke);
   }
 
   private void writeHypervisor(Supplier<Codec> codecs) {
     try (var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs))) {
-      for (ByteBuffer next = reassembly.next(); next != null; next = reassembly.next()) {
-        batches.beginArrived();
-        int bytes = next.hasRemaining() ? hypervisor.write(next) : batches.writeNext(hypervisor);
-        if (reassembly.written(bytes) || batches.hasBegun()) {
-          lanes.values().forEach(IncomingLane::poke);
-        }
-      }
+      ended = new Delivery(reassembly, batches, hypervisor, this::pokeLanes).deliverAll();
+      pokeLanes();
     } catch (IOException e) {
       fail(e);
     } catch (InterruptedException e) {
@@ -148,7 +150,7 @@ public final class IncomingStream implements Closeable {
   }
 
   private void fail(IOException cause) {
-    if (!closed && !confirmed) {
+    if (!closed && !confirmed()) {
       onFailure.accept(cause);
     }
   }

@@ -168,7 +168,7 @@ final class Intake {
     long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();
     if (aheadBytes == 0
         || compressor.isFull()
-        || !outbox.takesBatches(mostComingBytes, chooser.packed())) {
+        || !outbox.takesBatches(compressor.count() + 1, mostComingBytes, chooser.packed())) {
       return Way.WAIT;
     }
     double queuedBytes = outbox.unsentBytes() + compressor.wireBytes();
@@ -181,7 +181,10 @@ final class Intake {
 
   private boolean readStraight(ReadableByteChannel channel) throws IOException {
     int length = read(channel, outbox.space(aheadBytes));
-    stream.filled(Math.max(0, length));
+    if (length > 0) {
+      outbox.begin(Records.Kind.MEMORY, length);
+      stream.filled(length);
+    }
     return length >= 0;
   }
 
@@ -208,8 +211,10 @@ final class Intake {
     if (batch.flip().hasRemaining() && way == Way.COMPRESS) {
       boolean farFromEnd = BATCH_SHARE_OF_REST * restBytes() > stage.leastBatchBytes();
       compressor.add(batch, codec, chooser.next(farFromEnd));
-    } else {
+    } else if (batch.hasRemaining()) {
       compressor.addRaw(batch);
+    } else {
+      stage.buffers().giveBack(batch);
     }
     return length >= 0;
   }

@@ -2,7 +2,6 @@ package waves.agent.stream;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -16,7 +15,7 @@ import waves.net.KernelSocket;
  * One TLS connection of a lane. A thread of its own dials it. Then a pump writes its frames as
  * tokens allow, and reads the replies. Guarded by the stream's lock.
  */
-final class LaneConnection implements Pump.Client {
+final class LaneConnection implements Pump.Client, Replies.Listener {
   private static final double STALLED_S = 0.05;
   private static final double DEAD_S = 3;
 
@@ -40,8 +39,7 @@ final class LaneConnection implements Pump.Client {
   private final Pacer pacer;
   private final Strand strand;
   private final TlsChannel channel;
-  private final TlsChannel.Reader reader = this::takeReplies;
-  private final ByteBuffer ack = ByteBuffer.allocate(Frames.ACK_BYTES);
+  private final TlsChannel.Reader reader = new Replies(this)::read;
   private final Unanswered unanswered;
   private volatile Pump.@Nullable Seat seat;
 
@@ -268,8 +266,7 @@ final class LaneConnection implements Pump.Client {
     // A ping's offset has the destination write all that it has.
     long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
     boolean bulk = length > 0 && stream.bulk();
-    boolean compressed = length > 0 && stream.outbox.isCompressed(offset);
-    parts.getFirst().putLong(0, Frames.header(offset, piece.length(), bulk, compressed));
+    parts.getFirst().putLong(0, Frames.header(offset, piece.length(), bulk));
     unanswered.spend(lane.cost.ofFrame(piece.length()));
     unanswered.sent(piece, nowS);
     lane.wakeIfCaughtUpWith();
@@ -313,22 +310,17 @@ final class LaneConnection implements Pump.Client {
     }
   }
 
-  private void takeReplies(ByteBuffer plain) throws IOException {
-    while (plain.hasRemaining()) {
-      int kind = ack.position() > 0 ? Frames.ACK : plain.get(plain.position());
-      if (kind == Frames.CONFIRMED) {
-        plain.get();
-        stream.confirmed();
-      } else if (kind != Frames.ACK) {
-        throw new ProtocolException("unknown reply " + kind);
-      } else if (Frames.collect(plain, ack)) {
-        ack.clear();
-        locked(() -> acknowledged(Byte.toUnsignedInt(ack.get(1)), ack.getLong(2)));
-      }
-    }
+  @Override
+  public void confirmed() {
+    stream.confirmed();
   }
 
-  private void acknowledged(int frames, long delivered) throws IOException {
+  @Override
+  public void acknowledged(int frames, long takenBytes) throws IOException {
+    locked(() -> settle(frames, takenBytes));
+  }
+
+  private void settle(int frames, long delivered) throws IOException {
     requireNotClosed();
 
     boolean wasOpen = isOpen();

@@ -2,11 +2,10 @@ package waves.agent.stream;
 
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 
 /**
  * The part of a stream that the source's hypervisor has given and the destination has not yet
@@ -25,7 +24,10 @@ final class Outbox {
   }
 
   /** A compressed batch, and how much less it is than its memory. */
-  private record Batch(long offset, long end, int savedBytes) {}
+  private record Batch(long end, int savedBytes) {}
+
+  /** The window keeps room for the next record's header, and for the stream's end. */
+  private static final int FRAMING_BYTES = 2 * Records.HEADER_BYTES;
 
   private final int leastWindowBytes;
   private final int mostWindowBytes;
@@ -34,8 +36,8 @@ final class Outbox {
   private final PriorityQueue<Piece> resends =
       new PriorityQueue<>(Comparator.comparingLong(Piece::offset));
 
-  /** Those that are not wholly delivered, by their ends. */
-  private final TreeMap<Long, Batch> batches = new TreeMap<>();
+  /** Those that are not wholly delivered. */
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
 
   private long savedBytes;
   private long windowBytes;
@@ -70,7 +72,8 @@ final class Outbox {
   }
 
   private long windowRoom(long readAheadBytes) {
-    return Math.min(windowBytes - undeliveredBytes(), readAheadBytes - (filled - taken));
+    return Math.min(
+        windowBytes - undeliveredBytes() - FRAMING_BYTES, readAheadBytes - (filled - taken));
   }
 
   /** What the agent's other streams leave. */
@@ -82,16 +85,19 @@ final class Outbox {
     spool.close();
   }
 
-  /** Where to put some of that: a block at most. */
+  /** Where to put some of that, as the body of the next record: a block at most. */
   ByteBuffer space(long readAheadBytes) {
-    return spool.at(filled, windowRoom(readAheadBytes));
+    return spool.at(filled + Records.HEADER_BYTES, windowRoom(readAheadBytes));
   }
 
-  /** Whether the window is open, and batches of so much memory fit even if none compresses. */
-  boolean takesBatches(long memoryBytes, double packed) {
+  /**
+   * Whether the window is open, and so many batches fit even if none of their memory compresses.
+   */
+  boolean takesBatches(int count, long memoryBytes, double packed) {
+    long mostBytes = memoryBytes + (long) count * Records.HEADER_BYTES + FRAMING_BYTES;
     return undeliveredBytes() < windowBytes
         && memoryRoom() > 0
-        && undeliveredBytes() + memoryBytes <= mostWindowBytes
+        && undeliveredBytes() + mostBytes <= mostWindowBytes
         && undeliveredMemoryBytes() < mostMemoryBytes(packed);
   }
 
@@ -105,34 +111,25 @@ final class Outbox {
     return spool.at(filled, bytes);
   }
 
-  /** The next bytes that it is filled with are a compressed batch. */
+  /** The record that was just begun has so many bytes for so much memory. */
   void compressedNext(int bytes, int memoryBytes) {
-    batches.put(filled + bytes, new Batch(filled, filled + bytes, memoryBytes - bytes));
+    batches.add(new Batch(filled + bytes, memoryBytes - bytes));
     savedBytes += memoryBytes - bytes;
   }
 
-  boolean isCompressed(long offset) {
-    Map.Entry<Long, Batch> next = batches.higherEntry(offset);
-    return next != null && next.getValue().offset() <= offset;
-  }
-
-  /** How many of these bytes, from the first on, are all compressed or all not. */
-  private int alikeBytes(long offset, int length) {
-    long end = offset;
-    for (Batch batch : batches.tailMap(offset, false).values()) {
-      if (batch.offset() > end || end >= offset + length) {
-        return (int) Math.min(length, (end == offset ? batch.offset() : end) - offset);
-      }
-      end = batch.end();
+  /**
+   * Adds a record's header. Its body is what the outbox is {@linkplain #filled filled} with next.
+   */
+  void begin(Records.Kind kind, int length) {
+    ByteBuffer header = ByteBuffer.allocate(Records.HEADER_BYTES);
+    header.putInt(0, Records.header(kind, length));
+    while (header.hasRemaining()) {
+      spool.at(filled++, 1).put(header.get());
     }
-    return end == offset ? length : (int) Math.min(length, end - offset);
   }
 
-  void filled(int bytes) throws ProtocolException {
+  void filled(int bytes) {
     filled += bytes;
-    if (filled >= Frames.MAX_STREAM_BYTES) {
-      throw new ProtocolException("a stream is limited to " + Frames.MAX_STREAM_BYTES + " bytes");
-    }
   }
 
   long filledBytes() {
@@ -148,14 +145,14 @@ final class Outbox {
   }
 
   /**
-   * Adds views of the earliest bytes that need a lane, all compressed or all not. Those that
-   * another lane delivers meanwhile may be overwritten; the destination drops them unread.
+   * Adds views of the earliest bytes that need a lane. Those that another lane delivers meanwhile
+   * may be overwritten; the destination drops them unread.
    */
   Piece take(int maxBytes, List<ByteBuffer> views) {
     int length = Math.min(maxBytes, readyBytes());
     Piece resend = resends.poll();
     long offset = resend == null ? taken : resend.offset();
-    Piece piece = new Piece(offset, batches.isEmpty() ? length : alikeBytes(offset, length));
+    Piece piece = new Piece(offset, length);
     if (resend == null) {
       taken = piece.end();
     } else {
@@ -180,9 +177,13 @@ final class Outbox {
     }
     delivered = Math.max(delivered, upTo);
     spool.release(delivered);
-    while (!batches.isEmpty() && batches.firstKey() <= delivered) {
-      savedBytes -= batches.pollFirstEntry().getValue().savedBytes();
+    while (!batches.isEmpty() && batches.element().end() <= delivered) {
+      savedBytes -= batches.remove().savedBytes();
     }
+  }
+
+  long deliveredBytes() {
+    return delivered;
   }
 
   long undeliveredBytes() {

@@ -2,7 +2,6 @@ package waves.agent.stream;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
@@ -195,6 +194,7 @@ public final class OutgoingStream implements Closeable {
       return new StreamStatus(
           nowS - heardAtS,
           bufferedBytes,
+          outbox.deliveredBytes() * settings.scale(),
           leasedBytes,
           carriedBytes,
           stalledBytes,
@@ -249,14 +249,10 @@ public final class OutgoingStream implements Closeable {
   Outbox.Piece take(int bytes, List<ByteBuffer> views, double nowS) {
     takenAtS = nowS;
     Outbox.Piece piece = outbox.take(bytes, views);
-    tellIfAllSent();
-    return piece;
-  }
-
-  private void tellIfAllSent() {
     if (ended && outbox.unsentBytes() == 0) {
       listener.sentAll();
     }
+    return piece;
   }
 
   /** Something has changed how far ahead it should read. */
@@ -288,7 +284,7 @@ public final class OutgoingStream implements Closeable {
     return closed;
   }
 
-  void filled(int bytes) throws ProtocolException {
+  void filled(int bytes) {
     outbox.filled(bytes);
     lanes.values().forEach(Lane::wakeIfFed);
   }
@@ -319,8 +315,8 @@ public final class OutgoingStream implements Closeable {
     try (var codec = new Codecs(codecs)) {
       intake.readAll(channel, codec);
       change(() -> {
+        outbox.begin(Records.Kind.END, 0);
         ended = true;
-        tellIfAllSent();
         wakeLanes();
       });
       listener.ended();

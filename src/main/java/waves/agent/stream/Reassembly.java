@@ -1,8 +1,5 @@
 package waves.agent.stream;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.PriorityQueue;
@@ -14,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * the hypervisor.
  */
 final class Reassembly {
-  static final long NOWHERE = Long.MAX_VALUE;
-
   /** The writer is not woken for less than this share of the window, unless the source asks. */
   private static final int BATCHES_A_WINDOW = 16;
 
@@ -38,10 +33,9 @@ final class Reassembly {
   /** The starts of the gaps that are being filled. */
   private final PriorityQueue<Long> filling = new PriorityQueue<>();
 
-  /** The spans that hold compressed batches, until they are written. */
-  private final RangeSet<Long> compressed = TreeRangeSet.create();
+  /** Where the first unwritten record begins that is not known to be raw memory. */
+  private long rawUpTo;
 
-  private long firstCompressed = NOWHERE;
   private long needed;
   private long whole;
   private long pushed;
@@ -76,25 +70,11 @@ final class Reassembly {
     bytes.position(bytes.limit());
   }
 
-  /** Comes before these bytes are accepted. */
-  synchronized void markCompressed(long offset, long end) throws ProtocolException {
-    requireInWindow(end);
-    long at = Math.max(offset, whole);
-    if (at < end) {
-      compressed.add(Range.closedOpen(at, end));
-      firstCompressed = Math.min(firstCompressed, at);
-    }
-  }
-
-  private void requireInWindow(long end) throws ProtocolException {
+  /** Where the first of these bytes go that are not known to be here. Null if all are. */
+  synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
     if (end - taken() > mostWindowBytes) {
       throw new ProtocolException("a frame is more than " + mostWindowBytes + " bytes ahead");
     }
-  }
-
-  /** Where the first of these bytes go that are not known to be here. Null if all are. */
-  synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
-    requireInWindow(end);
     long at = Math.max(offset, whole);
     if (at >= end) {
       return null;
@@ -119,6 +99,7 @@ final class Reassembly {
     while (!early.isEmpty() && early.firstKey() <= whole) {
       whole = Math.max(whole, early.pollFirstEntry().getValue());
     }
+    passRawRecords();
   }
 
   /**
@@ -134,22 +115,24 @@ final class Reassembly {
   }
 
   /**
-   * What the source may forget: what is written, and what waits in order as in a socket. A
-   * compressed batch may be any amount of work, so the source counts it until it is written.
+   * What the source may forget: what is written, and raw memory that waits in order as in a socket.
+   * Any other record may be any amount of work, so the source counts it until it is written.
    */
   synchronized long taken() {
-    return Math.min(Math.min(whole, firstCompressed), written + 2L * batchBytes);
+    return Math.min(Math.min(whole, rawUpTo), written + 2L * batchBytes);
   }
 
-  /**
-   * Waits for bytes to write. They stay until {@link #written}. They are none if a compressed batch
-   * comes first, and null once it is closed.
-   */
-  synchronized @Nullable ByteBuffer next() throws InterruptedException {
+  /** Waits until there is something to write. Returns false once it is closed. */
+  synchronized boolean awaitWork() throws InterruptedException {
     while (!closed && !hasWork()) {
       wait();
     }
-    return closed ? null : spool.at(written, Math.min(whole, firstCompressed) - written);
+    return !closed;
+  }
+
+  /** The first of these bytes, as far as they have arrived. They stay until {@link #written}. */
+  synchronized ByteBuffer arrived(long offset, long end) {
+    return spool.at(offset, Math.min(whole, end) - offset);
   }
 
   /** The writer can do nothing until the stream is whole up to here. */
@@ -161,31 +144,32 @@ final class Reassembly {
     return whole >= offset;
   }
 
-  /**
-   * Where the next compressed bytes are, if all before them are here: none can then come between.
-   */
-  synchronized long nextCompressed(long offset) {
-    long next = firstCompressedFrom(offset);
-    return next < whole ? next : NOWHERE;
+  synchronized long rawUpTo() {
+    return rawUpTo;
   }
 
-  private long firstCompressedFrom(long offset) {
-    if (offset <= firstCompressed) {
-      return firstCompressed;
+  private void passRawRecords() {
+    while (whole >= rawUpTo + Records.HEADER_BYTES) {
+      int header = intAt(rawUpTo);
+      if (!Records.is(Records.Kind.MEMORY, header)) {
+        return;
+      }
+      rawUpTo += Records.HEADER_BYTES + Records.length(header);
     }
-    RangeSet<Long> later = compressed.subRangeSet(Range.atLeast(offset));
-    return later.isEmpty() ? NOWHERE : later.span().lowerEndpoint();
+  }
+
+  /** Reads from bytes that are whole and not yet written. */
+  int intAt(long offset) {
+    var bytes = ByteBuffer.allocate(Integer.BYTES);
+    copy(offset, bytes);
+    return bytes.getInt(0);
   }
 
   /** For the writer: fills a buffer with bytes that are whole and not yet written. */
   void copy(long offset, ByteBuffer into) {
     for (long end = offset + into.remaining(); into.hasRemaining(); ) {
-      into.put(view(end - into.remaining(), into.remaining()));
+      into.put(arrived(end - into.remaining(), end));
     }
-  }
-
-  private synchronized ByteBuffer view(long offset, int mostBytes) {
-    return spool.at(offset, mostBytes);
   }
 
   /** Returns whether the source may be waiting to hear of it. */
@@ -193,9 +177,9 @@ final class Reassembly {
     long before = taken();
     written += bytes;
     spool.release(written);
-    if (written > firstCompressed) {
-      compressed.remove(Range.lessThan(written));
-      firstCompressed = firstCompressedFrom(written);
+    if (written > rawUpTo) {
+      rawUpTo = written;
+      passRawRecords();
     }
     if (!filling.isEmpty() && filling.element() < written) {
       // A repeat has overtaken a copy, which must not land on later bytes.
@@ -213,6 +197,8 @@ final class Reassembly {
   synchronized boolean hasWork() {
     return whole > written
         && whole >= needed
-        && (pushed > written || whole - written >= batchBytes || whole > firstCompressed);
+        && (pushed > written
+            || whole - written >= batchBytes
+            || whole >= rawUpTo + Records.HEADER_BYTES);
   }
 }

@@ -9,6 +9,7 @@ import waves.agent.compression.EffortChooser;
  * @param silentS since the latest frame that the destination has answered was sent
  * @param bufferedBytes memory that has left one hypervisor and not reached the other, but for what
  *     is only a round trip away from that
+ * @param deliveredBytes how much of the stream the destination has taken
  * @param leasedBytes all that its leases have given, used or not
  * @param carriedBytes all that it has been charged
  * @param stalledBytes all that it has forgone because answers were late
@@ -18,6 +19,7 @@ import waves.agent.compression.EffortChooser;
 public record StreamStatus(
     double silentS,
     long bufferedBytes,
+    long deliveredBytes,
     double leasedBytes,
     double carriedBytes,
     double stalledBytes,

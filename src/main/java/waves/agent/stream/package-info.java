@@ -1,5 +1,5 @@
 /**
- * Carries one attempt's ordered bytes between two agents, striped over one TLS connection a link
+ * Carries one attempt's ordered records between two agents, striped over one TLS connection a link
  * and paced to that link's lease. Leases are in modelled wire bytes; offsets and buffers are in
  * real bytes.
  */

@@ -10,6 +10,7 @@ import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.site.Framing;
 
 /** Keeps the leader told of what the hypervisor really holds, and is silent while that stands. */
 final class Census {
@@ -130,6 +131,7 @@ final class Census {
               .setSeq(latest.getSeq() + 1)
               .setFinished(finishedWhenAsked)
               .setRelist(relistWhenAsked)
+              .setStreamFormat(Framing.STREAM_FORMAT)
               .setAnswered(guests != null)
               .addAllGuests(known)
               .addAllWithheld(withheld)

@@ -169,9 +169,15 @@ final class LiveClusterView implements ClusterView {
     return tracked != null
         && destination != null
         && reachable(host)
+        && streamMismatch(tracked.host().name(), host) == null
         && registry.impediments.mayGoTo(vm, host)
         && Admissions.fits(ledger, tracked, destination)
         && !registry.sightings.bars(vm, host);
+  }
+
+  @Override
+  public @Nullable String streamMismatch(String source, String destination) {
+    return StreamFormats.mismatch(registry.find(source), registry.find(destination));
   }
 
   @Override

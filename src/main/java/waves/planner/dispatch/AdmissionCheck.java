@@ -221,6 +221,8 @@ final class AdmissionCheck {
       entry.unheard = looked ? to.name() : null;
       return "the agent of %s, the destination of %s, is not connected%s"
           .formatted(to.name(), vm.name(), looked ? ", and no other host has room" : "");
+    } else if (to != null && cluster.streamMismatch(vm.host(), to.name()) instanceof String why) {
+      return why;
     }
     return "no destination can take %s just now".formatted(vm.name());
   }

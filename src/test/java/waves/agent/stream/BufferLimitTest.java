@@ -1,6 +1,5 @@
 package waves.agent.stream;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +17,12 @@ class BufferLimitTest {
 
   private final BufferLimit limit = new BufferLimit(20 * MIB);
 
-  private Outbox filledOutbox() throws ProtocolException {
+  private Outbox filledOutbox() {
     var outbox = new Outbox(WINDOW, 8 * WINDOW, limit);
     while (outbox.room(MIB) > 0) {
-      outbox.filled(outbox.space(MIB).remaining());
+      int bytes = outbox.space(MIB).remaining();
+      outbox.begin(Records.Kind.MEMORY, bytes);
+      outbox.filled(bytes);
       outbox.take(MIB, new ArrayList<>());
     }
     return outbox;
@@ -31,14 +32,15 @@ class BufferLimitTest {
   void streamsThatWaitForTheirGroupDoNotKeepTheirPeaks() throws ProtocolException {
     for (int stream = 0; stream < STREAMS; stream++) {
       Outbox outbox = filledOutbox();
-      assertThat(outbox.undeliveredBytes()).isEqualTo(WINDOW);
-      outbox.delivered(WINDOW);
+      assertThat(outbox.undeliveredBytes())
+          .isBetween(WINDOW - 2L * Records.HEADER_BYTES, (long) WINDOW);
+      outbox.delivered(outbox.filledBytes());
     }
     assertThat(limit.heldBytes()).isLessThan((5L + STREAMS) * MIB);
   }
 
   @Test
-  void streamsThatAreAllBackedUpShareTheLimitAndEachCanGoOn() throws ProtocolException {
+  void streamsThatAreAllBackedUpShareTheLimitAndEachCanGoOn() {
     List<Outbox> outboxes = new ArrayList<>();
     for (int stream = 0; stream < STREAMS; stream++) {
       outboxes.add(filledOutbox());
@@ -55,10 +57,12 @@ class BufferLimitTest {
     var reassembly = new Reassembly(WINDOW, 8 * WINDOW, limit);
     assertThatThrownBy(() -> reassembly.accept(8 * MIB, ByteBuffer.allocate(1000)))
         .hasMessageContaining("buffers are full");
+    byte[] record =
+        RecordsTest.record(Records.Kind.MEMORY, new byte[MIB / 4 - Records.HEADER_BYTES]);
     for (long offset = 0; offset < 10 * MIB; offset += MIB / 4) {
-      reassembly.accept(offset, ByteBuffer.allocate(MIB / 4));
+      reassembly.accept(offset, ByteBuffer.wrap(record));
       reassembly.push(offset + MIB / 4);
-      reassembly.written(requireNonNull(reassembly.next()).remaining());
+      reassembly.written(reassembly.arrived(offset, Long.MAX_VALUE).remaining());
     }
     assertThat(reassembly.taken()).isEqualTo(10L * MIB);
   }

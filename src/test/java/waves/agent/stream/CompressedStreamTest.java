@@ -2,7 +2,6 @@ package waves.agent.stream;
 
 import static java.lang.Double.POSITIVE_INFINITY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.compression.Codec;
 import waves.agent.compression.Effort;
@@ -167,26 +165,11 @@ class CompressedStreamTest implements OutgoingStream.Listener {
             int tooMany = settings.compression().mostBatchBytes() + 1;
             codec.compress(
                 ByteBuffer.allocateDirect(tooMany),
-                to.position(Frames.BATCH_HEADER_BYTES),
+                to.position(Records.BatchHeader.BYTES),
                 Effort.USUAL);
           }
         };
     assertFails("too large");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 9", "1048576, 9", "2147483647, 9", "9, 0", "9, 1048576", "9, 2147483647"})
-  void aBatchOfAnImpossibleSizeIsRefusedBeforeItArrives(int length, int memoryBytes)
-      throws IOException {
-    var reassembly = new Reassembly(1 << 20, 8 << 20, new BufferLimit(BufferLimit.AGENT_BYTES));
-    reassembly.markCompressed(0, Frames.BATCH_HEADER_BYTES);
-    long header = new Frames.BatchHeader(length, memoryBytes, false).toLong();
-    reassembly.accept(0, ByteBuffer.allocate(Frames.BATCH_HEADER_BYTES).putLong(0, header));
-    try (var batches = new Decompressor(reassembly, settings.compression(), new ZstdCodec())) {
-      assertThatIOException()
-          .isThrownBy(batches::beginArrived)
-          .withMessageContaining(length + " bytes");
-    }
   }
 
   @Test

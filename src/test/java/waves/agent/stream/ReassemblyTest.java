@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,14 +25,27 @@ class ReassemblyTest {
   @Test
   void anOutboxArrivesIntactThroughLossRepeatsAndReordering() throws Exception {
     Random random = new Random(1);
-    byte[] stream = new byte[100_000];
-    random.nextBytes(stream);
-    MemoryChannel source = new MemoryChannel(stream);
+    byte[] memory = new byte[100_000];
+    random.nextBytes(memory);
+    MemoryChannel source = new MemoryChannel(memory);
+    var expected = new ByteArrayOutputStream();
     Outbox outbox = new Outbox(WINDOW, WINDOW, new BufferLimit(BufferLimit.AGENT_BYTES));
     List<InFlight> network = new ArrayList<>();
-    for (int step = 0; step < 1_000_000 && sink.keptBytes() < stream.length; step++) {
-      ByteBuffer space = outbox.space(random.nextInt(60));
-      outbox.filled(Math.max(0, source.read(space)));
+    for (int step = 0;
+        source.givenBytes() < memory.length
+            || outbox.undeliveredBytes() > 0
+            || sink.keptBytes() < expected.size();
+        step++) {
+      assertThat(step).isLessThan(1_000_000);
+      int read = source.read(outbox.space(random.nextInt(60)));
+      if (read > 0) {
+        outbox.begin(Records.Kind.MEMORY, read);
+        outbox.filled(read);
+        expected.writeBytes(
+            RecordsTest.record(
+                Records.Kind.MEMORY,
+                Arrays.copyOfRange(memory, source.givenBytes() - read, source.givenBytes())));
+      }
       if (outbox.readyBytes() > 0) {
         List<ByteBuffer> views = new ArrayList<>();
         Piece piece = outbox.take(1 + random.nextInt(30), views);
@@ -49,21 +64,23 @@ class ReassemblyTest {
           network.add(frame);
         } else if (fate > 1) {
           reassembly.accept(piece.offset(), ByteBuffer.wrap(frame.bytes()));
-          reassembly.push(random.nextBoolean() || piece.end() == stream.length ? piece.end() : 0);
+          reassembly.push(
+              random.nextBoolean() || source.givenBytes() == memory.length ? piece.end() : 0);
         }
       }
       while (reassembly.hasWork() && random.nextInt(4) > 0) {
-        reassembly.written(sink.write(requireNonNull(reassembly.next())));
+        writeNext();
       }
       outbox.delivered(reassembly.taken());
     }
-    assertThat(sink.kept()).isEqualTo(stream);
+    assertThat(sink.kept()).isEqualTo(expected.toByteArray());
   }
 
   @Test
   void aCopyThatItsRepeatOvertakesSpoilsNoLaterBytes() throws Exception {
-    byte[] stream = new byte[3 * WINDOW];
-    new Random(1).nextBytes(stream);
+    byte[] memory = new byte[3 * WINDOW - Records.HEADER_BYTES];
+    new Random(1).nextBytes(memory);
+    byte[] stream = RecordsTest.record(Records.Kind.MEMORY, memory);
     int half = WINDOW / 2;
     Reassembly.Gap slow = requireNonNull(reassembly.claim(0, half));
     for (int at = 0; at < stream.length; at += half) {
@@ -71,7 +88,7 @@ class ReassemblyTest {
       slow.space().put(slow.space().position(), stream, 0, slow.space().remaining());
       reassembly.push(stream.length);
       while (reassembly.hasWork()) {
-        reassembly.written(sink.write(requireNonNull(reassembly.next())));
+        writeNext();
       }
     }
     reassembly.filled(slow);
@@ -83,5 +100,9 @@ class ReassemblyTest {
   void refusesAPiecePastItsWindow() {
     assertThatThrownBy(() -> reassembly.accept(WINDOW, ByteBuffer.allocate(1)))
         .hasMessageContaining("more than 100 bytes ahead");
+  }
+
+  private void writeNext() {
+    reassembly.written(sink.write(reassembly.arrived(sink.keptBytes(), Long.MAX_VALUE)));
   }
 }

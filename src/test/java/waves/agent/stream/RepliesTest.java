@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.AtomicDouble;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +37,8 @@ import waves.net.Revocations;
 class RepliesTest {
   private static final StreamId ID = new StreamId("vm-1", 7);
   private static final Duration SETTLED = Duration.ofMillis(300);
+  private static final byte[] ONE_BYTE = RecordsTest.record(Records.Kind.MEMORY, new byte[1]);
+  private static final byte[] END = RecordsTest.record(Records.Kind.END, new byte[0]);
 
   @TempDir Path folder;
   private final AtomicLong landedBytes = new AtomicLong();
@@ -83,7 +88,7 @@ class RepliesTest {
       holdAReply(source);
       server.reset(List.of("south"));
       link.cut(List.of());
-      assertThat(source.receive().get()).isEqualTo((byte) Frames.ACK);
+      assertThat(receive(source)).containsExactly("1 frames, 5");
     }
   }
 
@@ -114,14 +119,27 @@ class RepliesTest {
   @Test
   void newsWaitsForASourceThatShowsItsLease() throws IOException {
     try (TlsChannel source = dial("north")) {
+      send(source, END);
+      await().pollInSameThread().until(() -> receive(source).getLast().endsWith("frames, 4"));
       pass(0.3);
       pass(0.3);
       long landedBefore = landedBytes.get();
       incoming.confirm();
       await().during(SETTLED).until(() -> landedBytes.get() == landedBefore);
 
+      send(source, new byte[0]);
+      assertThat(receive(source)).containsExactly("1 frames, 4", "confirmed");
+    }
+  }
+
+  @Test
+  void nothingIsConfirmedUntilTheStreamHasEnded() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      incoming.confirm();
       sendAByte(source);
-      assertThat(source.receive().get(Frames.ACK_BYTES)).isEqualTo((byte) Frames.CONFIRMED);
+      assertThat(receive(source)).containsExactly("1 frames, 5");
+      send(source, Bytes.concat(ONE_BYTE, END));
+      await().pollInSameThread().until(() -> receive(source).contains("confirmed"));
     }
   }
 
@@ -161,8 +179,18 @@ class RepliesTest {
   }
 
   private static void sendAByte(TlsChannel source) throws IOException {
-    var frame = ByteBuffer.allocate(Frames.HEADER_BYTES + 1);
-    source.send(_ -> {}, frame.putLong(0, Frames.header(0, 1, false, false)));
+    send(source, ONE_BYTE);
+  }
+
+  /** Sends the start of the stream as one frame. */
+  private static void send(TlsChannel source, byte[] stream) throws IOException {
+    byte[] header = Longs.toByteArray(Frames.header(0, stream.length, false));
+    source.send(_ -> {}, ByteBuffer.wrap(Bytes.concat(header, stream)));
+  }
+
+  private static List<String> receive(TlsChannel source) throws IOException {
+    ByteBuffer plain = source.receive();
+    return RecordsTest.replies(Arrays.copyOf(plain.array(), plain.limit()));
   }
 
   /** A connection whose opening has been answered. */
