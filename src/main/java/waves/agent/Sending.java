@@ -217,6 +217,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
           StreamStatus status = stream.status();
           progress
               .setPeerSilentS(Math.min(status.silentS(), LONGEST_SILENCE_S))
+              .setDeliveredBytes(status.deliveredBytes())
               .setLeasedBytes(status.leasedBytes())
               .setCarriedBytes(status.carriedBytes())
               .setStalledBytes(status.stalledBytes())
