@@ -95,6 +95,18 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
   String migrationOctets = CounterSource.MIGRATION_OCTETS;
 
   @Option(
+      names = "--prometheus-in-octets",
+      paramLabel = "SELECTOR",
+      description = "All that each link carries into the hall. Default: ${DEFAULT-VALUE}.")
+  String inOctets = CounterSource.IN_OCTETS;
+
+  @Option(
+      names = "--prometheus-in-migration-octets",
+      paramLabel = "SELECTOR",
+      description = "Migration's part of that. Default: ${DEFAULT-VALUE}.")
+  String inMigrationOctets = CounterSource.IN_MIGRATION_OCTETS;
+
+  @Option(
       names = "--prometheus-speed",
       paramLabel = "QUERY",
       description = "Each link's bits a second, 0 when down. Default: ${DEFAULT-VALUE}.")
@@ -201,7 +213,9 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
       sources.add(new ExporterCounters(Endpoint.of(url, countersAuth), clock::nowS));
     }
     if (prometheus != null) {
-      var queries = new PrometheusCounters.Queries(octets, migrationOctets, speed, label);
+      var queries =
+          new PrometheusCounters.Queries(
+              octets, migrationOctets, inOctets, inMigrationOctets, speed, label);
       sources.add(
           new PrometheusCounters(Endpoint.of(prometheus, prometheusAuth), queries, clock::nowS));
     }

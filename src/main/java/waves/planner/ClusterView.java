@@ -93,8 +93,15 @@ public interface ClusterView {
     return null;
   }
 
-  /** All that agents have reported sending over a link, out of the hall being emptied. */
-  double carriedBytes(String link);
+  /**
+   * All that agents have reported sending over a link, into the hall being emptied or out of it.
+   */
+  double carriedBytes(String link, boolean inward);
+
+  /** Whether a {@code return} has swapped the halls. The links' counters do not turn with it. */
+  default boolean isReturning() {
+    return false;
+  }
 
   /** For how much of this span the lanes on a link waited, and none was answered. */
   default double outageS(String link, double fromS, double toS) {

@@ -28,6 +28,11 @@ public interface Dispatcher {
   /** What migration may put on a link now. Asked before each {@link #steer}. */
   double roomBytesPerS(String link, double nowS);
 
+  /** The share of that room which moves against the evacuation's direction may have. */
+  default double backShare(String link) {
+    return 1;
+  }
+
   /** What may be leased of that room until counters that stand still are seen to count. */
   default double trialBytesPerS(String link) {
     return Double.POSITIVE_INFINITY;

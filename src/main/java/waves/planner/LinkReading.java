@@ -3,8 +3,8 @@ package waves.planner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a link's counters say, in the migration's direction. The same span may be given again, with
- * a greater age.
+ * What a link's counters say of one direction. The same span may be given again, with a greater
+ * age.
  *
  * @param capacityBytesPerS 0 for a link that is down
  * @param totalBytesPerS all that it carried
@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param spanS the time over which the rates are averaged; 0 in a {@link #pending} reading
  * @param ageS how long ago that time ended
  * @param errorShare the rates may be off by this share, as the length of the span is in doubt
+ * @param inward they count what goes into the hall being emptied, and not what leaves it
  */
 public record LinkReading(
     String link,
@@ -21,7 +22,8 @@ public record LinkReading(
     double spanS,
     double ageS,
     double errorShare,
-    Kind kind) {
+    Kind kind,
+    boolean inward) {
 
   /** How far the rates can be taken for the link's. */
   public enum Kind {
@@ -32,7 +34,7 @@ public record LinkReading(
     UNSHARED
   }
 
-  /** Of all the link's ports. */
+  /** Of all the link's ports, on the way out. */
   public LinkReading(
       String link,
       double capacityBytesPerS,
@@ -49,7 +51,8 @@ public record LinkReading(
         spanS,
         ageS,
         errorShare,
-        Kind.WHOLE);
+        Kind.WHOLE,
+        false);
   }
 
   /** Over a span whose length is known. */
@@ -78,13 +81,43 @@ public record LinkReading(
 
   public LinkReading as(Kind next) {
     return new LinkReading(
-        link, capacityBytesPerS, totalBytesPerS, migrationBytesPerS, spanS, ageS, errorShare, next);
+        link,
+        capacityBytesPerS,
+        totalBytesPerS,
+        migrationBytesPerS,
+        spanS,
+        ageS,
+        errorShare,
+        next,
+        inward);
+  }
+
+  /** The same counts, taken as those of the way in. */
+  public LinkReading ofWayIn() {
+    return new LinkReading(
+        link,
+        capacityBytesPerS,
+        totalBytesPerS,
+        migrationBytesPerS,
+        spanS,
+        ageS,
+        errorShare,
+        kind,
+        true);
   }
 
   /** The same counts, with each rate so many times as high. */
   public LinkReading scaled(double factor) {
     Double migration = migrationBytesPerS == null ? null : factor * migrationBytesPerS;
     return new LinkReading(
-        link, capacityBytesPerS, factor * totalBytesPerS, migration, spanS, ageS, errorShare, kind);
+        link,
+        capacityBytesPerS,
+        factor * totalBytesPerS,
+        migration,
+        spanS,
+        ageS,
+        errorShare,
+        kind,
+        inward);
   }
 }

@@ -11,6 +11,9 @@ public record Resource(int index, Kind kind, String name, double perS) {
   /** All the links between the halls, as one. Their room changes: see {@link Allocator#limit}. */
   public static final Resource LINKS = new Resource(0, Kind.LINKS, "", Double.POSITIVE_INFINITY);
 
+  /** The part of their room that moves against the evacuation's direction may have. */
+  public static final Resource WAY_BACK = new Resource(1, Kind.LINKS, "", Double.POSITIVE_INFINITY);
+
   /** What sort of thing it is. */
   public enum Kind {
     LINKS,

@@ -15,7 +15,7 @@ import waves.site.Limits;
 public final class Resources {
   static final double NANOS_A_SECOND = 1e9;
 
-  private final List<Resource> all = new ArrayList<>(List.of(Resource.LINKS));
+  private final List<Resource> all = new ArrayList<>(List.of(Resource.LINKS, Resource.WAY_BACK));
   private final Map<Kind, Map<String, Resource>> byName = new EnumMap<>(Kind.class);
 
   /**

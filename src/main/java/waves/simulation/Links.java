@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
@@ -19,6 +20,8 @@ final class Links {
   private final Chatter chatter;
   private final Map<String, Link> links = new LinkedHashMap<>();
 
+  private boolean countsWayIn = true;
+
   Links(Scene scene) {
     this.scene = scene;
     chatter = new Chatter(scene.world);
@@ -28,8 +31,9 @@ final class Links {
       Double refreshS = scene.world.counterRefreshS().get(name);
       if (refreshS != null) {
         // Switches' timers keep step neither with each other nor with the polls.
-        link.cache = new CounterCache(refreshS, -scene.random.nextDouble(refreshS));
-        link.refresh(link.cache);
+        double firstAtS = -scene.random.nextDouble(refreshS);
+        link.out.refresh(new CounterCache(refreshS, firstAtS));
+        link.in.refresh(new CounterCache(refreshS, firstAtS));
       }
     });
   }
@@ -67,20 +71,30 @@ final class Links {
   /** Polls every switch, and reads its counters as a scheduler does. */
   void readCounters(Consumer<LinkReading> reader) {
     links.forEach((name, link) -> {
-      CounterCache cache = link.cache;
-      double octets = cache == null ? link.totalBytes() : cache.totalBytes();
-      Double migration = cache == null ? link.forth.carriedBytes() : null;
-      double capacity = cache == null ? link.load.capacityBytesPerS() : cache.capacityBytesPerS();
-      link.history.add(new CounterHistory.Sample(scene.nowS(), 0, 0, octets, migration));
-      link.history.reading(name, 8 * capacity, scene.nowS()).ifPresent(reader);
+      link.out.read(name).ifPresent(reader);
+      if (countsWayIn) {
+        link.in.read(name).map(LinkReading::ofWayIn).ifPresent(reader);
+      }
     });
+  }
+
+  /** Has the switches count only the way out of the hall, as a site may have set them up. */
+  void countOnlyWayOut() {
+    countsWayIn = false;
+  }
+
+  /** From now on, tenants send this much more into the hall than out of it, on each link. */
+  void loadWayIn(double moreBytesPerS) {
+    load();
+    links.values().forEach(link -> link.in.moreBytesPerS = moreBytesPerS);
   }
 
   private void load() {
     Map<String, Double> shares = scene.world.chatter(scene.nightS(), chatter.bytesPerS());
     links.forEach((name, link) -> {
       LinkLoad now = scene.world.link(name).at(scene.nightS());
-      link.otherBytesAtLoad = link.otherBytes();
+      link.out.settle();
+      link.in.settle();
       link.load =
           new Event.LinkLoad(
               scene.nowS(),
@@ -97,31 +111,59 @@ final class Links {
   private final class Link {
     final Wire forth;
     final Wire back;
-    final CounterHistory history = new CounterHistory();
-    @Nullable CounterCache cache;
+    final Counters out;
+    final Counters in;
     Event.LinkLoad load;
-    double otherBytesAtLoad;
 
     Link(String name) {
       forth = new Wire(scene, name, false);
       back = new Wire(scene, name, true);
+      out = new Counters(forth);
+      in = new Counters(back);
       load = new Event.LinkLoad(0, name, 0, 0, 0);
     }
 
-    void refresh(CounterCache cached) {
-      cached.refresh(
-          Math.max(scene.nowS(), cached.dueAtS()), load.capacityBytesPerS(), totalBytes());
-      scene.agenda.after(cached.dueAtS() - scene.nowS(), () -> refresh(cached));
-    }
+    /** The switch's counters for one direction. Tenants and chatter load both alike. */
+    final class Counters {
+      private final Wire wire;
+      private final CounterHistory history = new CounterHistory();
+      private @Nullable CounterCache cache;
+      private double otherBytesAtLoad;
+      double moreBytesPerS;
 
-    double totalBytes() {
-      return otherBytes() + forth.carriedBytes();
-    }
+      Counters(Wire wire) {
+        this.wire = wire;
+      }
 
-    double otherBytes() {
-      double bytesPerS =
-          Math.min(load.capacityBytesPerS(), load.tenantBytesPerS() + load.chatterBytesPerS());
-      return otherBytesAtLoad + bytesPerS * (scene.nowS() - load.atS());
+      Optional<LinkReading> read(String name) {
+        double octets = cache == null ? totalBytes() : cache.totalBytes();
+        Double migration = cache == null ? wire.carriedBytes() : null;
+        double capacity = cache == null ? load.capacityBytesPerS() : cache.capacityBytesPerS();
+        history.add(new CounterHistory.Sample(scene.nowS(), 0, 0, octets, migration));
+        return history.reading(name, 8 * capacity, scene.nowS());
+      }
+
+      void refresh(CounterCache cached) {
+        cache = cached;
+        cached.refresh(
+            Math.max(scene.nowS(), cached.dueAtS()), load.capacityBytesPerS(), totalBytes());
+        scene.agenda.after(cached.dueAtS() - scene.nowS(), () -> refresh(cached));
+      }
+
+      /** Counts what others have sent so far, before their load changes. */
+      void settle() {
+        otherBytesAtLoad = otherBytes();
+      }
+
+      private double totalBytes() {
+        return otherBytes() + wire.carriedBytes();
+      }
+
+      private double otherBytes() {
+        double offered = load.tenantBytesPerS() + load.chatterBytesPerS() + moreBytesPerS;
+        return otherBytesAtLoad
+            + Math.min(load.capacityBytesPerS(), offered) * (scene.nowS() - load.atS());
+      }
     }
   }
 }

@@ -8,7 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -138,12 +139,57 @@ class LinkLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "unmeasured-tenants-are-crowded", failsWith = "the way back")
   void aMoveBackTakesNoMoreThanOnAnyLinkThatNothingMeasures() {
     Drill drill = emptied(1);
+    drill.simulation.halls.links.countOnlyWayOut();
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1).pass(10);
     budget(drill, 10);
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
-    assertThat(carriedGbps(drill.pass(10), 5)).as("the way back").isLessThanOrEqualTo(5);
+    assertThat(carriedGbps(drill.pass(10), 5)).as("the way back").isBetween(4.0, 5.0);
+    assertThat(drill.look(StatusReader::snapshot).status().warnings())
+        .singleElement()
+        .asString()
+        .contains("waves_link_in_octets_total");
+  }
+
+  @Test
+  void aReturnKeepsToTheRoomOfItsOwnDirection() {
+    Drill drill = emptied(3);
+    drill.simulation.halls.links.loadWayIn(30 * Units.GBPS);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    assertThat(carriedGbps(drill.pass(10), 5)).isBetween(9.0, 10.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {36, 40})
+  void tenantsOnTheWayBackSlowOnlyTheMovesThatGoBack(double tenantGbps) {
+    Drill drill = new Drill(ofLargeGuests(30)).evacuate();
+    drill.until(() -> drill.ledger().fleet().vmsLeft() < 30).pass(1);
+    String first = drill.events(Event.Stopped.class).getFirst().vm();
+    Links links = drill.simulation.halls.links;
+    links.loadWayIn(tenantGbps * Units.GBPS);
+    drill
+        .pass(3)
+        .ask(
+            Command.newBuilder()
+                .setMove(MoveVms.newBuilder().addVms(first).setBack(true).setFirst(true)));
+    double backBytes = drill.pass(60).simulation.halls.links.wire("link", true).carriedBytes();
+    assertThat(carriedGbps(drill, 10)).isGreaterThan(26);
+    assertThat((links.wire("link", true).carriedBytes() - backBytes) / 10 / Units.GBPS)
+        .isBetween(0.8 * (40 - tenantGbps), 40.01 - tenantGbps);
+  }
+
+  @Test
+  void aMoveBackIsBlockedOnceItsWayHasLongHadNoRoom() {
+    Drill drill = emptied(1);
+    drill.simulation.halls.links.loadWayIn(40 * Units.GBPS);
+    drill
+        .pass(3)
+        .ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(320).look(reader -> reader.vm("vm0")).reason())
+        .contains("way back has had no room", "tenants");
+    drill.simulation.halls.links.loadWayIn(0);
+    assertThat(drill.pass(90).runs("vm0")).endsWith("a0");
   }
 
   @Test

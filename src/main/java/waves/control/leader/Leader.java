@@ -510,6 +510,7 @@ public final class Leader {
     planner.tell(dispatcher -> {
       for (LinkAccount link : leases.crossings()) {
         rooms.put(link.name, dispatcher.roomBytesPerS(link.name, nowS));
+        link.backShare = dispatcher.backShare(link.name);
         link.trialBytesPerS = (long) dispatcher.trialBytesPerS(link.name);
       }
     });

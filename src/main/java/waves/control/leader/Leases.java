@@ -51,8 +51,8 @@ final class Leases {
   private final Window window;
   private final Receipts receipts;
 
-  /** The hall whose way out the links' counters cover. A return does not turn them round. */
-  private String countedHall = "";
+  /** A return has swapped the halls. That does not turn the links' counters round. */
+  private boolean returning;
 
   private double opensAtS;
   private double seenAtS;
@@ -134,6 +134,10 @@ final class Leases {
     return Math.max(ask.arrivedAtS(), leaptAtS) + Timing.LEASE_WAIT_S;
   }
 
+  boolean isReturning() {
+    return returning;
+  }
+
   double opensAtS() {
     return opensAtS;
   }
@@ -148,7 +152,7 @@ final class Leases {
 
   void configure(Fleet fleet, Controls controls) {
     Site site = fleet.site();
-    countedHall = WayBack.hasBegun(fleet.all()) ? site.evacuation().to() : site.evacuation().from();
+    returning = WayBack.hasBegun(fleet.all());
     for (LinkAccount account : accounts.values()) {
       account.budgetBytesPerS = 0;
       account.limitBytesPerS = 0;
@@ -201,7 +205,8 @@ final class Leases {
       gauges.add(rack.limitTo(site.limits().rackBudgetBytesPerS()));
     }
     flight.lease.countAgainst(gauges);
-    flight.lease.outbound = flight.source().hall().equals(countedHall);
+    flight.lease.back = !flight.source().hall().equals(site.evacuation().from());
+    flight.lease.outbound = flight.lease.back == returning;
   }
 
   /** Sets each link's limit, and returns the rate that all moves may add up to. */
@@ -402,9 +407,8 @@ final class Leases {
       next = lane.grantedBytesPerS;
     }
     LinkAccount link = lane.account;
-    // The counters never count a move back, so it cannot prove them.
-    long untried =
-        flight.lease.outbound ? link.trialBytesPerS - link.heldBytesPerS : Long.MAX_VALUE;
+    // A move back cannot prove these counters. The router holds it to the room of its own.
+    long untried = flight.lease.back ? Long.MAX_VALUE : link.trialBytesPerS - link.heldBytesPerS;
     long spare = Math.max(0, Math.min(link.spareBytesPerS(), untried));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());

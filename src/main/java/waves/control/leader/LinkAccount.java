@@ -55,15 +55,23 @@ final class LinkAccount extends Gauge {
   /** No rate is raised past this, while the counters that give the room have yet to be proved. */
   long trialBytesPerS = Long.MAX_VALUE;
 
+  /** The share of the usable rate for which the way back has room. */
+  double backShare = 1;
+
+  private long backBytesPerS;
+
   /** What is set aside for lanes that are opening ahead of their move. */
   long diallingBytesPerS;
 
   /** The sum of the lanes' targets, while they are being routed. */
   long routedBytesPerS;
 
+  /** The part of that sum which is for moves back. */
+  long routedBackBytesPerS;
+
   double carriedBytes;
 
-  /** The part of that which went the way that the counters cover. */
+  /** The part of that which left the hall being emptied. */
   double outboundBytes;
 
   private boolean clogged;
@@ -111,6 +119,9 @@ final class LinkAccount extends Gauge {
                 MOST_DIALLING_SHARE * limit,
                 DIALLING_LANES * tuning.leastAllowanceBytes() / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
+    long back = (long) (backShare * usableBytesPerS);
+    changed |= routedBackBytesPerS > 0 && back != backBytesPerS;
+    backBytesPerS = back;
     return changed;
   }
 
@@ -177,7 +188,15 @@ final class LinkAccount extends Gauge {
     return limitBytesPerS > 0 && wantedAllowanceBytes + limitBytesPerS > ceilingBytesPerS;
   }
 
-  long unroutedBytesPerS() {
-    return usableBytesPerS - routedBytesPerS;
+  /** What is left for a move that goes back, or for one that does not. */
+  long unroutedBytesPerS(boolean back) {
+    long unrouted = usableBytesPerS - routedBytesPerS;
+    return back ? Math.min(unrouted, backBytesPerS - routedBackBytesPerS) : unrouted;
+  }
+
+  /** Adds to the lanes' targets. */
+  void route(long bytesPerS, boolean back) {
+    routedBytesPerS += bytesPerS;
+    routedBackBytesPerS += back ? bytesPerS : 0;
   }
 }

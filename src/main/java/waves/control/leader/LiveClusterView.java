@@ -204,10 +204,15 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public double carriedBytes(String link) {
+  public boolean isReturning() {
+    return leases.isReturning();
+  }
+
+  @Override
+  public double carriedBytes(String link, boolean inward) {
     for (LinkAccount account : leases.crossings()) {
       if (account.name.equals(link)) {
-        return account.outboundBytes;
+        return inward ? account.carriedBytes - account.outboundBytes : account.outboundBytes;
       }
     }
     return 0;

@@ -17,8 +17,11 @@ final class MoveLease {
 
   long wantedBytesPerS;
 
-  /** It leaves the hall being emptied, which is the direction that the links' counters count. */
+  /** It goes the way that the links' counters call out, which a return does not turn round. */
   boolean outbound;
+
+  /** It goes against the evacuation's direction. */
+  boolean back;
 
   /**
    * Its final copy has lost rate to a link's limit, and may take it back wherever there is some.

@@ -38,12 +38,13 @@ final class Router {
   void route(List<Flight> flights, double nowS) {
     for (LinkAccount link : links) {
       link.routedBytesPerS = 0;
+      link.routedBackBytesPerS = 0;
     }
     for (Flight flight : flights) {
       trim(flight, nowS);
     }
     for (LinkAccount link : links) {
-      if (link.unroutedBytesPerS() < 0) {
+      if (link.unroutedBytesPerS(true) < 0) {
         shed(link, flights, nowS);
       }
     }
@@ -73,9 +74,9 @@ final class Router {
     return flight.lease.cutShort && !sentAll ? Math.max(0, shortfall) : 0;
   }
 
-  private static void add(LaneLease lane, long bytesPerS) {
+  private static void add(Flight flight, LaneLease lane, long bytesPerS) {
     lane.targetBytesPerS += bytesPerS;
-    lane.account.routedBytesPerS += bytesPerS;
+    lane.account.route(bytesPerS, flight.lease.back);
   }
 
   /** Takes back what a move no longer wants, from its slowest lanes first. */
@@ -85,7 +86,7 @@ final class Router {
       if (!flight.streaming() || (!isFixed(flight) && nowS < lane.avoidUntilS)) {
         lane.targetBytesPerS = 0;
       }
-      lane.account.routedBytesPerS += lane.targetBytesPerS;
+      lane.account.route(lane.targetBytesPerS, flight.lease.back);
     }
     for (long excess = -shortfall(flight); excess > 0; ) {
       LaneLease slowest = flight.lease.lanes.getFirst();
@@ -96,7 +97,7 @@ final class Router {
         }
       }
       long cut = Math.min(excess, slowest.targetBytesPerS);
-      add(slowest, -cut);
+      add(flight, slowest, -cut);
       excess -= cut;
     }
   }
@@ -120,10 +121,12 @@ final class Router {
   /** Takes from a move what a link has too much of, and returns whether that is anything. */
   private static boolean cut(Flight flight, LinkAccount link) {
     LaneLease lane = flight.lease.lane(link.name);
-    if (lane == null || lane.targetBytesPerS == 0 || link.unroutedBytesPerS() >= 0) {
+    if (lane == null
+        || lane.targetBytesPerS == 0
+        || link.unroutedBytesPerS(flight.lease.back) >= 0) {
       return false;
     }
-    add(lane, -Math.min(lane.targetBytesPerS, -link.unroutedBytesPerS()));
+    add(flight, lane, -Math.min(lane.targetBytesPerS, -link.unroutedBytesPerS(flight.lease.back)));
     return true;
   }
 
@@ -131,20 +134,20 @@ final class Router {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       LaneLease best = null;
       for (LaneLease lane : flight.lease.lanes) {
-        long spare = lane.account.unroutedBytesPerS();
+        long spare = lane.account.unroutedBytesPerS(flight.lease.back);
         boolean crumb = Math.min(shortfall, spare) < CRUMB_SHARE * flight.lease.wantedBytesPerS;
         if (lane.wanted
             && !(crumb && lane.targetBytesPerS == 0)
             && nowS >= lane.avoidUntilS
-            && spare > (best == null ? 0 : best.account.unroutedBytesPerS())) {
+            && spare > (best == null ? 0 : best.account.unroutedBytesPerS(flight.lease.back))) {
           best = lane;
         }
       }
       if (best == null) {
         return;
       }
-      long more = Math.min(shortfall, best.account.unroutedBytesPerS());
-      add(best, more);
+      long more = Math.min(shortfall, best.account.unroutedBytesPerS(flight.lease.back));
+      add(flight, best, more);
       shortfall -= more;
     }
   }
@@ -152,11 +155,11 @@ final class Router {
   private void fillNewLanes(Flight flight, double nowS) {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       LinkAccount link = emptiestOpenTo(flight, nowS);
-      long more = link == null ? 0 : Math.min(shortfall, link.unroutedBytesPerS());
+      long more = link == null ? 0 : Math.min(shortfall, link.unroutedBytesPerS(flight.lease.back));
       if (link == null || more <= LEAST_LANE_SHARE * flight.lease.wantedBytesPerS) {
         break;
       }
-      add(flight.lease.openLane(link), more);
+      add(flight, flight.lease.openLane(link), more);
       shortfall -= more;
     }
     boolean avoiding = false;
@@ -169,7 +172,9 @@ final class Router {
   private @Nullable LinkAccount emptiestOpenTo(Flight flight, double nowS) {
     LinkAccount best = null;
     for (LinkAccount link : links) {
-      if ((best == null || link.unroutedBytesPerS() > best.unroutedBytesPerS())
+      if ((best == null
+              || link.unroutedBytesPerS(flight.lease.back)
+                  > best.unroutedBytesPerS(flight.lease.back))
           && isOpenTo(flight, link, nowS)) {
         best = link;
       }

@@ -36,6 +36,7 @@ final class StandInLink {
   private final Wire back;
   private final List<Event> unwritten = new ArrayList<>();
   private final @Nullable CounterCache cache;
+  private final @Nullable CounterCache backCache;
   private double zeroS = Double.POSITIVE_INFINITY;
   private Event.LinkLoad load;
   private double otherBytesAtLoad;
@@ -63,6 +64,7 @@ final class StandInLink {
     take(load);
     Double refreshS = world.counterRefreshS().get(link.name());
     cache = refreshS == null ? null : new CounterCache(refreshS, nowS);
+    backCache = refreshS == null ? null : new CounterCache(refreshS, nowS);
   }
 
   synchronized void startNight(double atS) {
@@ -87,8 +89,9 @@ final class StandInLink {
       otherBytesAtLoad = otherBytes(nowS);
       take(next);
     }
-    if (cache != null) {
-      cache.refresh(nowS, load.capacityBytesPerS(), totalBytes(nowS));
+    if (cache != null && backCache != null) {
+      cache.refresh(nowS, load.capacityBytesPerS(), totalBytes(forward, nowS));
+      backCache.refresh(nowS, load.capacityBytesPerS(), totalBytes(back, nowS));
     }
   }
 
@@ -123,34 +126,28 @@ final class StandInLink {
     return events;
   }
 
-  /** A switch's counters in the evacuation's direction, as Prometheus text. */
+  /** A switch's counters, as Prometheus text. Tenants and chatter load both directions alike. */
   synchronized String counters(double nowS) {
-    String label = link.name().replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
-    String page =
-        """
-        # TYPE waves_link_speed_bits_per_second gauge
-        waves_link_speed_bits_per_second{link="%1$s"} %2$d
-        # TYPE waves_link_octets_total counter
-        waves_link_octets_total{link="%1$s"} %3$d
-        """;
-    if (cache != null) {
-      return page.formatted(
-          label, Math.round(cache.capacityBytesPerS() * 8), Math.round(cache.totalBytes()));
+    if (cache != null && backCache != null) {
+      return series("speed_bits_per_second", "gauge", cache.capacityBytesPerS() * 8)
+          + series("octets_total", "counter", cache.totalBytes())
+          + series("in_octets_total", "counter", backCache.totalBytes());
     }
-    return (page
-            + """
-            # TYPE waves_link_migration_octets_total counter
-            waves_link_migration_octets_total{link="%1$s"} %4$d
-            """)
-        .formatted(
-            label,
-            Math.round(load.capacityBytesPerS() * 8),
-            Math.round(totalBytes(nowS)),
-            Math.round(forward.carriedBytes()));
+    return series("speed_bits_per_second", "gauge", load.capacityBytesPerS() * 8)
+        + series("octets_total", "counter", totalBytes(forward, nowS))
+        + series("migration_octets_total", "counter", forward.carriedBytes())
+        + series("in_octets_total", "counter", totalBytes(back, nowS))
+        + series("in_migration_octets_total", "counter", back.carriedBytes());
   }
 
-  private double totalBytes(double nowS) {
-    return otherBytes(nowS) + forward.carriedBytes();
+  private String series(String metric, String type, double value) {
+    String label = link.name().replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+    return "# TYPE waves_link_%1$s %2$s\nwaves_link_%1$s{link=\"%3$s\"} %4$d\n"
+        .formatted(metric, type, label, Math.round(value));
+  }
+
+  private double totalBytes(Wire wire, double nowS) {
+    return otherBytes(nowS) + wire.carriedBytes();
   }
 
   private double otherBytes(double nowS) {

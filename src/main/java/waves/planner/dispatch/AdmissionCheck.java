@@ -113,7 +113,8 @@ final class AdmissionCheck {
 
   private @Nullable Start judge(
       QueueEntry entry, List<Member> planned, boolean split, Destinations book, double nowS) {
-    var room = new WireRate(bandwidth.usableBytesPerS());
+    boolean back = bandwidth.goesBack(planned.getFirst().from());
+    WireRate room = bandwidth.oneWay(bandwidth.room(), back);
     List<Member> members = planned;
     Feasibility feasibility = feasibility(members, split, room);
     if (feasibility.obstacle() != null
@@ -137,7 +138,7 @@ final class AdmissionCheck {
 
     Obstacle obstacle = feasibility.obstacle();
     if (hardship(feasibility, split) > 0
-        && hardship(feasibility(members, split, bandwidth.usual()), split)
+        && hardship(feasibility(members, split, bandwidth.oneWay(bandwidth.usual(), back)), split)
             < hardship(feasibility, split)) {
       queue.setAside(entry, "it waits for the links to have their room back", nowS + LOOK_AGAIN_S);
       return null;

@@ -33,6 +33,9 @@ final class Bandwidth {
   /** Room that has been lower for this long is no longer taken for a dip. */
   private static final double LONGEST_DIP_S = 300;
 
+  /** A way back with this share of the room is held up only by the links as a whole. */
+  private static final double AMPLE_SHARE = 0.99;
+
   /** The links had this room, and have had less ever since. */
   private record Peak(double bytesPerS, double untilS) {}
 
@@ -45,6 +48,9 @@ final class Bandwidth {
   private @Nullable Cut cut;
   private DoubleSupplier slackBytesPerS = () -> 0;
   private double budgetBytesPerS = Double.POSITIVE_INFINITY;
+  private String fromHall = "";
+  private double backShare = 1;
+  private double backShutSinceS = Double.POSITIVE_INFINITY;
   private boolean linksWereIdle;
   private double shutSinceS = Double.POSITIVE_INFINITY;
 
@@ -105,6 +111,7 @@ final class Bandwidth {
     double room = usableBytesPerS();
     allocator.liftLimits();
     allocator.limit(Resource.LINKS, room);
+    limitWayBack();
     slowHosts.forEach((host, bytesPerS) -> {
       if (resources.port(host) instanceof Resource port) {
         allocator.limit(port, bytesPerS);
@@ -126,6 +133,41 @@ final class Bandwidth {
     }
     allocator.limit(Resource.LINKS, room.bytesPerS());
     shutSinceS = room.bytesPerS() > 0 ? Double.POSITIVE_INFINITY : Math.min(shutSinceS, nowS);
+  }
+
+  /** Sets the hall that the evacuation leaves. A move from any other goes back. */
+  void leave(String hall) {
+    fromHall = hall;
+  }
+
+  /** Sets the share of the links' room that moves back may have. */
+  void offerBack(double share, double nowS) {
+    backShare = share < AMPLE_SHARE ? share : 1;
+    backShutSinceS =
+        share > SLIVER_SHARE ? Double.POSITIVE_INFINITY : Math.min(backShutSinceS, nowS);
+    limitWayBack();
+  }
+
+  private void limitWayBack() {
+    allocator.limit(
+        Resource.WAY_BACK,
+        backShare < 1 ? backShare * usableBytesPerS() : Double.POSITIVE_INFINITY);
+  }
+
+  boolean goesBack(Host from) {
+    return !from.hall().equals(fromHall);
+  }
+
+  /** So much of that room as there is for moves that go back, or for those that do not. */
+  WireRate oneWay(WireRate room, boolean back) {
+    return back && room.bytesPerS() > 0
+        ? new WireRate(Math.max(1, backShare * room.bytesPerS()))
+        : room;
+  }
+
+  /** Whether the way back has had next to no room for longer than a dip. */
+  boolean isShutBack(double nowS) {
+    return nowS - backShutSinceS > LONGEST_DIP_S;
   }
 
   /** Whether the links have had no room at all for longer than a dip. */
@@ -161,9 +203,10 @@ final class Bandwidth {
     return costs;
   }
 
-  /** A move's hosts and racks. */
+  /** A move's hosts and racks, and the way back if it takes that. */
   Needs ports(Host from, Host to, Compression compression) {
-    return resources.between(measured(from), measured(to), costs.limits(), compression);
+    Needs ports = resources.between(measured(from), measured(to), costs.limits(), compression);
+    return goesBack(from) ? ports.and(Resource.WAY_BACK, 1) : ports;
   }
 
   /** All that the links have. */

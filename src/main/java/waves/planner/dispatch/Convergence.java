@@ -353,7 +353,7 @@ final class Convergence {
       headway.calmFor(nowS - hinderedSinceS);
       recurring = nowS - busyAtS > LEAST_KEPT_S ? null : recurring;
       return goOn(members, verdict, nowS);
-    } else if (isUnheard() || costs.judge(members, bandwidth.usual()).converges()) {
+    } else if (isUnheard() || costs.judge(members, usualRoom()).converges()) {
       hinder(Hindrance.DIP, nowS);
       return null;
     }
@@ -396,7 +396,7 @@ final class Convergence {
     if (waitedS > Math.max(LEAST_KEPT_S, KEPT_FOR_COPIES * againS)) {
       return new Failure(tooFast, true);
     }
-    blocked = feasibility(members, bandwidth.usual()).obstacle();
+    blocked = feasibility(members, usualRoom()).obstacle();
     if (blocked != null && wasBlocked) {
       recurring = new Obstacle(SPELLS + ": in them, " + blocked.reason(), blocked.fix());
     }
@@ -405,11 +405,14 @@ final class Convergence {
     boolean startAgain =
         waitedS >= againS
             && (blocked == null
-                || feasibility(
-                            DestinationPicker.onFastestHosts(members, cluster), bandwidth.usual())
+                || feasibility(DestinationPicker.onFastestHosts(members, cluster), usualRoom())
                         .obstacle()
                     == null);
     return startAgain ? new Failure(tooFast, false) : null;
+  }
+
+  private WireRate usualRoom() {
+    return bandwidth.oneWay(bandwidth.usual(), group.first().goesBack());
   }
 
   private double wirePerMemoryByte() {
@@ -429,7 +432,7 @@ final class Convergence {
   }
 
   private double copyS(double bytes) {
-    var top = new WireRate(Math.min(streamsBytesPerS(), bandwidth.usual().bytesPerS()));
+    var top = new WireRate(Math.min(streamsBytesPerS(), usualRoom().bytesPerS()));
     return wirePerMemoryByte() * bytes / (1 + top.bytesPerS());
   }
 
@@ -489,7 +492,7 @@ final class Convergence {
     finalCopy =
         strikes > 0
             ? new FinalCopy(present.windowS(), FinalCopy.Length.LONGEST)
-            : FinalCopy.of(estimators, present.windowS(), bandwidth.costs(), bandwidth.usual());
+            : FinalCopy.of(estimators, present.windowS(), bandwidth.costs(), usualRoom());
   }
 
   /**
@@ -525,7 +528,7 @@ final class Convergence {
       saving += EarlyThrottle.saving(member.estimator().writes, member.slowed(), dirty, toGoS);
     }
     double nightBytes =
-        sampler.nightS * bandwidth.costs().encoding().memory(bandwidth.usual()).bytesPerS();
+        sampler.nightS * bandwidth.costs().encoding().memory(usualRoom()).bytesPerS();
     return !group.isLone() && EarlyThrottle.pays(saving, toGoS, nightBytes);
   }
 }

@@ -16,6 +16,7 @@ import waves.planner.Waits;
 import waves.planner.dispatch.Convergence.Hindrance;
 import waves.planner.room.ChatterGuard;
 import waves.planner.room.Rooms;
+import waves.site.Vm;
 
 /** What the dispatcher tells the operator: the rest of the night, and what each VM waits for. */
 final class Explainer {
@@ -67,17 +68,22 @@ final class Explainer {
       queue.ready().forEach(e -> e.unit.vms().forEach(vm -> blocked.put(vm.name(), stopped)));
     }
     List<String> troubles = rooms.warnings(chatter.bytesPerS(), nowS);
-    if (bandwidth.isShut(nowS) && !cluster.controls().holds(cluster.epochMs())) {
-      String why = troubles.isEmpty() ? "" : ": " + troubles.getFirst();
-      var shut = new Obstacle("the links have had no room for over 5 minutes" + why, null);
-      Stream.concat(
-              Stream.concat(queue.ready().stream(), queue.aside().stream())
-                  .flatMap(entry -> entry.unit.vms().stream()),
-              groups.all().stream().flatMap(group -> group.members().stream()).map(Migration::vm))
+    List<String> backTroubles = rooms.backWarnings(chatter.bytesPerS(), nowS);
+    boolean holding = cluster.controls().holds(cluster.epochMs());
+    if (bandwidth.isShut(nowS) && !holding) {
+      Obstacle shut = shut("the links have", troubles);
+      unmoved().forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
+    } else if (bandwidth.isShutBack(nowS) && !holding) {
+      Obstacle shut = shut("the way back has", backTroubles);
+      unmoved()
+          .filter(vm -> bandwidth.goesBack(cluster.host(vm.host())))
           .forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
     }
     List<String> warnings = new ArrayList<>(chatter.warnings(nowS));
     warnings.addAll(troubles);
+    if (groups.all().stream().anyMatch(group -> group.first().goesBack())) {
+      warnings.addAll(backTroubles);
+    }
     for (Blocked late : current == null ? List.<Blocked>of() : current.plan().blocked()) {
       if (late.cause() == Blocked.Cause.WINDOW
           && !blocked.containsKey(late.vm())
@@ -100,6 +106,21 @@ final class Explainer {
         warnings,
         new Outlook.Chatter(
             current == null ? 0 : current.cut().bytesPerS(), replanner.measuredChatterBytesPerS()));
+  }
+
+  private static Obstacle shut(String subject, List<String> troubles) {
+    String why = troubles.isEmpty() ? "" : ": " + troubles.getFirst();
+    return new Obstacle(subject + " had no room for over 5 minutes" + why, null);
+  }
+
+  /** The VMs that are queued or under way, on their present hosts. */
+  private Stream<Vm> unmoved() {
+    return Stream.concat(
+            Stream.concat(queue.ready().stream(), queue.aside().stream())
+                .flatMap(entry -> entry.unit.vms().stream()),
+            groups.all().stream().flatMap(group -> group.vms().stream()))
+        .map(vm -> cluster.vm(vm.name()))
+        .filter(Objects::nonNull);
   }
 
   /** The members that have turned back cannot set out again while one of their group is stuck. */

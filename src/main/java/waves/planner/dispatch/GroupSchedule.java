@@ -11,7 +11,6 @@ import waves.planner.Resource;
 import waves.planner.Timetable;
 import waves.planner.Timetable.Layout;
 import waves.planner.Timetable.Step;
-import waves.planner.WireRate;
 
 /**
  * Times a group's members so that they finish together. A guest's writes cost bytes from the start
@@ -116,7 +115,7 @@ final class GroupSchedule {
   }
 
   private double evenBytesPerS(Migration member) {
-    return Math.min(member.topBytesPerS() / 2, bandwidth.usableBytesPerS() / members.size());
+    return Math.min(member.topBytesPerS() / 2, group.first().room().bytesPerS() / members.size());
   }
 
   /**
@@ -181,7 +180,7 @@ final class GroupSchedule {
             members.stream().map(member -> member.schedule().forTimetable(nowS)).toList(),
             group.convergence().finalCopy(),
             bandwidth.costs(),
-            new WireRate(bandwidth.usableBytesPerS()),
+            group.first().room(),
             layout.timeS(),
             nowS - beganS);
     for (int i = 0; i < members.size(); i++) {
@@ -250,7 +249,7 @@ final class GroupSchedule {
   private void shareByWhatIsLeft() {
     var left = new Load();
     members.forEach(member -> left.add(member.needs(), member.leftBytes()));
-    double linksS = left.of(Resource.LINKS) / bandwidth.usableBytesPerS();
+    double linksS = left.of(Resource.LINKS) / group.first().room().bytesPerS();
     for (Migration member : members) {
       double roundS = Math.max(linksS, left.longestS(member.ports()));
       member.schedule().want((1 + member.leftBytes()) / Math.max(roundS, PauseBudget.SHORT_COPY_S));

@@ -180,10 +180,7 @@ final class Migration {
         heldCompressed
             || (ports.isCompressed()
                 && !isPastRoundOne()
-                && bandwidth
-                    .costs()
-                    .first(copy(), ports, later(), bandwidth.room())
-                    .isCompressed());
+                && bandwidth.costs().first(copy(), ports, later(), room()).isCompressed());
   }
 
   /** Sends it raw until its encoding is next chosen. */
@@ -332,7 +329,16 @@ final class Migration {
 
   /** The fastest that it could go with the links to itself. */
   double topBytesPerS() {
-    return Math.min(ports().topPerS(), bandwidth.usableBytesPerS());
+    return Math.min(ports().topPerS(), room().bytesPerS());
+  }
+
+  boolean goesBack() {
+    return bandwidth.goesBack(from);
+  }
+
+  /** The links' room in its direction. */
+  WireRate room() {
+    return bandwidth.oneWay(bandwidth.room(), goesBack());
   }
 
   /** The throttle that it needs to converge. */
@@ -420,7 +426,7 @@ final class Migration {
         && (price == null
             || !basis.equals(pricedOn)
             || Math.abs(top - pricedBytesPerS) > 0.01 * top)) {
-      price = bandwidth.costs().price(copy(), ports(), later(), bandwidth.room());
+      price = bandwidth.costs().price(copy(), ports(), later(), room());
       pricedOn = basis;
       pricedBytesPerS = top;
     }

@@ -20,6 +20,7 @@ import waves.planner.Goal;
 import waves.planner.Needs;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
+import waves.planner.Resource;
 import waves.planner.Resources;
 import waves.planner.Unit;
 import waves.planner.Wave;
@@ -54,7 +55,8 @@ final class PlannedQueue {
         Host from = requireNonNull(hosts.get(vm.host()));
         Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
         Needs ports = resources.between(from, to, site.limits(), plan.backlog().compression(vm));
-        entry.ports.add(ports);
+        entry.ports.add(
+            from.hall().equals(site.evacuation().from()) ? ports : ports.and(Resource.WAY_BACK, 1));
         packedBytes += ports.packed() * (double) vm.memoryBytes();
       }
       entry.resendFactor = Math.max(1, payloadShare * unit.bytes() / packedBytes);

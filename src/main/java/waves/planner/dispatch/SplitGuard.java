@@ -77,7 +77,7 @@ final class SplitGuard {
     Map<String, Double> before = Map.copyOf(heldSinceS);
     heldSinceS.clear();
     for (Split each : toBeSplit(_ -> true)) {
-      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
       if (!canCross(ways, bandwidth.room())) {
         boolean dip = canCross(ways, bandwidth.usual());
         heldSinceS.put(each.group(), dip ? nowS : before.getOrDefault(each.group(), nowS));
@@ -192,7 +192,7 @@ final class SplitGuard {
   }
 
   private boolean mustTurn(Split each, int turns, WireRate room, double nowS) {
-    var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+    var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
     double limitS = cluster.inventory().limits().maxSplitS();
     double leftS = leftS(each);
     double backS = ways.backS(room, identity());
@@ -245,7 +245,7 @@ final class SplitGuard {
     List<Split> crossing = new ArrayList<>(cluster.splits());
     crossing.addAll(toBeSplit(CommitGroup::isStopping));
     for (Split each : crossing) {
-      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
       for (ToDoubleFunction<String> room : List.of(roomOfLink, _ -> Double.POSITIVE_INFINITY)) {
         double afterS = wholeInS(each, ways, change, room);
         if (leftS(each) > 0

@@ -27,12 +27,20 @@ final class SplitWays {
 
   private final ClusterView cluster;
   private final Sampler sampler;
+  private final Bandwidth bandwidth;
   private final List<Leg> on = new ArrayList<>();
   private final List<Leg> back = new ArrayList<>();
   private boolean stalled;
   private boolean backIsOpen = true;
 
-  SplitWays(Split split, ClusterView cluster, CommitGroups groups, Sampler sampler, double nowS) {
+  SplitWays(
+      Split split,
+      ClusterView cluster,
+      CommitGroups groups,
+      Sampler sampler,
+      Bandwidth bandwidth,
+      double nowS) {
+    this.bandwidth = bandwidth;
     this.cluster = cluster;
     this.sampler = sampler;
     String hall = dueIn(split.group());
@@ -107,7 +115,8 @@ final class SplitWays {
         || legs.stream().anyMatch(leg -> leg.member.vm().coldMoveReason() != null)) {
       return Double.POSITIVE_INFINITY;
     }
-    var crossing = new CrossingTime(cluster.costs(), room);
+    boolean goesBack = bandwidth.goesBack(legs.getFirst().member.from());
+    var crossing = new CrossingTime(cluster.costs(), bandwidth.oneWay(room, goesBack));
     for (Leg leg : legs) {
       Member was = leg.member;
       crossing.add(

@@ -140,6 +140,11 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public double backShare(String link) {
+    return rooms.backShare(link);
+  }
+
+  @Override
   public double trialBytesPerS(String link) {
     return rooms.trialBytesPerS(link);
   }
@@ -148,6 +153,7 @@ public final class WaveDispatcher implements Dispatcher {
   public Directives steer(
       Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
     var directives = new Directives();
+    bandwidth.leave(cluster.inventory().evacuation().from());
     changed |= groups.follow(moves, nowS);
     Replanner.Current fresh = replanner.review(nowS);
     if (fresh != null) {
@@ -203,6 +209,7 @@ public final class WaveDispatcher implements Dispatcher {
   private void review(WireRate room, Directives directives, double nowS) {
     boolean holding = cluster.controls().holds(cluster.epochMs());
     bandwidth.offer(room, cluster.costs(), nowS);
+    bandwidth.offerBack(rooms.backShare(), nowS);
     bandwidth.budget(budget());
     splits.follow(holding, nowS);
     path.review(cluster.costs().roundTripS(), groups.all(), nowS);
@@ -218,7 +225,7 @@ public final class WaveDispatcher implements Dispatcher {
       group.setWindow(windows.isShut(group), windows.closesInS(group));
       group.setProbing(
           group.isStaged() && !group.isSplit() && path.isTooLongFor(splits.due(group)));
-      Convergence.Failure failure = group.convergence().review(room, nowS);
+      Convergence.Failure failure = group.convergence().review(group.first().room(), nowS);
       struggles.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {

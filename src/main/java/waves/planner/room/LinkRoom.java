@@ -6,7 +6,10 @@ import waves.planner.LinkState;
 import waves.site.Link;
 import waves.site.Shell;
 
-/** One link's room, from its counters. The less that is known, the less room there is. */
+/**
+ * A link's room in one direction, from its counters. The less that is known, the less room there
+ * is.
+ */
 final class LinkRoom {
   /** Counters that do not answer are waited for this long. */
   private static final double AWAITED_S = 2;
@@ -84,7 +87,7 @@ final class LinkRoom {
     if (Double.isNaN(awaitedUntilS)) {
       awaitedUntilS = nowS + AWAITED_S;
     }
-    others.follow(carriedBytes, load() == null ? 0 : roomBytesPerS(nowS), nowS);
+    others.follow(carriedBytes, load() == null ? 0 : roomBytesPerS(false, nowS), nowS);
     if (load() != null && !isUncounted() && !others.standsStill()) {
       shares.counted(capacityBytesPerS, others.reservedBytesPerS());
     }
@@ -99,8 +102,13 @@ final class LinkRoom {
     return Math.max(othersBytesPerS, shares.othersBytesPerS(capacityBytesPerS));
   }
 
-  double roomBytesPerS(double nowS) {
-    return isAwaited(nowS) ? 0 : room(state(0, nowS));
+  String name() {
+    return link.name();
+  }
+
+  /** {@code blind} takes the counters as stale, whatever their age. */
+  double roomBytesPerS(boolean blind, double nowS) {
+    return isAwaited(nowS) ? 0 : room(state(0, blind, nowS));
   }
 
   /**
@@ -116,9 +124,11 @@ final class LinkRoom {
   }
 
   /** The link, with so much of its other load taken for chatter. */
-  LinkState state(double chatterBytesPerS, double nowS) {
+  LinkState state(double chatterBytesPerS, boolean blind, double nowS) {
     return new LinkState(
-        capacityBytesPerS, otherBytesPerS() - chatterBytesPerS, isStale(nowS) && !isAwaited(nowS));
+        capacityBytesPerS,
+        otherBytesPerS() - chatterBytesPerS,
+        blind || (isStale(nowS) && !isAwaited(nowS)));
   }
 
   OtherTraffic.@Nullable Load load() {

@@ -1,21 +1,29 @@
 package waves.planner.room;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.LinkReading;
 import waves.planner.LinkState;
 import waves.planner.Outlook.LinkOutlook;
+import waves.planner.room.TwoWayLink.Way;
 import waves.site.Link;
 import waves.site.Shell;
 import waves.site.Site;
 
-/** The room on each link between the halls. Only the leader knows it, and failover forgets it. */
+/**
+ * The room on each link between the halls: in the evacuation's direction, unless the way back is
+ * named. A {@code return} swaps the two. Only the leader knows it, and failover forgets it.
+ */
 public final class Rooms {
   private final ClusterView cluster;
-  private Map<String, LinkRoom> links = new LinkedHashMap<>();
+  private Map<String, TwoWayLink> links = new LinkedHashMap<>();
   private long revision = -1;
   private double askedAtS = Double.NEGATIVE_INFINITY;
 
@@ -24,56 +32,112 @@ public final class Rooms {
   }
 
   /** By name, as the inventory has them now. */
-  Map<String, LinkRoom> links() {
+  private Map<String, TwoWayLink> links() {
     if (revision != cluster.revision()) {
       revision = cluster.revision();
       Site site = cluster.inventory();
-      Map<String, LinkRoom> next = new LinkedHashMap<>();
+      Map<String, TwoWayLink> next = new LinkedHashMap<>();
       for (Link link : site.crossings()) {
-        LinkRoom room = links.get(link.name());
-        room = room != null ? room : open(link);
-        room.configure(
-            link, site.limits().migrationShare(), cluster.controls().budgetBytesPerS(site, link));
-        next.put(link.name(), room);
+        TwoWayLink both = links.get(link.name());
+        both =
+            both != null
+                ? both
+                : new TwoWayLink(open(link, cluster.loggedState(link.name())), open(link, null));
+        double budget = cluster.controls().budgetBytesPerS(site, link);
+        both.out().configure(link, site.limits().migrationShare(), budget);
+        both.in().configure(link, site.limits().migrationShare(), budget);
+        next.put(link.name(), both);
       }
       links = next;
     }
     return links;
   }
 
-  private LinkRoom open(Link link) {
+  private LinkRoom open(Link link, @Nullable LinkState inherited) {
     var others = new OtherTraffic((fromS, toS) -> cluster.outageS(link.name(), fromS, toS));
-    return new LinkRoom(link, cluster.loggedState(link.name()), others);
+    return new LinkRoom(link, inherited, others);
+  }
+
+  /** Each link in the evacuation's direction. */
+  private Map<String, Way> ways() {
+    return Maps.transformValues(links(), link -> link.way(cluster.isReturning()));
+  }
+
+  private Collection<LinkRoom> counters() {
+    return Collections2.transform(ways().values(), Way::counters);
   }
 
   public void counted(LinkReading reading, double nowS) {
-    LinkRoom link = links().get(reading.link());
-    if (link != null && Double.isFinite(reading.capacityBytesPerS() + reading.totalBytesPerS())) {
+    TwoWayLink both = links().get(reading.link());
+    if (both != null && Double.isFinite(reading.capacityBytesPerS() + reading.totalBytesPerS())) {
+      LinkRoom link = reading.inward() ? both.in() : both.out();
       link.counted(reading, nowS);
-      link.follow(cluster.carriedBytes(reading.link()), nowS);
+      link.follow(cluster.carriedBytes(reading.link(), reading.inward()), nowS);
     }
   }
 
   public double roomBytesPerS(String name, double nowS) {
     askedAtS = nowS;
-    LinkRoom link = links().get(name);
+    TwoWayLink link = links().get(name);
     if (link == null) {
       return 0;
     }
-    link.follow(cluster.carriedBytes(name), nowS);
-    return link.roomBytesPerS(nowS);
+    link.out().follow(cluster.carriedBytes(name, false), nowS);
+    link.in().follow(cluster.carriedBytes(name, true), nowS);
+    return link.way(cluster.isReturning()).roomBytesPerS(nowS);
   }
 
   /** What may be leased of the room until counters that stand still are seen to count. */
   public double trialBytesPerS(String name) {
-    LinkRoom link = links().get(name);
-    return link == null ? 0 : link.trialBytesPerS();
+    Way way = ways().get(name);
+    return way == null ? 0 : way.trialBytesPerS();
+  }
+
+  /**
+   * The share of a link's room that moves back may have, as the last round saw it. Both directions
+   * draw on one budget, so it is at most 1.
+   */
+  public double backShare(String name) {
+    TwoWayLink link = links().get(name);
+    double room = link == null ? 0 : link.way(cluster.isReturning()).roomBytesPerS(askedAtS);
+    if (link == null || room <= 0) {
+      return 1;
+    }
+    Way back = link.way(!cluster.isReturning());
+    return Math.min(1, Math.min(back.roomBytesPerS(askedAtS), back.trialBytesPerS()) / room);
+  }
+
+  /** The same for all the links together. */
+  public double backShare() {
+    double all = 0;
+    double back = 0;
+    for (var link : ways().entrySet()) {
+      double room = link.getValue().roomBytesPerS(askedAtS);
+      all += room;
+      back += room * backShare(link.getKey());
+    }
+    return all > 0 ? back / all : 1;
+  }
+
+  /** What is wrong with the way back, each with the remedy. */
+  public List<String> backWarnings(double chatterBytesPerS, double nowS) {
+    List<String> warnings = new ArrayList<>();
+    links()
+        .forEach((name, link) -> {
+          Way back = link.way(!cluster.isReturning());
+          if (backShare(name) < 1
+              && back.trouble(chatterOn(back.counters(), chatterBytesPerS), nowS)
+                  instanceof String trouble) {
+            warnings.add("for moves back, " + trouble);
+          }
+        });
+    return warnings;
   }
 
   /** How much more chatter the links can take before it costs migration any room. */
   public double slackBytesPerS() {
     double slack = 0;
-    for (LinkRoom link : links().values()) {
+    for (LinkRoom link : counters()) {
       slack += link.slackBytesPerS();
     }
     return slack;
@@ -82,25 +146,26 @@ public final class Rooms {
   /** The links as the last round saw them, with the given chatter taken out of their other load. */
   public Map<String, LinkState> states(double chatterBytesPerS) {
     Map<String, LinkState> states = new LinkedHashMap<>();
-    links()
+    ways()
         .forEach((name, link) ->
-            states.put(name, link.state(chatterOn(link, chatterBytesPerS), askedAtS)));
+            states.put(name, link.state(chatterOn(link.counters(), chatterBytesPerS), askedAtS)));
     return states;
   }
 
   public List<LinkOutlook> outlooks(double chatterBytesPerS, double nowS) {
     List<LinkOutlook> outlooks = new ArrayList<>();
-    links()
-        .forEach((name, link) -> {
+    ways()
+        .forEach((name, way) -> {
+          LinkRoom link = way.counters();
           double chatter = chatterOn(link, chatterBytesPerS);
           outlooks.add(
               new LinkOutlook(
                   name,
-                  link.roomBytesPerS(nowS),
+                  way.roomBytesPerS(nowS),
                   link.seenBytesPerS() - chatter,
                   chatter,
                   link.countersAgeS(nowS),
-                  link.state(chatter, nowS)));
+                  way.state(chatter, nowS)));
         });
     return outlooks;
   }
@@ -108,8 +173,8 @@ public final class Rooms {
   /** What is wrong with the links, each with the way out. */
   public List<String> warnings(double chatterBytesPerS, double nowS) {
     List<String> warnings = new ArrayList<>();
-    for (LinkRoom link : links().values()) {
-      String trouble = link.trouble(chatterOn(link, chatterBytesPerS), nowS);
+    for (Way link : ways().values()) {
+      String trouble = link.trouble(chatterOn(link.counters(), chatterBytesPerS), nowS);
       if (trouble != null) {
         warnings.add(trouble);
       }
@@ -128,7 +193,7 @@ public final class Rooms {
   /** The latest load of each link that is up and has been counted. */
   List<ChatterMeter.LinkLoad> loads() {
     List<ChatterMeter.LinkLoad> loads = new ArrayList<>();
-    for (LinkRoom link : links().values()) {
+    for (LinkRoom link : counters()) {
       OtherTraffic.Load load = link.load();
       if (load != null && link.capacityBytesPerS() > 0) {
         loads.add(
@@ -146,7 +211,7 @@ public final class Rooms {
   double freeBytesPerS(double chatterBytesPerS) {
     double capacity = capacityBytesPerS();
     double free = 0;
-    for (LinkRoom link : links().values()) {
+    for (LinkRoom link : counters()) {
       double assumed = link.load() == null && capacity > 0 ? chatterBytesPerS / capacity : 0;
       double others = Math.max(link.otherBytesPerS(), assumed * link.capacityBytesPerS());
       free += Math.max(0, link.capacityBytesPerS() - others);
@@ -155,7 +220,7 @@ public final class Rooms {
   }
 
   double capacityBytesPerS() {
-    return links().values().stream().mapToDouble(LinkRoom::capacityBytesPerS).sum();
+    return counters().stream().mapToDouble(LinkRoom::capacityBytesPerS).sum();
   }
 
   /** Chatter spreads over the links by their capacity. */

@@ -10,6 +10,8 @@ public interface CounterSource {
   String SPEED = "waves_link_speed_bits_per_second";
   String OCTETS = "waves_link_octets_total";
   String MIGRATION_OCTETS = "waves_link_migration_octets_total";
+  String IN_OCTETS = "waves_link_in_octets_total";
+  String IN_MIGRATION_OCTETS = "waves_link_in_migration_octets_total";
   String LINK_LABEL = "link";
 
   /**

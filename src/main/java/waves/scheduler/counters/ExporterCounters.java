@@ -11,10 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import waves.planner.LinkReading;
+import waves.scheduler.counters.CounterHistory.Sample;
 import waves.scheduler.counters.LinkPorts.Port;
 
 /** Counters in Prometheus's text format, from a page that reads them as it is asked. */
@@ -32,11 +35,57 @@ public final class ExporterCounters implements CounterSource {
   private static final int USUAL_FETCHES = 5;
   private static final double LEAST_DOUBT_S = 0.01;
 
+  /** The counters of one direction. */
+  private static final class Way {
+    private final String octetsMetric;
+    private final String migrationMetric;
+    private final Map<String, LinkPorts> links = new HashMap<>();
+    private Map<Port, CounterHistory> histories = Map.of();
+
+    Way(String octetsMetric, String migrationMetric) {
+      this.octetsMetric = octetsMetric;
+      this.migrationMetric = migrationMetric;
+    }
+
+    /**
+     * {@code sample} stamps a port's octets, and migration's part of them, with this page's time.
+     */
+    List<LinkReading> readings(
+        Map<String, ListMultimap<String, Series<Double>>> byLink,
+        BiFunction<Double, @Nullable Double, Sample> sample,
+        double answeredS) {
+      Map<Port, CounterHistory> before = histories;
+      histories = new HashMap<>();
+      List<LinkReading> readings = new ArrayList<>();
+      byLink.forEach((link, metrics) -> {
+        List<Series<Double>> octets = metrics.get(octetsMetric);
+        List<Series<CounterHistory>> counted = new ArrayList<>();
+        for (Series<Double> series : octets) {
+          var port = Port.after(counted, series);
+          CounterHistory history = before.getOrDefault(port, new CounterHistory());
+          histories.put(port, history);
+          Double ours =
+              LinkPorts.partsOf(series, octets.size(), metrics.get(migrationMetric)).stream()
+                  .reduce(Double::sum)
+                  .orElse(null);
+          history.add(sample.apply(series.value(), ours));
+          counted.add(new Series<>(series.labels(), history));
+        }
+        links
+            .computeIfAbsent(link, LinkPorts::new)
+            .reading(metrics.get(SPEED), counted, answeredS)
+            .ifPresent(readings::add);
+      });
+      return readings;
+    }
+  }
+
   private final Endpoint exporter;
   private final DoubleSupplier clockS;
-  private final Map<String, LinkPorts> links = new HashMap<>();
+  private final Way out = new Way(OCTETS, MIGRATION_OCTETS);
+  private final Way in = new Way(IN_OCTETS, IN_MIGRATION_OCTETS);
   private final List<Double> fetchesS = new ArrayList<>();
-  private Map<Port, CounterHistory> histories = Map.of();
+
   private double lastAnsweredS = Double.NaN;
   private double gapsS;
 
@@ -65,29 +114,10 @@ public final class ExporterCounters implements CounterSource {
     gapsS += lateS > LATEST_TRUSTED_S ? lateS : 0;
     lastAnsweredS = answeredS;
     double doubtS = doubtS(fetchS);
-    Map<Port, CounterHistory> before = histories;
-    histories = new HashMap<>();
-    List<LinkReading> readings = new ArrayList<>();
-    byLink.forEach((link, metrics) -> {
-      List<Series<Double>> octets = metrics.get(OCTETS);
-      List<Series<CounterHistory>> counted = new ArrayList<>();
-      for (Series<Double> series : octets) {
-        var port = Port.after(counted, series);
-        CounterHistory history = before.getOrDefault(port, new CounterHistory());
-        histories.put(port, history);
-        Double ours =
-            LinkPorts.partsOf(series, octets.size(), metrics.get(MIGRATION_OCTETS)).stream()
-                .reduce(Double::sum)
-                .orElse(null);
-        history.add(
-            new CounterHistory.Sample(askedS + fetchS / 2, doubtS, gapsS, series.value(), ours));
-        counted.add(new Series<>(series.labels(), history));
-      }
-      links
-          .computeIfAbsent(link, LinkPorts::new)
-          .reading(metrics.get(SPEED), counted, answeredS)
-          .ifPresent(readings::add);
-    });
+    BiFunction<Double, @Nullable Double, Sample> sample =
+        (all, ours) -> new Sample(askedS + fetchS / 2, doubtS, gapsS, all, ours);
+    List<LinkReading> readings = out.readings(byLink, sample, answeredS);
+    in.readings(byLink, sample, answeredS).forEach(reading -> readings.add(reading.ofWayIn()));
     return readings;
   }
 

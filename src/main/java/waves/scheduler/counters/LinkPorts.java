@@ -199,6 +199,7 @@ final class LinkPorts {
         spanS,
         ageS,
         errorShare,
-        ports.stream().allMatch(port -> port.kind() == Kind.UNSHARED) ? Kind.UNSHARED : Kind.WHOLE);
+        ports.stream().allMatch(port -> port.kind() == Kind.UNSHARED) ? Kind.UNSHARED : Kind.WHOLE,
+        false);
   }
 }

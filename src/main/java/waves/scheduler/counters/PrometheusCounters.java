@@ -43,15 +43,24 @@ public final class PrometheusCounters implements CounterSource {
    *
    * @param octets a series selector
    * @param migrationOctets a series selector, which may match nothing
+   * @param inOctets like {@code inMigrationOctets}, for the way into the hall being emptied. Either
+   *     may match nothing
    * @param bitsPerS any expression; 0 for a link that is down
    * @param linkLabel the label that holds the link's name
    */
-  public record Queries(String octets, String migrationOctets, String bitsPerS, String linkLabel) {}
+  public record Queries(
+      String octets,
+      String migrationOctets,
+      String inOctets,
+      String inMigrationOctets,
+      String bitsPerS,
+      String linkLabel) {}
 
   private final Endpoint server;
   private final Queries queries;
   private final DoubleSupplier clockS;
-  private final Map<String, LinkPorts> links = new HashMap<>();
+  private final Map<String, LinkPorts> linksOut = new HashMap<>();
+  private final Map<String, LinkPorts> linksIn = new HashMap<>();
 
   /** The selectors that match too many samples for the whole range. */
   private final Set<String> crowded = new HashSet<>();
@@ -74,7 +83,23 @@ public final class PrometheusCounters implements CounterSource {
           "%s has no samples with a label '%s' in the last five minutes"
               .formatted(queries.octets(), queries.linkLabel()));
     }
+    ListMultimap<String, JsonNode> inOctets = byLink(samples(queries.inOctets()));
+    ListMultimap<String, JsonNode> inMigration =
+        inOctets.isEmpty() ? inOctets : byLink(samples(queries.inMigrationOctets()));
     double serverNowS = serverS + clockS.getAsDouble() - askedS;
+    List<LinkReading> readings = readings(linksOut, speeds, octets, migration, serverNowS);
+    readings(linksIn, speeds, inOctets, inMigration, serverNowS)
+        .forEach(reading -> readings.add(reading.ofWayIn()));
+    return readings;
+  }
+
+  /** Those of one direction. */
+  private static List<LinkReading> readings(
+      Map<String, LinkPorts> links,
+      ListMultimap<String, JsonNode> speeds,
+      ListMultimap<String, JsonNode> octets,
+      ListMultimap<String, JsonNode> migration,
+      double serverNowS) {
     List<LinkReading> readings = new ArrayList<>();
     for (String link : octets.keySet()) {
       List<Series<Double>> known =

@@ -30,7 +30,9 @@ public final class StatusCache {
   }
 
   public void counted(LinkReading reading, double nowS) {
-    readings.put(reading.link(), new LatestReading(reading, nowS));
+    if (!reading.inward()) {
+      readings.put(reading.link(), new LatestReading(reading, nowS));
+    }
   }
 
   public StatusReader reader(LeaderView view, long epochMs) {

@@ -122,8 +122,8 @@ public final class StillClusterView implements ClusterView {
   }
 
   @Override
-  public double carriedBytes(String link) {
-    return carriedBytes;
+  public double carriedBytes(String link, boolean inward) {
+    return inward ? 0 : carriedBytes;
   }
 
   @Override

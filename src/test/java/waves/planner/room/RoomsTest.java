@@ -158,15 +158,18 @@ class RoomsTest {
   }
 
   private void countInPart(double capacity, double others, double atS) {
-    rooms.counted(new LinkReading(LINK, capacity, others * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), atS);
+    rooms.counted(
+        new LinkReading(LINK, capacity, others * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL, false), atS);
   }
 
   @Test
   void aReadingThatLacksAPortCanOnlyLowerTheRoom() {
     count(2000, 0, 0);
-    rooms.counted(new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL), 5);
+    rooms.counted(
+        new LinkReading(LINK, CAPACITY, 500 * MB, 0.0, 0.2, 0, 0, Kind.PARTIAL, false), 5);
     assertThat(room(5)).isEqualTo(1500);
-    rooms.counted(new LinkReading(LINK, CAPACITY, 4600 * MB, 100 * MB, 0.2, 0, 0, Kind.PARTIAL), 6);
+    rooms.counted(
+        new LinkReading(LINK, CAPACITY, 4600 * MB, 100 * MB, 0.2, 0, 0, Kind.PARTIAL, false), 6);
     assertThat(room(6)).isEqualTo(250);
     count(2000, 0, 7);
     assertThat(room(7)).isEqualTo(3000);

@@ -36,6 +36,22 @@ class CountersTest {
   }
 
   @Test
+  void eachDirectionHasItsOwnReading() throws IOException {
+    String page =
+        """
+        waves_link_speed_bits_per_second{link="l"} 8000
+        waves_link_octets_total{link="l"} %d
+        waves_link_in_octets_total{link="l"} %d
+        waves_link_in_migration_octets_total{link="l"} %d
+        """;
+    exporter.readings(page.formatted(100, 200, 10), 0, 1, 1);
+    assertThat(exporter.readings(page.formatted(150, 600, 110), 0.5, 1.5, 1.5))
+        .containsExactly(
+            new LinkReading("l", 1000, 100, null, 0.5, 0),
+            new LinkReading("l", 1000, 800, 200.0, 0.5, 0).ofWayIn());
+  }
+
+  @Test
   void aCounterThatWasResetGivesNoRateUntilItHasTwoNewSamples() throws IOException {
     exporter.readings(page(5000), 0, 0, 0);
     assertThat(exporter.readings(page(10), 1, 1, 1)).isEmpty();

@@ -54,6 +54,12 @@ class PrometheusCountersTest {
   }
 
   @Test
+  void theWayInHasReadingsOfItsOwn() throws Exception {
+    series.put("in[5m]", NORTH_OCTETS);
+    assertThat(read(counters(null))).containsExactly(NORTH, NORTH.ofWayIn());
+  }
+
+  @Test
   void portsWithNoDescriptionOrNoSpeedAreSkipped() throws Exception {
     series.put("speed", String.join(",", speed("", "1e9"), speed("odd", "NaN"), NORTH_SPEED));
     series.put("out[5m]", String.join(",", octets(""), octets(""), octets("odd"), NORTH_OCTETS));
@@ -172,7 +178,8 @@ class PrometheusCountersTest {
 
   private PrometheusCounters counters(@Nullable Path credentials) throws IOException {
     String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/";
-    var queries = new PrometheusCounters.Queries("out", "ours", "speed", "ifAlias");
+    var queries =
+        new PrometheusCounters.Queries("out", "ours", "in", "ours_in", "speed", "ifAlias");
     return new PrometheusCounters(Endpoint.of(url, credentials), queries, () -> 7);
   }
 
