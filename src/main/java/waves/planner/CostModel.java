@@ -163,6 +163,11 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
     return Math.min(Math.ceil(100 * (1 - left)) / 100, vm.maxThrottle());
   }
 
+  /** The throttle for a guest that converges without one, but too late for its window. */
+  public static double throttleForWindow(Vm vm) {
+    return throttleFor(Double.MIN_VALUE, vm);
+  }
+
   /**
    * A hypervisor that sweeps brings what is left below the mark while a lone guest's stop waits.
    */

@@ -62,6 +62,9 @@ final class Predictor {
       for (int i = 0; i < copies.size(); i++) {
         priceAlone(job.moves.get(i), expected.get(i), copies.get(i));
       }
+      if (job.moves.size() == 1 && job.obstacle == null) {
+        throttleForWindow(job, expected.getFirst(), copies.getFirst());
+      }
     } else {
       priceTogether(job.moves, expected, copies);
     }
@@ -77,6 +80,17 @@ final class Predictor {
       job.timeS = Math.max(job.timeS, Math.max(move.timeS(), load.longestS(move.ports)));
     }
     job.timeS = Math.max(job.timeS, job.bytes / room.bytesPerS());
+  }
+
+  /** As in the night, a guest is throttled if that is the only way to keep its window. */
+  private void throttleForWindow(Job job, Member member, Copy copy) {
+    PlannedMove move = job.moves.getFirst();
+    double leftS = job.window.closesInS(backlog.beginsEpochMs());
+    if (move.timeS() > leftS && move.vm.maxThrottle() > 0 && !job.inFlight) {
+      double throttle = CostModel.throttleForWindow(move.vm);
+      priceAlone(move, member, copy.on(new Copy.Terms(1, copy.terms().windowS(), throttle, false)));
+      job.throttled |= move.timeS() <= leftS;
+    }
   }
 
   /** A switchover that is given up costs its whole copy. */

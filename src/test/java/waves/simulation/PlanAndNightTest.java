@@ -95,6 +95,16 @@ class PlanAndNightTest {
     assertThat(night.throttleS() > 0).isEqualTo(throttled);
   }
 
+  @Test
+  void thePlanCountsOnAThrottleThatKeepsAWindow() {
+    World world =
+        Drill.hall(
+            1, vm -> timed(vm.withMemory(16L << 30).withGuesses(1100 * Units.MB, null), 0, 50));
+    assertThat(plan(world).blocked()).isEmpty();
+    assertThat(plan(world).throttled()).containsExactly("vm0");
+    assertThat(new Drill(world).evacuate().finish().moved()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {598, 900})
   void aGroupThatIsFoundSplitIsBlockedIfItsWindowOpensTooLate(double opensS) {

@@ -472,10 +472,10 @@ final class Convergence {
     for (int i = 0; i < members.size(); i++) {
       Migration member = group.members().get(i);
       double least = Math.max(present.throttles().get(i), overCycle.throttles().get(i));
-      if (late && member.writesBytesPerS() > CALM_LOAD * member.bytesPerS()) {
-        least = Math.max(least, Double.MIN_VALUE);
-      }
       double throttle = CostModel.throttleFor(least, member.vm());
+      if (late && member.writesBytesPerS() > CALM_LOAD * member.bytesPerS()) {
+        throttle = Math.max(throttle, CostModel.throttleForWindow(member.vm()));
+      }
       // The culprits are not ready, or take much of the rate that would make the others so.
       boolean culprit = !member.isReady() || members.get(i).writes().bytesPerS() >= busiest / 2;
       if (strikes > 1 && !ready && culprit) {
