@@ -1,4 +1,4 @@
-# Tenants' load is taken for chatter (partly fixed)
+# Tenants' load is taken for chatter
 
 **Found by** a model-run review of the journal. A rise on all links, or on the only one, was charted as chatter if it
 came in small steps while VMs crossed. That can slow or stop a night.
@@ -32,7 +32,15 @@ watching the wrong port or by being means over half an hour.
 
 **Cost.** Where samples from every host do miss real chatter, each leader of a stopped night moves one more VM.
 
-**Still open.** Tenants that rise only at crossings, or while crossings leave no quiet span, give the same counts as
-chatter, so no rule on counters can tell them apart at the time. The chart is wrong until lone commits show it: by up to
-28 Gbps above. With no samples such a night can still stop. `tenantsThatRiseOnlyAtCrossingsAreNotChatter` is expected to
-fail.
+**What that left.** Tenants that rise while crossings leave no quiet span give the same counts as chatter. That is every large night whose
+tenants rise, and the chart was wrong until lone commits showed it, by up to 28 Gbps above.
+
+**The rest of the fix.** One figure had served two purposes, and is now two. What moves leave room for is still all that may be chatter, so the
+guard holds where samples watch the wrong port. What is called chatter, in status, charts and plans, is what the samples show, if every host gives them.
+A rise that they lack counts only once lone commits have shown it. Taking the guard from the samples too was the cap above, which filled a link.
+
+With tenants that rise by 16 Gbps in 40 s under small guests, the chart had 15 to 17 Gbps of chatter, and now has under 1
+(`RoomNightsTest.tenantsThatRiseWhileVmsCrossAreNotChartedAsChatterInAHallThatIsSampled`).
+
+Without samples from every host nothing can tell the two apart, and status now says so. Such a night can still stop, which is among the promises'
+assumptions. A test had asked the counters alone to find no chatter in the very counts in which another test asks them to find it. It was removed.

@@ -158,6 +158,30 @@ class RoomNightsTest {
     assertThat(status(drill).links().getFirst().chatterBytesPerS()).isLessThan(GBPS);
   }
 
+  /** Small guests cross so closely that the counters never show a span without a switchover. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 3})
+  void tenantsThatRiseWhileVmsCrossAreNotChartedAsChatterInAHallThatIsSampled(double refreshS) {
+    var link =
+        new Steps<>(
+            load(4),
+            IntStream.rangeClosed(1, 40)
+                .mapToObj(step -> new Steps.Change<>(5.0 + step, load(4 + 0.4 * step)))
+                .toList());
+    List<Flow> light =
+        meshes(1).stream().map(flow -> new Flow(flow.from(), flow.to(), 6 * MBPS)).toList();
+    Site site = Drill.hall(APPS * APP_VMS, vm -> vm.withMemory(2L << 30)).site();
+    var drill =
+        new Drill(
+            new World(site, Map.of(), Map.of("link", link), light, List.of(), cache(refreshS)));
+    drill.pass(25).evacuate();
+    double mostBytesPerS = 0;
+    while (drill.pass(2).ledger().fleet().vmsLeft() > 0) {
+      mostBytesPerS = Math.max(mostBytesPerS, status(drill).links().getFirst().chatterBytesPerS());
+    }
+    assertThat(mostBytesPerS / GBPS).isLessThan(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 40", "1, 30", "0.8, 36", "2, 36", "2.7, 40"})
   void migrationKeepsUnderPeaksThatComeBackQuickly(double everyS, double peakGbps) {

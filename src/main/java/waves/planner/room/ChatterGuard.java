@@ -139,11 +139,11 @@ public final class ChatterGuard {
       // Neither is proof alone: samples can miss traffic, and commits are quiet at chatter's peak.
       meter.forgetIfBelied();
     }
-    freeBytesPerS = rooms.freeBytesPerS(bytesPerS());
-    mostSpare.add(nowS, freeBytesPerS + bytesPerS(), SURGE_S);
+    freeBytesPerS = rooms.freeBytesPerS(fearedBytesPerS());
+    mostSpare.add(nowS, freeBytesPerS + fearedBytesPerS(), SURGE_S);
     this.commits = commits;
     underWayBytesPerS = Double.NaN;
-    if (freeBytesPerS == 0 && mostSpare.value() - bytesPerS() < RESERVE * bytesPerS()) {
+    if (freeBytesPerS == 0 && mostSpare.value() - fearedBytesPerS() < RESERVE * fearedBytesPerS()) {
       held(nowS);
     } else if (commits > 0) {
       heldSinceS = Double.POSITIVE_INFINITY;
@@ -184,7 +184,7 @@ public final class ChatterGuard {
     } else if (!meter.isBorneOut()) {
       return change < freeBytesPerS;
     }
-    if (!fits(unit, rise, mostSpare.value() - bytesPerS())) {
+    if (!fits(unit, rise, mostSpare.value() - fearedBytesPerS())) {
       held(nowS);
       return nowS > heldSinceS + RETRY_S
           && meter.unlistedBytesPerS() > meter.predictedBytesPerS()
@@ -278,8 +278,19 @@ public final class ChatterGuard {
     return vms;
   }
 
-  /** The chatter on the links now, listed or not. */
+  /**
+   * The chatter on the links now, for the operator and for plans. Counters cannot tell it from
+   * tenants that rise while VMs cross. So where every host gives samples, a rise that they lack is
+   * the tenants', until commits that came alone have shown it too.
+   */
   public double bytesPerS() {
+    return allSampled && !meter.isShownByLoneCommits()
+        ? meter.predictedBytesPerS()
+        : fearedBytesPerS();
+  }
+
+  /** All that may be chatter, listed or not. Moves leave room for this much. */
+  private double fearedBytesPerS() {
     return meter.predictedBytesPerS() + meter.unlistedBytesPerS();
   }
 
@@ -291,7 +302,7 @@ public final class ChatterGuard {
     String load =
         ("chatter between the halls is at %.1f Gbps and leaves %.1f Gbps of the links free, so one"
                 + " more move could crowd the tenants")
-            .formatted(bytesPerS() / Units.GBPS, freeBytesPerS / Units.GBPS);
+            .formatted(fearedBytesPerS() / Units.GBPS, freeBytesPerS / Units.GBPS);
     return new Obstacle(
         meter.unlistedBytesPerS() > meter.predictedBytesPerS()
             ? load
@@ -312,6 +323,12 @@ public final class ChatterGuard {
       return List.of(
           "the links' counters contradict traffic.csv, so it is set aside: turn on the hosts' flow"
               + " samples, or give the site a true traffic.csv and run `waves survey` on it");
+    } else if (!allSampled
+        && meter.unlistedBytesPerS() > NOTABLE_SHARE * rooms.capacityBytesPerS()) {
+      return List.of(
+          ("the links' load has risen by %.1f Gbps as VMs crossed. That is counted as chatter, but"
+               + " may be the tenants': turn on every host's flow samples to tell")
+              .formatted(meter.unlistedBytesPerS() / Units.GBPS));
     }
     return List.of();
   }

@@ -255,7 +255,12 @@ final class ChatterMeter {
    * that rose while VMs crossed may have been taken for chatter.
    */
   boolean isBorneOut() {
-    return steps.isEmpty()
+    return steps.isEmpty() || isShownByLoneCommits();
+  }
+
+  /** The same, but only on the word of such commits, or of the earlier leader that saw them. */
+  boolean isShownByLoneCommits() {
+    return (inherited && steps.isEmpty())
         || steps.loneCommitsOver(QUIET_SHARE * risePerCommitBytesPerS) >= (retried ? 1 : 2);
   }
 
