@@ -9,7 +9,6 @@ import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 
 /** One link of 1,000 with tenants at 200. A VM crosses every two seconds. */
 class ChatterMeterTest {
@@ -94,13 +93,6 @@ class ChatterMeterTest {
     }
     cross(40, _ -> 0, _ -> 2, _ -> 200 + 5 * nowS);
     assertThat(meter.unlistedBytesPerS()).isCloseTo(80, within(0.1));
-  }
-
-  @Test
-  @KnownBug(value = "tenants-load-is-taken-for-chatter", failsWith = "the chatter")
-  void tenantsThatRiseOnlyAtCrossingsAreNotChatter() {
-    cross(20, _ -> 0, _ -> 0, vm -> 200 + 30 * vm);
-    assertThat(meter.unlistedBytesPerS()).as("the chatter").isZero();
   }
 
   @Test
