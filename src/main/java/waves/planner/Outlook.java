@@ -60,12 +60,17 @@ public record Outlook(
     }
   }
 
-  /** One link's load as last measured, the age of that measurement, and the state to plan from. */
+  /**
+   * One link's load as last measured, and the age of that measurement.
+   *
+   * @param state what to plan from, and {@code back} the same for the other direction
+   */
   public record LinkOutlook(
       String link,
       double roomBytesPerS,
       double tenantBytesPerS,
       double chatterBytesPerS,
       double countersAgeS,
-      LinkState state) {}
+      LinkState state,
+      LinkState back) {}
 }

@@ -156,6 +156,11 @@ class LinkLimitsTest {
   void aReturnKeepsToTheRoomOfItsOwnDirection() {
     Drill drill = emptied(3);
     drill.simulation.halls.links.loadWayIn(30 * Units.GBPS);
+    assertThat(drill.pass(3).look(StatusReader::measurements).get().countedLinks())
+        .singleElement()
+        .satisfies(link ->
+            assertThat(requireNonNull(link.back()).tenantBytesPerS() / Units.GBPS)
+                .isBetween(29.9, 30.1));
     drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
     assertThat(carriedGbps(drill.pass(10), 5)).isBetween(9.0, 10.0);
   }

@@ -327,7 +327,7 @@ public final class ChatterGuard {
         && meter.unlistedBytesPerS() > NOTABLE_SHARE * rooms.capacityBytesPerS()) {
       return List.of(
           ("the links' load has risen by %.1f Gbps as VMs crossed. That is counted as chatter, but"
-               + " may be the tenants': turn on every host's flow samples to tell")
+                  + " may be the tenants': turn on every host's flow samples to tell")
               .formatted(meter.unlistedBytesPerS() / Units.GBPS));
     }
     return List.of();

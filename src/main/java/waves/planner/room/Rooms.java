@@ -154,8 +154,10 @@ public final class Rooms {
 
   public List<LinkOutlook> outlooks(double chatterBytesPerS, double nowS) {
     List<LinkOutlook> outlooks = new ArrayList<>();
-    ways()
-        .forEach((name, way) -> {
+    links()
+        .forEach((name, both) -> {
+          Way way = both.way(cluster.isReturning());
+          Way back = both.way(!cluster.isReturning());
           LinkRoom link = way.counters();
           double chatter = chatterOn(link, chatterBytesPerS);
           outlooks.add(
@@ -165,7 +167,8 @@ public final class Rooms {
                   link.seenBytesPerS() - chatter,
                   chatter,
                   link.countersAgeS(nowS),
-                  way.state(chatter, nowS)));
+                  way.state(chatter, nowS),
+                  back.state(chatterOn(back.counters(), chatterBytesPerS), nowS)));
         });
     return outlooks;
   }

@@ -47,8 +47,12 @@ public record Measurements(
   /** The memory of a host's strays, and of its guests as far as they have outgrown their rows. */
   public record Excess(String host, long bytes) {}
 
-  /** A link's state to plan from. */
-  public record CountedLink(String link, LinkState state) {}
+  /**
+   * A link's state to plan from.
+   *
+   * @param back the other direction, once the cluster has an inventory
+   */
+  public record CountedLink(String link, LinkState state, @Nullable LinkState back) {}
 
   /**
    * A guest's hot set, its writes to that, and its writes to the rest of its memory.

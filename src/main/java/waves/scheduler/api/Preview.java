@@ -57,6 +57,7 @@ public final class Preview {
   private final Map<String, Writes> measured = new HashMap<>();
   private final Map<String, Compression> compressions = new HashMap<>();
   private final Map<String, LinkState> links = new HashMap<>();
+  private final Map<String, LinkState> linksBack = new HashMap<>();
   private final Map<String, Impediments.Refusal> refusals = new HashMap<>();
   private final PastMoves pastMoves;
   private final double roundTripS;
@@ -120,7 +121,11 @@ public final class Preview {
       }
     }
     files.links().forEach(link -> links.put(link.name(), LinkState.uncounted(link)));
-    measurements.countedLinks().forEach(counted -> links.put(counted.link(), counted.state()));
+    linksBack.putAll(links);
+    for (Measurements.CountedLink counted : measurements.countedLinks()) {
+      links.put(counted.link(), counted.state());
+      linksBack.put(counted.link(), requireNonNullElse(counted.back(), counted.state()));
+    }
     site =
         lessExcess(
             traffic == null ? corrected : traffic.appliedTo(corrected), measurements.excess());
@@ -199,7 +204,7 @@ public final class Preview {
           }
         });
     Backlog backlog = backlog(turnsHalls() ? reopened(site) : site, goals, request);
-    return Fit.of(backlog.goingHome(), measured, links, pastMoves);
+    return Fit.of(backlog.goingHome(), measured, turnsHalls() ? linksBack : links, pastMoves);
   }
 
   /** Windows that have closed were for the way out, also those of VMs that the files lack. */

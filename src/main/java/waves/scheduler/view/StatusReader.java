@@ -279,18 +279,21 @@ public final class StatusReader {
 
   /** As the dispatcher sees each link, or by its latest reading where it has yet to. */
   private List<CountedLink> countedLinks() {
-    Map<String, LinkState> states = new TreeMap<>();
+    Map<String, CountedLink> states = new TreeMap<>();
     readings.forEach((name, latest) -> {
       if (!latest.reading().isPending()) {
-        states.put(name, LinkState.of(latest.reading(), view.nowS() - latest.atS()));
+        states.put(
+            name,
+            new CountedLink(
+                name, LinkState.of(latest.reading(), view.nowS() - latest.atS()), null));
       }
     });
     for (Outlook.LinkOutlook link : outlook.links()) {
       if (Double.isFinite(link.countersAgeS())) {
-        states.put(link.link(), link.state());
+        states.put(link.link(), new CountedLink(link.link(), link.state(), link.back()));
       }
     }
-    return states.entrySet().stream().map(e -> new CountedLink(e.getKey(), e.getValue())).toList();
+    return List.copyOf(states.values());
   }
 
   private List<Status.LinkStatus> links() {
@@ -308,7 +311,13 @@ public final class StatusReader {
           loads.getOrDefault(
               name,
               new Outlook.LinkOutlook(
-                  name, 0, 0, 0, Double.POSITIVE_INFINITY, LinkState.uncounted(link)));
+                  name,
+                  0,
+                  0,
+                  0,
+                  Double.POSITIVE_INFINITY,
+                  LinkState.uncounted(link),
+                  LinkState.uncounted(link)));
       LeaderView.LinkLeases lease = leases.get(name);
       LatestReading latest = readings.get(name);
       boolean counted = latest != null && Double.isFinite(load.countersAgeS());

@@ -83,8 +83,8 @@ class StatusCacheTest implements SchedulerEffects {
     statusCache.counted(LinkReading.pending("pending", 1000), 0);
     assertThat(statusCache.reader(read(), 0).measurements().get().countedLinks())
         .containsExactly(
-            new CountedLink("fresh", new LinkState(1000, 600, false)),
-            new CountedLink("old", new LinkState(1000, 600, true)));
+            new CountedLink("fresh", new LinkState(1000, 600, false), null),
+            new CountedLink("old", new LinkState(1000, 600, true), null));
   }
 
   private static Host changed(Host host, String name, String rack, int cores) {
