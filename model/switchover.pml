@@ -258,6 +258,9 @@ end:
        :: copy[here] != RUNNING && copy[here] != PAUSED && S.mayHaveRun && !provedUnrun -> doubt()
        :: else -> S.step = LOST; A.saidLost = agent[here]
        fi }
+  /* Its hypervisor is slow to say what it holds. */
+  :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED && !S.mayHaveRun ->
+       S.step = LOST; A.saidLost = agent[here] }
   :: d_step { free && S.step == IN_DOUBT && S.outcome == COMMITTED && copy[here] == RUNNING -> finish() }
   :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) -> destroy(here); finish() }
   od

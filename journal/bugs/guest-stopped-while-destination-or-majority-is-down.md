@@ -10,6 +10,14 @@ not have heard for seconds. After either step only the log can release the guest
 destination has answered a call. Otherwise the guest resumes at its source within its limit. The exposed time shrinks from
 the whole final copy and more, to the commit itself.
 
+**A destination's hypervisor that hangs.** The last call reaches the agent, and says nothing of its hypervisor. A libvirt daemon that was frozen in
+mid-copy let the copy finish and commit, and the emulated guest then stood for 35 s, until a call timed out. Now a copy is confirmed only once the
+daemon answers, which costs one local call in the pause. And a destination whose hypervisor does not say what it holds for 3 s after the
+commit gives the guest back, since it has not ordered it to run.
+
+A daemon that hangs inside Finish still keeps the guest stopped. The agent's note proves that the copy never ran, so giving it back would not
+run it twice. But the daemon would activate the disks on waking, under the running source, and disks on a network have no lock to stop that. So it was not built.
+
 **What cannot be fixed.** Some message is the last before the destination runs the guest. If it is lost, the source sees
 what it would see had it arrived and the answer been lost. Resuming runs the guest twice in the one case, and waiting runs it
 nowhere in the other. Another round trip only makes another message the last. A lease would not help, since a guest that

@@ -67,6 +67,12 @@ final class Arrival implements WritableByteChannel {
     return cookie.join();
   }
 
+  /** As {@link #awaitFullState}, and until the daemon answers, since only it can run the copy. */
+  void awaitReadiness() throws IOException {
+    var _ = awaitFullState();
+    var _ = libvirt.call(Procedure.LIBVIRT_VERSION, new XdrWriter());
+  }
+
   @Override
   public int write(ByteBuffer from) throws IOException {
     int start = from.position();

@@ -217,7 +217,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public void awaitFullState(String vm) throws IOException {
-    var _ = of(vm).arrival().awaitFullState();
+    of(vm).arrival().awaitReadiness();
   }
 
   @Override

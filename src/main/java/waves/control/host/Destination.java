@@ -12,6 +12,10 @@ import waves.control.proto.Step;
  * report on which the source's copy may be resumed.
  */
 final class Destination extends Side {
+  /** A hypervisor may take this many watches to say what it holds, while the guest stands still. */
+  private static final int MOST_UNANSWERED_WATCHES = 6;
+
+  private int unansweredWatches;
   private boolean receiving;
   private double arrivedAtS = NEVER;
   private boolean mayHaveRun;
@@ -77,13 +81,37 @@ final class Destination extends Side {
       giveUpCopy();
     } else if (step != Step.LOST) {
       ask(Task.INSPECT);
+      retryAt(mayHaveRun ? NEVER : nowS + WATCH_S);
+    }
+  }
+
+  /**
+   * Watches are counted, and not seconds, so that a freeze of this agent is not held against it.
+   */
+  @Override
+  void wake(double nowS) {
+    if (nowS < wakeAtS()
+        || !awaits(Task.INSPECT)
+        || !keepsGuest()
+        || mayHaveRun
+        || step == Step.IN_DOUBT) {
+      super.wake(nowS);
+    } else if (++unansweredWatches < MOST_UNANSWERED_WATCHES) {
+      retryAt(nowS + WATCH_S);
+    } else {
+      retryAt(NEVER);
+      step = Step.LOST;
+      failure = "its hypervisor did not answer after the commit";
     }
   }
 
   @Override
   void inspected(Holding holding, double nowS) {
     if (keepsGuest()) {
-      land(holding, nowS);
+      retryAt(NEVER);
+      if (step != Step.LOST) {
+        land(holding, nowS);
+      }
     } else {
       // After an abort no source is resumed against it, so it may be the guest's last copy.
       dropCopy(outcome == Outcome.REVERTED, nowS);

@@ -232,6 +232,27 @@ class HostAgentTest {
   }
 
   @Test
+  void aDestinationWhoseHypervisorHangsGivesTheGuestBackAndNeverResumesIt() {
+    committedHere();
+    for (double nowS = 1.5; nowS <= 4; nowS += 0.5) {
+      assertThat(step()).isEqualTo(Step.PREPARED);
+      agent.wake(nowS);
+    }
+    assertThat(step()).isEqualTo(Step.LOST);
+    agent.inspected(ID, OWN_PAUSED, 5);
+    agent.wake(6);
+    assertThat(did.take()).isEmpty();
+  }
+
+  @Test
+  void aDestinationThatWasFrozenStillResumesTheGuest() {
+    committedHere();
+    agent.wake(60);
+    agent.inspected(ID, OWN_PAUSED, 60);
+    assertThat(did.take()).containsExactly("resume");
+  }
+
+  @Test
   void aStaleOrderStopsNothing() {
     copying();
     order(Order.newBuilder().setStopForS(0.25), 0.5, 1);
