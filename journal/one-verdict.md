@@ -19,7 +19,8 @@ The leader works out one `Verdict` and sends it in `Status`. `Caveats` finds wha
 tone of that. Every other place only shows it.
 
 **The racks are the last check.** If no named doubt stands, any emptied rack that is not safe is one, with its own reasons. So a new reason
-for a rack needs no new line here, and green at the end implies that every rack is safe.
+for a rack needs no new line here, and green at the end implies that every rack is safe. That is not enough by itself: files can drop a
+silent host together with its rack, so such hosts are a doubt of their own.
 
 **Not yet heard is not the same as sound.** A new leader gives agents 5 s before it calls them silent, and the old verdict counted only
 the silent. Such hosts now keep the verdict open. So do hosts that are finishing a move, but only at the end: during a night some host

@@ -258,6 +258,7 @@ final class StatusText {
     if (!hosts.unlisted().isEmpty()) {
       out.println("NOT IN THE INVENTORY, so in no rack: " + names(hosts.unlisted()));
       out.println("    Add them to hosts.csv, and run: waves survey SITE");
+      out.println("    Or, for one that is powered off: waves resolve --host-off HOST");
     }
     for (Status.Stray stray : hosts.strays().stream().limit(MOST_SHOWN).toList()) {
       out.printf("STRAY, and will not be moved: %s%n", stray.words());

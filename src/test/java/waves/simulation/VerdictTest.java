@@ -60,6 +60,16 @@ class VerdictTest {
   }
 
   @Test
+  void aDeadHostThatIsDroppedWithItsRackIsADoubtWhileItsHallIsBeingEmptied() {
+    Drill drill = emptied().fault(Fault.Action.KILL, "a2", 900).pass(10);
+    drop(drill, "a2");
+    assertInDoubt(drill, Kind.UNLISTED_HOSTS, "a2");
+
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    assertThat(verdict(drill.pass(30)).outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
   void aFailoverNeverTurnsAHallWithASilentHostGreen() {
     Drill drill = emptied().fault(Fault.Action.KILL, "a0", 900).pass(10);
     assertInDoubt(drill, Kind.SILENT_HOSTS, "a0");
@@ -169,10 +179,14 @@ class VerdictTest {
     assertThat(snapshot.report().heading().verdict()).doesNotContain("Done");
   }
 
-  private static void dropAndBootOn(Drill drill, String host) {
+  private static void drop(Drill drill, String host) {
     Site site = drill.simulation.scene.world.site();
     var hosts = site.hosts().stream().filter(one -> !one.name().equals(host)).toList();
     drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site.withHosts(hosts))));
+  }
+
+  private static void dropAndBootOn(Drill drill, String host) {
+    drop(drill, host);
     var guest = new Vm("late", host, 1L << 30, 1, "", "", "", 0.3, 0, null, null, List.of());
     drill.simulation.halls.host(host).hypervisor.boot(guest);
     drill.pass(25);

@@ -166,8 +166,8 @@ public record Status(
    *
    * @param connected those whose agent has joined and is connected to the leader
    * @param silent the others, but for those declared off
-   * @param unlisted hosts that the inventory lacks, and whose agent is connected or last listed a
-   *     guest. No rack counts them
+   * @param unlisted hosts that the inventory lacks, and that answer or may hold a guest in the
+   *     hall. No rack counts them
    * @param silentGuests what the silent hosts hold
    * @param strays the first of them
    * @param straysInHall how many are in the hall that is being emptied

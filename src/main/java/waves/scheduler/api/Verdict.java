@@ -44,7 +44,7 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     ON_SILENT_HOSTS,
     /** Guests in the hall that nothing will move. */
     STRAYS,
-    /** Hosts that the inventory lacks, and that answer or last held a guest. */
+    /** Hosts that the inventory lacks, and that answer or may hold a guest in the hall. */
     UNLISTED_HOSTS,
     /** Hosts of the hall whose agent or hypervisor does not answer. */
     SILENT_HOSTS,

@@ -31,6 +31,9 @@ final class HostCache {
   private Set<String> silent = new HashSet<>();
   private final Set<String> unlisted = new TreeSet<>();
 
+  /** The hall being emptied, on which it depends whether a silent host counts as unlisted. */
+  private String hall = "";
+
   /** Hosts that a change in the log alone could give a stray, rid of one, or cease to call off. */
   private final Set<String> watched = new HashSet<>();
 
@@ -50,7 +53,7 @@ final class HostCache {
         silent.add(host.name());
       }
     }
-    view.ledger().agents().forEach(agent -> noteIfUnlisted(view, agent.getHost()));
+    noteAllUnlisted(view);
   }
 
   /** In the inventory's order. The list never changes. */
@@ -101,6 +104,9 @@ final class HostCache {
       }
       hosts = listed;
     }
+    if (!view.ledger().fleet().site().evacuation().from().equals(hall)) {
+      noteAllUnlisted(view);
+    }
     changed.forEach(host -> noteIfUnlisted(view, host));
     changed.retainAll(places.keySet());
     for (String name : watched) {
@@ -128,6 +134,11 @@ final class HostCache {
         }
       }
     }
+  }
+
+  private void noteAllUnlisted(LeaderView view) {
+    hall = view.ledger().fleet().site().evacuation().from();
+    view.ledger().agents().forEach(agent -> noteIfUnlisted(view, agent.getHost()));
   }
 
   private void noteIfUnlisted(LeaderView view, String host) {

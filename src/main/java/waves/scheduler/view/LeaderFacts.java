@@ -13,7 +13,7 @@ import waves.planner.Waits;
  * What the leader has heard and forecast, as opposed to what the log holds.
  *
  * @param silent hosts whose agent the leader does not hear
- * @param unlisted hosts that the inventory lacks, and that it hears or that last held a guest
+ * @param unlisted hosts that the inventory lacks, and that it hears or that may hold a guest
  */
 record LeaderFacts(
     Outlook outlook,
