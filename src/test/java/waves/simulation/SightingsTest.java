@@ -3,12 +3,15 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.MoveVms;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.World;
 
 /** A guest that was booted elsewhere, while the log still has it on a silent host. */
@@ -38,6 +41,22 @@ class SightingsTest {
     assertThat(drill.pass(60).runs("vm0")).containsExactly("a0");
     drill.simulation.halls.host("b0").hypervisor.delete("vm1");
     assertThat(drill.pass(60).runs("vm0")).containsExactly("a0", "b0");
+  }
+
+  @Test
+  void aGuestThatComesAndGoesOnACutOffDestinationIsNotFoundThereLater() {
+    World world = Drill.hall(1);
+    Vm vm = world.site().vms().getFirst();
+    var drill = new Drill(world).evacuate().untilSeen(Event.Sending.class);
+    String destination = drill.events(Event.Receiving.class).getFirst().host();
+    drill.fault(Fault.Action.CUT_OUT, destination, 8);
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    drill.untilSeen(Event.Destroyed.class).pass(0.01).simulation.halls.host("a0").shutDown("vm0");
+
+    drill.simulation.halls.host(destination).hypervisor.boot(vm);
+    drill.pass(2).simulation.halls.host(destination).shutDown("vm0");
+
+    assertThat(drill.pass(8).status().getFirst().host()).isEqualTo("a0");
   }
 
   private static Vm spread(Vm vm) {

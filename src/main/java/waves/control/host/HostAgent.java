@@ -327,7 +327,11 @@ public final class HostAgent {
    */
   public void glanced(Set<String> names, double nowS) {
     if (member != null) {
-      Set<String> moving = sides.all().stream().map(side -> side.attempt.getVm()).collect(toSet());
+      Set<String> moving =
+          sides.all().stream()
+              .filter(side -> !side.counted)
+              .map(side -> side.attempt.getVm())
+              .collect(toSet());
       member.census().glanced(names, moving, nowS);
       advance(nowS);
     }
