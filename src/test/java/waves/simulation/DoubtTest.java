@@ -223,6 +223,7 @@ class DoubtTest {
     }
 
     drill.pass(5);
+    assertThat(vm().reason()).doesNotContain("keeps a stopped copy");
     assertThat(resolve().getMessage()).contains(destination + " holds the only copy");
     assertThat(hypervisor(destination).resume(VM)).isTrue();
     drill.pass(5);

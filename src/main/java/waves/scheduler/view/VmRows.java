@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Tracked;
 import waves.control.ledger.Tracked.Absentee;
+import waves.control.proto.GuestState;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
 import waves.control.proto.Step;
@@ -346,6 +347,13 @@ record VmRows(
                 ? "%s lost it after the commit, and it may have run there.".formatted(host)
                 : "%s. It may have run there since the commit.".formatted(cause);
     String source = flight.attempt().getSource();
+    if (flight.hindrance().sourceCopy() == GuestState.ABSENT && !controls.off().contains(host)) {
+      return new Reason(
+          what
+              + " Its source has no copy left. Mend the cause, and resume it on %s by hand."
+                  .formatted(host),
+          null);
+    }
     String left =
         controls.off().contains(source)
             ? "Its source, %s, is off too, so no copy is left.".formatted(source)
