@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -58,6 +59,24 @@ class ReturningMembersTest {
     powerOn.run();
 
     assertThat(drill.pass(60).events(Event.Receiving.class)).as("the copies").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "the hosts of vm0")
+  void noGroupMovesBackTowardsAMemberThatOnlyFilesSayRuns() {
+    World world = Drill.hall(3, vm -> vm.name().equals("vm2") ? vm : Drill.inGroup(vm));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.simulation.injector.cutPower("a1");
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a1"));
+    drill.simulation.begin(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0")));
+    drill.until(() -> drill.runs("vm0").size() == 2).pass(5);
+
+    List<Vm> changed = world.site().vms().stream().map(vm -> vm.withLimits(1, 0)).toList();
+    survey(drill, world.site().withVms(changed));
+
+    assertThat(drill.ledger().fleet().isSplit("group")).isTrue();
+    assertThat(drill.pass(700).runs("vm0")).as("the hosts of vm0").hasSize(2);
   }
 
   @Test
