@@ -214,6 +214,20 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  void aCopyIsNotConfirmedWhileItsDaemonCouldNotRunIt() throws Exception {
+    copyWhole(source, destination);
+    ProcessHandle daemon = process(DESTINATION, "/libvirtd");
+    signal("STOP", daemon);
+    Future<?> confirmation = beside(() -> destination.awaitFullState(VM));
+    try {
+      await().during(Duration.ofSeconds(1)).until(() -> !confirmation.isDone());
+    } finally {
+      signal("CONT", daemon);
+    }
+    confirmation.get();
+  }
+
+  @Test
   @Execution(CONCURRENT)
   void aFinishedCopyOutlivesItsDaemonAndItsSourceIsDroppedWithNoJob() throws Exception {
     traps.arm(Traps.Step.RESUME);
