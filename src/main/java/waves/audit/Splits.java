@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.GuestHistory.Run;
+import waves.audit.evidence.Event;
 
 /** When a group had members in both halls. */
 final class Splits {
@@ -175,7 +176,12 @@ final class Splits {
                   endS,
                   next.start.atS(),
                   reading == Reading.BOOTS_EARLY ? next.start.atS() : movedS);
-          changes.add(new Change(bootS, false, () -> member.put(next.start.host(), false)));
+          // A boot in the place of a committed copy looks like its landing.
+          boolean mayHaveLanded =
+              reading != Reading.TRUE
+                  && run.end instanceof Event.Stopped stop
+                  && guest.destinationAt(stop.atS()).equals(next.start.host());
+          changes.add(new Change(bootS, false, () -> member.put(next.start.host(), mayHaveLanded)));
         }
       }
     }

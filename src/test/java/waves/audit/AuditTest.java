@@ -420,6 +420,24 @@ class AuditTest {
       breaks("durable", night.ask(2, Action.CANCEL, 0, "db"));
     }
 
+    @Test
+    void aMemberThatIsBootedInPlaceOfItsStoppedCopyMayCountAsMoved() {
+      assertThat(cancelledAfterABootOn("b1").failures()).doesNotContainEntry("durable", BROKEN);
+      assertThat(cancelledAfterABootOn("b2").failures()).containsEntry("durable", BROKEN);
+    }
+
+    /** Web stops for b1, and both of its copies die. */
+    private History cancelledAfterABootOn(String host) {
+      return new History()
+          .add(new Event.Receiving(5, "web", "b1"))
+          .add(new Event.Stopped(10, "web", "a1", 0, 42))
+          .add(new Event.Crashed(10.1, "web", "b1"))
+          .add(new Event.Crashed(11, "web", "a1"))
+          .add(new Event.Running(11, "web", host, 0, 0))
+          .ask(20, Action.CANCEL, 0)
+          .move("db", "a2", "b2", 40, 0.05);
+    }
+
     /** It stops before a pause of the evacuation, and its mate switches over after that. */
     private History webWaitsUntil(double resumeS) {
       return new History()
