@@ -4,8 +4,7 @@
 
 The plan's rehearsal and the dispatcher each said who gives way to whom. The rehearsal did so in three queues and four methods. The dispatcher did so in
 the queue's order, the launcher and the line for rates. They had drifted apart. They ranked windows by different closing times, and split a staged group by
-different members. That made halls
-in which plan and night left different VMs ([crowded windows](bugs/crowded-window-leaves-other-vms.md)).
+different members. So there were halls in which plan and night left different VMs ([crowded windows](bugs/crowded-window-leaves-other-vms.md)).
 
 ## Options
 

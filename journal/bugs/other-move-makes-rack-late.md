@@ -17,6 +17,9 @@ bytes, the load on its hosts and racks, and the moves under way, each for no mor
 | count all that is ahead of it in full | A slow move under way would count as if it filled the links. |
 | **count what is ahead, and a move under way at its top rate** | One pass, however many requests there are. |
 
+The check of a further `evacuate --rack` made the same mistake, and refused a rack that fitted. `Fit` now judges only the evacuation's own VMs, as delayed by
+the others (`aRackFitsBesideAMoveThatIsSlowOrBlocked`).
+
 **Test.** `TrueStatusTest.aBlockedMoveFromAnotherRack…`, `aSlowMoveFromAnotherRack…` and `aRacksForecastIsItsOwnBesideALongerMove`.
 
 **Cost.** A map look-up for each unit in each count. A request's figure is renewed with the count, after a hundredth of the whole night.

@@ -118,25 +118,30 @@ public record Assessment(
       SideWork side) {
     Planner.Ranged ranged = Planner.planRanged(backlog, measured, links, pastMoves, side);
     Plan plan = ranged.plan();
-    Forecast forecast = plan.forecast();
+    Forecast forecast = plan.of(Goal.EVACUATION).forecast();
+    // The range is of all the moves, of which other requests' may end later.
+    double laterS =
+        Double.isFinite(forecast.timeS()) ? plan.forecast().timeS() - forecast.timeS() : 0;
+    double earliestS = Math.max(0, ranged.earliestS() - laterS);
+    double latestS = ranged.latestS() - laterS;
     List<Vm> moving =
         backlog.site().vms().stream().filter(vm -> backlog.goals().containsKey(vm.name())).toList();
     List<Vm> unmeasured = moving.stream().filter(vm -> !measured.containsKey(vm.name())).toList();
     long guessed = unmeasured.stream().filter(vm -> vm.dirtyBytesPerS() != null).count();
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
-    double withHeadersS = ranged.withHeadersS();
+    double withHeadersS = ranged.withHeadersS() - laterS;
     Trunk trunk = new Trunk(backlog, links);
     Fit fit = Fit.of(plan, trunk);
     return new Assessment(
         fit.fits(),
         fit.fits()
             && !moving.isEmpty()
-            && Math.max(ranged.latestS(), withHeadersS) + forecast.doubtS() > deadlineS,
+            && Math.max(latestS, withHeadersS) + forecast.doubtS() > deadlineS,
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
-        rounded(ranged.earliestS()),
-        rounded(ranged.latestS()),
+        rounded(earliestS),
+        rounded(latestS),
         tenths(forecast.doubtS()),
         backlog.site().namesEveryMtu() ? null : rounded(withHeadersS),
         rounded(deadlineS),

@@ -17,7 +17,9 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
     return of(Planner.plan(backlog, measured, links, pastMoves), new Trunk(backlog, links));
   }
 
-  static Fit of(Plan plan, Trunk trunk) {
+  /** The deadline is the evacuation's, so other requests cannot keep it from fitting. */
+  static Fit of(Plan whole, Trunk trunk) {
+    Plan plan = whole.of(Goal.EVACUATION);
     Backlog backlog = plan.backlog();
     Forecast forecast = plan.forecast();
     double deadlineS = deadlineS(backlog);

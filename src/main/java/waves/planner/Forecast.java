@@ -26,6 +26,26 @@ public record Forecast(
     double doubtS,
     List<Bound> bounds,
     List<Spell> spells) {
+  /**
+   * The same night, for moves of which the last ends then. What takes longer does not bind them.
+   */
+  Forecast until(double endS) {
+    return Double.isInfinite(timeS)
+        ? this
+        : new Forecast(
+            endS,
+            floorS,
+            bytes,
+            wireBytes,
+            uncompressedBytes,
+            chatterBytes,
+            peakChatterBytesPerS,
+            chokedS,
+            Math.min(doubtS, endS),
+            bounds.stream().filter(bound -> bound.timeS() <= endS).toList(),
+            spells);
+  }
+
   /** The least deadline that the night can be counted on to keep. */
   public double neededS() {
     return timeS + doubtS;

@@ -16,6 +16,9 @@ public record Goal(
   /** The request of the VMs that {@code evacuate} or {@code return} asked for. */
   public static final String EVACUATION = "evacuation";
 
+  /** That of the VMs which a {@code move} asked for besides. */
+  public static final String MOVES = "moves";
+
   public Goal(String hall, String home, int priority) {
     this(hall, home, priority, null, EVACUATION);
   }

@@ -292,7 +292,7 @@ final class Job {
     double limitS = split ? splitLeftS : splitAtS + maxSplitS;
     return isSplitNow()
         ? Precedence.inHandS(
-            timeS * unsentBytes / bytes, limitS, split ? closesS : limitS, maxSplitS)
+            timeS * unsentBytes / Math.max(1, bytes), limitS, split ? closesS : limitS, maxSplitS)
         : Double.POSITIVE_INFINITY;
   }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * What to move, in what order and where to. It never changes, so any thread may read it.
@@ -53,5 +54,33 @@ public record Plan(
         .filter(vm -> vm.cause() == Blocked.Cause.WINDOW)
         .map(Blocked::vm)
         .collect(toSet());
+  }
+
+  /**
+   * The part of it that one request is judged by. Other moves count only as they delay that one's.
+   */
+  Plan of(String request) {
+    Predicate<String> own =
+        vm -> backlog.goals().get(vm) instanceof Goal goal && goal.request().equals(request);
+    if (backlog.goals().keySet().stream().allMatch(own)) {
+      return this;
+    }
+    List<Unit> ownUnits = units.stream().filter(unit -> requests(unit).contains(request)).toList();
+    Set<String> stuck = blocked.stream().map(Blocked::vm).collect(toSet());
+    double endS =
+        ownUnits.stream()
+            .filter(unit -> !stuck.contains(unit.vms().getFirst().name()))
+            .mapToDouble(Unit::endS)
+            .max()
+            .orElse(0);
+    return new Plan(
+        backlog,
+        traffic,
+        ownUnits,
+        destinations,
+        waves,
+        blocked.stream().filter(vm -> own.test(vm.vm())).toList(),
+        contested.stream().filter(own).toList(),
+        forecast.until(endS));
   }
 }

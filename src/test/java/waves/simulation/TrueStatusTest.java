@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -7,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -14,6 +17,7 @@ import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
+import waves.planner.Assessment;
 import waves.report.VmRow;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Preview;
@@ -160,6 +164,31 @@ class TrueStatusTest {
     Status beside = rackBeside(vm -> vm.withMemory(62L << 30));
     Status alone = rackBeside(vm -> vm.withColdMoveReason("has a GPU"));
     assertThat(beside.finishEpochMs()).isCloseTo(alone.finishEpochMs(), within(3000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRackFitsBesideAMoveThatIsSlowOrBlocked(boolean blocked) {
+    UnaryOperator<Vm> other =
+        vm ->
+            blocked
+                ? vm.withColdMoveReason("has a GPU")
+                : vm.withRules(vm.rules().withWindow(Moment.after(7200), null));
+    World world = Drill.hall(3, vm -> vm.name().equals("vm1") ? other.apply(vm) : vm);
+    Drill drill = new Drill(world);
+    drill.ask(
+        Command.newBuilder()
+            .setEvacuate(
+                Evacuate.newBuilder()
+                    .setInventory(Inventories.encode(world.site()))
+                    .addRacks("r0")));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    Preview preview = preview(drill.pass(1), world.site());
+    Assessment rack =
+        requireNonNull(preview.ofNewWork(Evacuate.newBuilder().addRacks("r2").build()));
+    assertThat(rack.fits()).isTrue();
+    assertThat(rack.timeS()).isLessThan(20);
+    assertThat(preview.ofHall().fits()).isFalse();
   }
 
   /** Status while the rack of vm0 is being emptied, and vm1 was asked to move as well. */

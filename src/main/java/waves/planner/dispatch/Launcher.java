@@ -167,6 +167,7 @@ final class Launcher {
         kept.stream()
             .filter(group -> !group.isStopping() && !group.isUrgent())
             .filter(group -> entry.precedence.outranks(queue.precedence(group)))
+            .filter(group -> chatter.riseBytesPerS(group.vms()) > 0)
             .sorted(Comparator.comparingDouble(group -> -chatter.riseBytesPerS(group.vms())))
             .toList();
     for (int count = 1; count <= lower.size() && !clearing; count++) {

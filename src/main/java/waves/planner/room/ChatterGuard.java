@@ -170,10 +170,7 @@ public final class ChatterGuard {
     } else if (Double.isNaN(underWayBytesPerS)) {
       underWayBytesPerS = riseBytesPerS(underWay.get());
     }
-    double change = cut.changeIfCrossed(unit.vms());
-    if (meter.unlistedBytesPerS() > meter.predictedBytesPerS()) {
-      change = Math.max(0, change); // Data that misses most of the chatter promises no relief.
-    }
+    double change = changeBytesPerS(unit, cut);
     double rise = change + underWayBytesPerS + meter.doubtBytesPerS(commits + 1);
     if (change + meter.doubtBytesPerS(1) < 0 || fits(unit, rise, freeBytesPerS)) {
       heldSinceS = Double.POSITIVE_INFINITY;
@@ -201,9 +198,14 @@ public final class ChatterGuard {
       return true;
     }
     double rise =
-        cut.changeIfCrossed(unit.vms())
-            + riseBytesPerS(others.stream().flatMap(List::stream).toList());
+        changeBytesPerS(unit, cut) + riseBytesPerS(others.stream().flatMap(List::stream).toList());
     return fits(unit, rise + meter.doubtBytesPerS(others.size() + 1), freeBytesPerS);
+  }
+
+  /** Data that misses most of the chatter promises no relief. */
+  private double changeBytesPerS(Unit unit, Cut present) {
+    double change = present.changeIfCrossed(unit.vms());
+    return meter.unlistedBytesPerS() > meter.predictedBytesPerS() ? Math.max(0, change) : change;
   }
 
   /** How much the switchover of these VMs may add to the chatter. */

@@ -48,6 +48,7 @@ public final class Preview {
   private final Set<String> cordoned;
   private final Set<String> resized;
   private final Set<String> unknown = new HashSet<>();
+  private final Set<String> emptying;
   private final Set<String> addedToEmptying;
 
   /** By VM, the host that was declared off and that these files list it on. */
@@ -92,6 +93,7 @@ public final class Preview {
         .forEach(vm -> unknown.add(vm.name()));
     Groundwork groundwork = measurements.groundwork();
     cordoned = groundwork.cordonedUnder(files, status.hosts().cordoned());
+    emptying = Set.copyOf(groundwork.emptyingHosts());
     addedToEmptying = groundwork.addedToEmptying(files);
     resized = groundwork.correctedBy(files);
     if (groundwork.isOutdatedBy(files)) {
@@ -286,13 +288,17 @@ public final class Preview {
   /** A declared group is due, or excluded, as one, also where only these files declare it. */
   private Map<String, Goal> goals(Evacuate request) {
     Predicate<Vm> asked = askedBy(request);
+    boolean wholeHall = status.acknowledgedEpochMs() != null && emptying.isEmpty();
+    Predicate<Vm> ofEvacuation =
+        asked.or(withMates(vm -> wholeHall || emptying.contains(vm.host())));
     Predicate<Vm> due = withMates(vm -> isDue(vm.name()));
     Predicate<Vm> excluded = withMates(vm -> isIn(VmStatus.State.EXCLUDED, vm));
     Map<String, Goal> goals = new LinkedHashMap<>();
     for (Vm vm : site.moving()) {
       boolean wanted = asked.test(vm) || (due.test(vm) && !isIn(VmStatus.State.CANCELLED, vm));
       if (wanted && !excluded.test(vm)) {
-        goals.put(vm.name(), new Goal(site.evacuation().to(), vm.host(), 0));
+        var goal = new Goal(site.evacuation().to(), vm.host(), 0);
+        goals.put(vm.name(), ofEvacuation.test(vm) ? goal : goal.forRequest(Goal.MOVES));
       }
     }
     return goals;
