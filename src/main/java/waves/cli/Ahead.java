@@ -3,6 +3,7 @@ package waves.cli;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -13,10 +14,15 @@ import java.util.concurrent.FutureTask;
  */
 final class Ahead<T> {
   private final FutureTask<T> task;
+  private final Thread thread;
 
   Ahead(Callable<T> work) {
     task = new FutureTask<>(work);
-    Thread.ofPlatform().daemon().start(task);
+    thread = Thread.ofPlatform().daemon().start(task);
+  }
+
+  boolean endsWithin(Duration time) throws InterruptedException {
+    return thread.join(time);
   }
 
   /** Waits for the result, or throws what the work threw. */

@@ -152,7 +152,7 @@ final class SurveyCommand extends SteeringCommand {
       problems.add(
           "No flow between VMs was sampled, so %s was not written.".formatted(trafficFile));
     }
-    Assessment plan = planning.get();
+    Assessment plan = await(planning, files.vms().size());
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
         new Survey(
@@ -166,6 +166,19 @@ final class SurveyCommand extends SteeringCommand {
             writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
     return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  /** The plan of a very large site takes minutes. */
+  private static Assessment await(Ahead<Assessment> planning, int vms)
+      throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    try (Progress progress = new Progress()) {
+      while (!planning.endsWithin(PERIOD)) {
+        long seconds = Duration.ofNanos(System.nanoTime() - began).toSeconds();
+        progress.update(1, "surveyed; planning %,d VMs, for %d s so far".formatted(vms, seconds));
+      }
+    }
+    return planning.get();
   }
 
   private static void requireNew(Path path) {
@@ -314,7 +327,7 @@ final class SurveyCommand extends SteeringCommand {
     byReason.forEach((reason, names) ->
         problems.add(
             "Cannot move live (see waves status --cold): %s%s"
-                .formatted(StatusText.names(names), reason.isEmpty() ? "" : ", as " + reason)));
+                .formatted(StatusText.names(names), reason.isEmpty() ? "" : " (" + reason + ")")));
   }
 
   private static String words(Paths.Failure path) {
