@@ -105,7 +105,7 @@ final class ImpedimentTracker {
     Fleet fleet = ledger.fleet();
     for (String vm :
         tracked.group().isEmpty() ? List.of(tracked.name()) : fleet.members(tracked.group())) {
-      if (now.holding(vm) != null && fleet.goal(fleet.get(vm)) != null) {
+      if (now.holding(vm) != null && fleet.get(vm).goal() != null) {
         return vm;
       }
     }
@@ -217,7 +217,7 @@ final class ImpedimentTracker {
   private boolean hasAlternative(String vm, Predicate<String> untried) {
     Fleet fleet = ledger.fleet();
     Tracked tracked = fleet.find(vm);
-    Goal goal = tracked == null ? null : fleet.goal(tracked);
+    Goal goal = tracked == null ? null : tracked.goal();
     return tracked != null
         && goal != null
         && fleet.site().hosts().stream()

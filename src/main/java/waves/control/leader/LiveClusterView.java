@@ -116,7 +116,7 @@ final class LiveClusterView implements ClusterView {
   @Override
   public @Nullable Goal goal(String vm) {
     Tracked tracked = ledger.fleet().find(vm);
-    return tracked == null ? null : ledger.fleet().goal(tracked);
+    return tracked == null ? null : tracked.goal();
   }
 
   @Override

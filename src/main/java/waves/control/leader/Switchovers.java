@@ -159,7 +159,7 @@ final class Switchovers {
     for (String member : fleet.members(unit.getFirst().vm.affinityGroup())) {
       var tracked = fleet.get(member);
       boolean there = tracked.host().hall().equals(unit.getFirst().destination().hall());
-      due += fleet.inPlay(tracked) && !there ? 1 : 0;
+      due += tracked.inPlay() && !there ? 1 : 0;
     }
     return due == unit.size();
   }

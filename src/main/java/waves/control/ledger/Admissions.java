@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
-import waves.control.proto.Outcome;
 import waves.planner.Goal;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -24,7 +23,7 @@ public final class Admissions {
 
   /** A VM's next attempt waits until its owner has settled every earlier one. */
   public static boolean mayStart(Ledger ledger, Tracked tracked) {
-    return ledger.fleet().goal(tracked) != null && isClear(ledger, tracked, tracked.host().name());
+    return tracked.goal() != null && isClear(ledger, tracked, tracked.host().name());
   }
 
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
@@ -119,9 +118,7 @@ public final class Admissions {
         host.equals(attempt.getSource())
             ? attempt.getSourceIncarnation()
             : attempt.getDestinationIncarnation();
-    return !MoveRecords.undecided(attempt)
-        && attempt.getOutcome() != Outcome.COMMITTED
-        && ledger.agent(host).getIncarnation() != incarnation;
+    return !Attempts.isLive(attempt) && ledger.agent(host).getIncarnation() != incarnation;
   }
 
   /** When the VM may switch over, which is only when every member of its group may. */
@@ -149,7 +146,7 @@ public final class Admissions {
   /** Whether the operator's requests, rules and settings still call for this move. */
   static boolean isWanted(Ledger ledger, Tracked tracked, Host destination, boolean staged) {
     Fleet fleet = ledger.fleet();
-    Goal goal = fleet.goal(tracked);
+    Goal goal = tracked.goal();
     return goal != null
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())
@@ -166,6 +163,6 @@ public final class Admissions {
             .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
         && fleet.members(group).stream()
             .map(fleet::get)
-            .noneMatch(vm -> fleet.inPlay(vm) && cordoned.contains(vm.host().name()));
+            .noneMatch(vm -> vm.inPlay() && cordoned.contains(vm.host().name()));
   }
 }

@@ -1,31 +1,40 @@
 package waves.control.ledger;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Allowance;
 import waves.control.proto.Attempt;
+import waves.control.proto.Outcome;
 
 /** The attempts that a host has yet to settle, and their streams' allowances. */
 public final class Attempts {
   private final Map<Long, Attempt> byId = new LinkedHashMap<>();
-  private final Map<String, Set<Long>> byVm = new HashMap<>();
-  private final Map<String, Set<Long>> byHost = new HashMap<>();
-  private final Map<Long, Map<String, Long>> allowances = new TreeMap<>();
+  private final SetMultimap<String, Long> byVm = MultimapBuilder.hashKeys().treeSetValues().build();
+  private final SetMultimap<String, Long> byHost =
+      MultimapBuilder.hashKeys().treeSetValues().build();
+  private final Table<Long, String, Allowance> allowances = TreeBasedTable.create();
   private long lastId;
 
   public static boolean awaits(Attempt attempt, String host) {
     return attempt.getSource().equals(host)
         ? !attempt.getSourceSettled()
         : attempt.getDestination().equals(host) && !attempt.getDestinationSettled();
+  }
+
+  /** Whether it may yet change its VM's owner. */
+  static boolean isLive(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.UNDECIDED || attempt.getOutcome() == Outcome.COMMITTED;
   }
 
   public @Nullable Attempt find(long id) {
@@ -37,13 +46,22 @@ public final class Attempts {
     return Collections.unmodifiableCollection(byId.values());
   }
 
+  List<Attempt> undecided() {
+    return all().stream().filter(MoveRecords::undecided).toList();
+  }
+
   public List<Attempt> ofVm(String vm) {
-    return lookUp(byVm.get(vm));
+    return lookUp(byVm, vm);
   }
 
   /** The attempts that this host has yet to settle. */
   public List<Attempt> awaiting(String host) {
-    return lookUp(byHost.get(host));
+    return lookUp(byHost, host);
+  }
+
+  /** Whether the VM has been committed to a host, and is not yet known to run there. */
+  boolean mayRevert(String vm) {
+    return ofVm(vm).stream().anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED);
   }
 
   public long lastId() {
@@ -52,16 +70,14 @@ public final class Attempts {
 
   /** By link. */
   public Map<String, Long> allowances(long attempt) {
-    return Collections.unmodifiableMap(allowances.getOrDefault(attempt, Map.of()));
+    return Collections.unmodifiableMap(
+        Maps.transformValues(allowances.row(attempt), Allowance::getBytes));
   }
 
-  private List<Attempt> lookUp(@Nullable Set<Long> ids) {
-    if (ids == null) {
-      return List.of();
-    }
-    List<Attempt> found = new ArrayList<>(ids.size());
-    ids.forEach(id -> found.add(byId.get(id)));
-    return found;
+  private List<Attempt> lookUp(SetMultimap<String, Long> index, String key) {
+    return index.containsKey(key)
+        ? index.get(key).stream().map(id -> requireNonNull(byId.get(id))).toList()
+        : List.of();
   }
 
   void setLastId(long id) {
@@ -72,47 +88,28 @@ public final class Attempts {
     long id = attempt.getId();
     boolean open = !attempt.getSourceSettled() || !attempt.getDestinationSettled();
     lastId = Math.max(lastId, id);
-    index(byHost, attempt.getSource(), id, !attempt.getSourceSettled());
-    index(byHost, attempt.getDestination(), id, !attempt.getDestinationSettled());
-    index(byVm, attempt.getVm(), id, open);
+    FleetIndex.list(byHost.get(attempt.getSource()), id, !attempt.getSourceSettled());
+    FleetIndex.list(byHost.get(attempt.getDestination()), id, !attempt.getDestinationSettled());
+    FleetIndex.list(byVm.get(attempt.getVm()), id, open);
+    byId.compute(id, (_, _) -> open ? attempt : null);
     if (attempt.getSourceSettled()) {
       freeAllowances(id);
     }
-    if (open) {
-      byId.put(id, attempt);
-    } else {
-      byId.remove(id);
-    }
   }
 
-  private static void index(Map<String, Set<Long>> index, String key, long id, boolean listed) {
-    if (listed) {
-      index.computeIfAbsent(key, _ -> new TreeSet<>()).add(id);
+  void allow(Allowance lane) {
+    if (lane.getBytes() > 0) {
+      allowances.put(lane.getAttempt(), lane.getLink(), lane);
     } else {
-      index.computeIfPresent(key, (_, ids) -> ids.remove(id) && ids.isEmpty() ? null : ids);
-    }
-  }
-
-  void allow(Allowance allowance) {
-    Map<String, Long> lanes =
-        allowances.computeIfAbsent(allowance.getAttempt(), _ -> new TreeMap<>());
-    if (allowance.getBytes() > 0) {
-      lanes.put(allowance.getLink(), allowance.getBytes());
-    } else {
-      lanes.remove(allowance.getLink());
+      allowances.remove(lane.getAttempt(), lane.getLink());
     }
   }
 
   void freeAllowances(long attempt) {
-    allowances.remove(attempt);
+    allowances.rowMap().remove(attempt);
   }
 
-  List<Allowance> allAllowances() {
-    List<Allowance> all = new ArrayList<>();
-    allowances.forEach((attempt, lanes) ->
-        lanes.forEach((link, bytes) ->
-            all.add(
-                Allowance.newBuilder().setAttempt(attempt).setLink(link).setBytes(bytes).build())));
-    return all;
+  Collection<Allowance> allAllowances() {
+    return allowances.values();
   }
 }

@@ -24,9 +24,7 @@ final class Backlogs {
     Controls controls = ledger.controls();
     Scope emptying = ledger.emptying();
     Map<String, String> inFlight = new LinkedHashMap<>();
-    ledger.attempts().all().stream()
-        .filter(MoveRecords::undecided)
-        .forEach(attempt -> inFlight.put(attempt.getVm(), attempt.getDestination()));
+    ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     return () -> {
       Set<String> named = Set.copyOf(emptying.getWholeHall() ? List.of() : emptying.getHostsList());
       List<Vm> vms = new ArrayList<>();

@@ -3,10 +3,8 @@ package waves.control.ledger;
 import java.util.Map;
 import java.util.stream.Stream;
 import waves.control.proto.AgentState;
-import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
-import waves.control.proto.Outcome;
 import waves.site.Host;
 
 /**
@@ -35,7 +33,7 @@ public enum Belonging {
       return ELSEWHERE;
     }
     boolean unsure =
-        ledger.attempts().ofVm(vm).stream().anyMatch(Belonging::isOpen)
+        ledger.attempts().ofVm(vm).stream().anyMatch(Attempts::isLive)
             || isAnyBlind(ledger, host, listings);
     for (var entry : listings.entrySet()) {
       String other = entry.getKey();
@@ -60,10 +58,6 @@ public enum Belonging {
         .filter(other -> !other.equals(host) && !ledger.agent(other).getOff())
         .anyMatch(
             other -> !listings.getOrDefault(other, Listing.getDefaultInstance()).getAnswered());
-  }
-
-  private static boolean isOpen(Attempt attempt) {
-    return MoveRecords.undecided(attempt) || attempt.getOutcome() == Outcome.COMMITTED;
   }
 
   private static boolean names(Listing listing, String vm) {

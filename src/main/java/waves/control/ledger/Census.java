@@ -15,7 +15,6 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.ObservedVm;
-import waves.control.proto.Outcome;
 import waves.control.proto.ProgramResult;
 import waves.control.proto.Reconcile;
 import waves.site.SiteCheck;
@@ -38,6 +37,7 @@ public final class Census {
             .setHost(host)
             .setIncarnation(listing.getIncarnation())
             .setFinished(listing.getFinished());
+    Reconcile noNews = record.build();
     boolean outsider = ledger.fleet().findHost(host) == null;
     boolean occupied = outsider && holdsGuest(listing);
     if (occupied != ledger.agent(host).getOccupiedOutsider()) {
@@ -47,9 +47,9 @@ public final class Census {
       return record.hasOccupiedOutsider() ? record.build() : null;
     }
     Set<String> unexplained = new HashSet<>();
-    for (int i = 0; i < listing.getGuestsCount(); i++) {
-      if (listing.getGuests(i).getState() != GuestState.ABSENT) {
-        unexplained.add(listing.getGuests(i).getVm());
+    for (Guest guest : listing.getGuestsList()) {
+      if (guest.getState() != GuestState.ABSENT) {
+        unexplained.add(guest.getVm());
       }
     }
     for (String vm : ledger.fleet().residents(host)) {
@@ -60,16 +60,12 @@ public final class Census {
         record.addGone(vm);
       }
     }
-    for (int i = 0; i < listing.getGuestsCount(); i++) {
-      Guest guest = listing.getGuests(i);
+    for (Guest guest : listing.getGuestsList()) {
       if (unexplained.contains(guest.getVm())
           && isStray(ledger, guest, host)
           && hasRoom(ledger.fleet(), guest, record.getFoundCount())) {
         record.addFound(guest.toBuilder().clearObstacle().clearAddresses());
-      }
-    }
-    for (Guest guest : listing.getGuestsList()) {
-      if (hasOtherDisks(ledger.fleet(), host, guest)) {
+      } else if (hasOtherDisks(ledger.fleet(), host, guest)) {
         record.addDisksBuilder().setVm(guest.getVm()).addAllDiskServers(guest.getDiskServersList());
       }
     }
@@ -82,17 +78,7 @@ public final class Census {
         record.addPrograms(result.toBuilder().setFailure(failure(result)));
       }
     }
-    if (record.getFoundCount()
-                + record.getGoneCount()
-                + record.getSeenCount()
-                + record.getProgramsCount()
-                + record.getDisksCount()
-            == 0
-        && !record.hasExcessBytes()
-        && !record.hasOccupiedOutsider()) {
-      return null;
-    }
-    return record.build();
+    return record.build().equals(noNews) ? null : record.build();
   }
 
   private static boolean hasOtherDisks(Fleet fleet, String host, Guest guest) {
@@ -201,14 +187,9 @@ public final class Census {
 
   /** Whether no attempt could still change what this host holds of the VM. */
   static boolean isAtRest(Ledger ledger, String vm, String host) {
-    for (Attempt attempt : ledger.attempts().ofVm(vm)) {
-      if (MoveRecords.undecided(attempt)
-          || attempt.getOutcome() == Outcome.COMMITTED
-          || Attempts.awaits(attempt, host)) {
-        return false;
-      }
-    }
-    return true;
+    List<Attempt> open = ledger.attempts().ofVm(vm);
+    return open.isEmpty()
+        || open.stream().noneMatch(one -> Attempts.isLive(one) || Attempts.awaits(one, host));
   }
 
   /** The listed guests that the ledger neither has on the host nor has a move of there. */

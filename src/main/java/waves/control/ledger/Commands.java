@@ -27,6 +27,10 @@ import waves.site.Units;
 
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
 final class Commands {
+  /** The answer to a command on which the ledger itself failed. */
+  static final String FAILED =
+      "the schedulers failed on this command, and it changed nothing; their logs have the fault";
+
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
@@ -53,12 +57,19 @@ final class Commands {
     this.moves = moves;
     this.hosts = hosts;
     this.epochMs = epochMs;
-    requests = new Requests(ledger);
+    requests = new Requests(ledger, ledger.fleet());
     evacuations = new Evacuations(ledger, requests, hosts, epochMs);
   }
 
-  Reply apply(Entry entry, @Nullable Intake intake) {
+  Reply apply(Entry entry, @Nullable Intake prepared) {
     Command command = entry.getCommand();
+    String sender = "operator:" + command.getUser();
+    long revokedMs = ledger.settings().getRevokedEpochMsOrDefault(sender, Long.MIN_VALUE);
+    if (command.hasUserIssuedEpochMs() && command.getUserIssuedEpochMs() <= revokedMs) {
+      // It was revoked after the API took the command, which neither takes an id nor learns of one.
+      return refusal("this certificate of " + sender + " is revoked", epochMs).build();
+    }
+    Intake intake = prepared != null ? prepared : Intake.of(command);
     long fingerprint = Details.fingerprint(command);
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Action earlier = ledger.history().action(command.getId());
@@ -70,20 +81,21 @@ final class Commands {
               : earlier.getFingerprint() == fingerprint;
       boolean sameOptions =
           !earlier.hasOptions() || earlier.getOptions() == Details.options(command);
-      return repeat && sameOptions ? earlier.getReply() : idTaken(earlier);
+      String taken =
+          "the id %s was used for `%s`; give each command an id of its own"
+              .formatted(earlier.getId(), earlier.getDetail());
+      return repeat && sameOptions ? earlier.getReply() : refusal(taken, epochMs).build();
     }
     Reply.Builder reply;
     try {
       if (!entry.getVeto().isEmpty()) {
         throw new Refusal(entry.getVeto());
       }
-      SiteIndex before = ledger.hasInventory() ? ledger.fleet().files() : null;
+      SiteIndex before = ledger.fleet().files();
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
-      if (before != null && !before.equals(ledger.fleet().files())) {
-        addNote(
-            reply,
-            new OffHosts(ledger, moves, hosts)
-                .follow(before, intake != null && !command.getEvacuate().getBack()));
+      if (!before.equals(ledger.fleet().files())) {
+        boolean fromFiles = intake != null && !command.getEvacuate().getBack();
+        addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
       }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.revise();
@@ -92,11 +104,7 @@ final class Commands {
     } catch (Refusal refusal) {
       // It may quote the command, and the history keeps it.
       String why = Ascii.truncate(String.valueOf(refusal.getMessage()), MOST_REASON_CHARS, "...");
-      reply =
-          Reply.newBuilder()
-              .setResult(Reply.Result.REFUSED)
-              .setMessage(why)
-              .setDoesNotFit(entry.getDoesNotFit());
+      reply = refusal(why, epochMs).setDoesNotFit(entry.getDoesNotFit());
     }
     Action.Builder action =
         Action.newBuilder()
@@ -111,19 +119,13 @@ final class Commands {
       action.setOptions(Details.options(command));
     }
     ledger.history().add(action.build());
-    ledger.history().shortenReplies();
+
     return action.getReply();
   }
 
-  /** The answer to a command on which the ledger itself failed. */
-  static Reply failed(Entry entry) {
-    return Reply.newBuilder()
-        .setResult(Reply.Result.REFUSED)
-        .setMessage(
-            "the schedulers failed on this command, and it changed nothing; their logs have the"
-                + " fault")
-        .setEpochMs(entry.getEpochMs())
-        .build();
+  /** The reply to a command that changes nothing. */
+  static Reply.Builder refusal(String why, long epochMs) {
+    return Reply.newBuilder().setResult(Reply.Result.REFUSED).setMessage(why).setEpochMs(epochMs);
   }
 
   /** Says why moves that were accepted will not begin now. */
@@ -143,17 +145,6 @@ final class Commands {
     if (!note.isEmpty()) {
       reply.setMessage(reply.getMessage().isEmpty() ? note : reply.getMessage() + "; " + note);
     }
-  }
-
-  private Reply idTaken(Action earlier) {
-    String why =
-        "the id %s was used for `%s`; give each command an id of its own"
-            .formatted(earlier.getId(), earlier.getDetail());
-    return Reply.newBuilder()
-        .setResult(Reply.Result.REFUSED)
-        .setMessage(why)
-        .setEpochMs(epochMs)
-        .build();
   }
 
   private Reply.Builder carryOut(Entry entry, @Nullable Intake intake) throws Refusal {
@@ -186,10 +177,7 @@ final class Commands {
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> powerOff(command.getResolveHostOff());
       case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
-      case RESOLVE_GONE ->
-          hosts
-              .presences()
-              .confirmGone(requests.lookUp(List.of(command.getResolveGone())).getFirst());
+      case RESOLVE_GONE -> hosts.presences().confirmGone(requests.lookUp(command.getResolveGone()));
       case REVOKE -> revoke(command.getRevoke());
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
@@ -213,7 +201,7 @@ final class Commands {
             .findAny()
             .orElseThrow(() -> new Refusal("the inventory has no link " + change.getLink()));
     if (!change.hasBytesPerS()) {
-      ledger.changeSettings(s -> s.removeBudgets(link.name()));
+      return;
     } else if (change.getBytesPerS() >= 0 && change.getBytesPerS() <= link.bytesPerS()) {
       SplitCheck.requireBudget(ledger, link, change.getBytesPerS(), epochMs);
       ledger.changeSettings(s -> s.putBudgets(link.name(), change.getBytesPerS()));
@@ -280,16 +268,12 @@ final class Commands {
 
   private static Set<String> toggled(Set<String> names, String name, boolean on) {
     Set<String> next = new TreeSet<>(names);
-    if (on) {
-      next.add(name);
-    } else {
-      next.remove(name);
-    }
+    FleetIndex.list(next, name, on);
     return next;
   }
 
   private void limit(SetVmLimits change) throws Refusal {
-    Tracked named = requests.lookUp(List.of(change.getVm())).getFirst();
+    Tracked named = requests.lookUp(change.getVm());
     boolean all = change.getWithGroup() && !named.group().isEmpty();
     double downtimeS = change.getMaxDowntimeS();
     if (change.hasMaxDowntimeS() && !(downtimeS > 0 && Double.isFinite(downtimeS))) {
@@ -299,10 +283,8 @@ final class Commands {
       throw new Refusal("a throttle limit must be from 0 to 99%");
     }
     List<String> vms = all ? ledger.fleet().members(named.group()) : List.of(named.name());
-    if (change.hasMaxDowntimeS()) {
-      for (String vm : vms) {
-        SplitCheck.requireKeepable(ledger.fleet(), ledger.fleet().get(vm), downtimeS);
-      }
+    for (String vm : change.hasMaxDowntimeS() ? vms : List.<String>of()) {
+      SplitCheck.requireKeepable(ledger.fleet(), ledger.fleet().get(vm), downtimeS);
     }
     for (String vm : vms) {
       if (change.hasMaxDowntimeS()) {
@@ -332,7 +314,7 @@ final class Commands {
     }
     moves.revert(
         attempt,
-        doubted,
+        doubted.getGone(),
         "%s lost the guest; resolved by %s".formatted(attempt.getDestination(), user));
   }
 

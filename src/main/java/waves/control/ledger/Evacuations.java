@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Standing;
 import waves.control.proto.Assignment;
 import waves.control.proto.Drain;
 import waves.control.proto.Evacuate;
@@ -19,18 +18,7 @@ import waves.site.Host;
 import waves.site.VmRules;
 
 /** Applies the commands that say what is emptied, and when. */
-final class Evacuations {
-  private final Ledger ledger;
-  private final Requests requests;
-  private final HostRecords hosts;
-  private final long epochMs;
-
-  Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epochMs) {
-    this.ledger = ledger;
-    this.requests = requests;
-    this.hosts = hosts;
-    this.epochMs = epochMs;
-  }
+record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epochMs) {
 
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
     if (request.getBack()) {
@@ -39,7 +27,7 @@ final class Evacuations {
     InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake, epochMs);
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
     Set<String> scope = scope(next, request);
-    boolean goesOn = ledger.hasInventory() && (stock == null || stock.difference().keepsHalls());
+    boolean goesOn = stock == null || stock.difference().keepsHalls();
     boolean adds = !goesOn || addsVms(next, scope);
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
@@ -83,10 +71,7 @@ final class Evacuations {
       boolean pinned = vm.assignment().getWindowsFromEpochMs() != 0;
       if (afresh.contains(vm.name()) && pinned) {
         fleet.assign(vm.name(), Assignment.Builder::clearWindowsFromEpochMs);
-      } else if (!afresh.contains(vm.name())
-          && !pinned
-          && vm.standing() != Standing.UNASKED
-          && !vm.cancelled()) {
+      } else if (!afresh.contains(vm.name()) && !pinned && !vm.goalHall().isEmpty()) {
         fleet.assign(vm.name(), next -> next.setWindowsFromEpochMs(fromMs));
       }
     }
@@ -107,7 +92,10 @@ final class Evacuations {
   private Reply.Builder goBack(Evacuate request) throws Refusal {
     boolean begins = !WayBack.hasBegun(ledger.fleet().all());
     boolean idle = ledger.fleet().vmsLeft() == 0;
-    boolean adds = begins || returning().stream().anyMatch(Evacuations::isLeftBehind);
+    boolean adds =
+        begins
+            || returning().stream()
+                .anyMatch(vm -> vm.present() && !vm.excluded() && vm.cancelled());
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
     if (begins) {
       swapHalls();
@@ -147,21 +135,14 @@ final class Evacuations {
         back.declare(
             vm.listed().withRules(rules.withWindow(null, null)), vm.declared().getSource());
       }
+      if (way.hosts().get(vm.name()) instanceof String host) {
+        back.assign(vm.name(), next -> next.setOriginalHost(host));
+      }
     }
-    way.hosts()
-        .forEach((vm, host) -> {
-          if (back.find(vm) != null) {
-            back.assign(vm, next -> next.setOriginalHost(host));
-          }
-        });
   }
 
   private List<Tracked> returning() {
     return ledger.fleet().all().stream().filter(vm -> vm.assignment().hasOriginalHost()).toList();
-  }
-
-  private static boolean isLeftBehind(Tracked vm) {
-    return vm.present() && !vm.excluded() && vm.cancelled();
   }
 
   private boolean isOpen(String host) {

@@ -48,11 +48,6 @@ public final class EventRecords {
             Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()), standing));
   }
 
-  /** Tells where a VM is. */
-  void ofPlace(Tracked vm) {
-    add(located(vm));
-  }
-
   void ofMove(Kind kind, Attempt attempt, String reason) {
     if (kind == Kind.ADMITTED || kind == Kind.SWITCHOVER) {
       unblock(attempt.getVm());
@@ -72,7 +67,7 @@ public final class EventRecords {
   /** Tells of a VM if new files have changed its owner. Either is null if the ledger lacks it. */
   void ofFiles(@Nullable Tracked old, @Nullable Tracked vm) {
     if (vm != null && (old == null || !owner(old).equals(owner(vm)))) {
-      ofPlace(vm);
+      add(located(vm));
     } else if (vm == null && old != null && old.present()) {
       ofVm(Kind.GONE, old.name(), "the inventory no longer lists it");
     }

@@ -23,12 +23,10 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
-import waves.control.proto.Inventory;
 import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
-import waves.planner.Goal;
 import waves.planner.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
@@ -48,7 +46,7 @@ public final class Fleet {
   /** In the order of their ids. */
   private final List<Tracked> vms = new ArrayList<>();
 
-  private SiteIndex files = new SiteIndex(Inventory.getDefaultInstance());
+  private SiteIndex files = SiteIndex.NONE;
   private long lastId;
 
   /** The latest files. New files make a new one. */
@@ -204,19 +202,9 @@ public final class Fleet {
     return index.bytesLeft;
   }
 
-  /** Where the VM has to go now: where it was asked to be, unless its group is moving back. */
-  public @Nullable Goal goal(Tracked tracked) {
-    return tracked.goal();
-  }
-
   /** Whether the VM has a move ahead of it, now or once its group has turned back. */
   public boolean isToMove(String vm) {
     return find(vm) instanceof Tracked known && (known.due() || known.goal() != null);
-  }
-
-  /** Whether the VM runs in one of the evacuation's two halls. */
-  public boolean inPlay(Tracked tracked) {
-    return tracked.inPlay();
   }
 
   long lastId() {
@@ -246,7 +234,7 @@ public final class Fleet {
     if (source != Source.FILES) {
       declared.setRow(Inventories.encode(row));
     }
-    put(declared.build(), row, observed, request);
+    replace(derive(declared.build(), row, observed, request));
   }
 
   void setLastId(long id) {
@@ -258,7 +246,7 @@ public final class Fleet {
     Tracked old = get(vm);
     ObservedVm.Builder row = old.observed().toBuilder().setId(old.id());
     change.accept(row);
-    put(old.declared(), old.listed(), row.build(), old.request());
+    replace(derive(old.declared(), old.listed(), row.build(), old.request()));
   }
 
   void changeJourney(String vm, Consumer<Journey.Builder> change) {
@@ -269,7 +257,7 @@ public final class Fleet {
     Tracked old = get(vm);
     RequestedVm.Builder row = old.request().toBuilder().setId(old.id());
     change.accept(row);
-    put(old.declared(), old.listed(), old.observed(), row.build());
+    replace(derive(old.declared(), old.listed(), old.observed(), row.build()));
   }
 
   void assign(String vm, Consumer<Assignment.Builder> change) {
@@ -293,10 +281,6 @@ public final class Fleet {
   Tracked derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
     GroupState group = splits.of(listed.affinityGroup());
     return VmStates.derive(declared, listed, observed, request, files, drains, group);
-  }
-
-  private void put(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
-    replace(derive(declared, listed, observed, request));
   }
 
   private void replace(Tracked next) {

@@ -11,10 +11,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.site.Vm;
@@ -59,86 +59,61 @@ final class FleetIndex {
   /** Follows one VM from a record to the next. Either is null if the ledger lacks the VM. */
   void follow(@Nullable Tracked old, @Nullable Tracked next, String fromHall) {
     String name = requireNonNull(old != null ? old : next).name();
-    regroup(name, old, next);
+    regroup(members, name, old, next, Tracked::group);
+    regroup(spreadMembers, name, old, next, vm -> vm.listed().spreadGroup());
     if (old != null) {
-      count(old, -1);
+      list(old, false, fromHall);
     }
     if (next != null) {
-      count(next, 1);
-    }
-    if (old == null
-        || next == null
-        || !old.observed().equals(next.observed())
-        || !old.listed().equals(next.listed())) {
-      Optional.ofNullable(old).ifPresent(this::unplace);
-      Optional.ofNullable(next).ifPresent(this::place);
-    }
-    list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
-    list(offRow, name, next != null && isOffRow(next));
-  }
-
-  private static boolean isOffRow(Tracked vm) {
-    return !vm.inFiles() || (!vm.seen() && !vm.host().name().equals(vm.listed().host()));
-  }
-
-  private void count(Tracked vm, int sign) {
-    if (vm.due()) {
-      vmsLeft += sign;
-      bytesLeft += sign * vm.vm().memoryBytes();
+      list(next, true, fromHall);
     }
   }
 
-  private void regroup(String name, @Nullable Tracked old, @Nullable Tracked next) {
-    String from = old == null ? "" : old.group();
-    String to = next == null ? "" : next.group();
+  private void regroup(
+      ListMultimap<String, String> groups,
+      String name,
+      @Nullable Tracked old,
+      @Nullable Tracked next,
+      Function<Tracked, String> group) {
+    String from = old == null ? "" : group.apply(old);
+    String to = next == null ? "" : group.apply(next);
     if (!from.equals(to)) {
-      members.remove(from, name);
+      groups.remove(from, name);
       if (!to.isEmpty()) {
-        List<String> mates = members.get(to);
+        List<String> mates = groups.get(to);
         mates.add(-1 - Collections.binarySearch(mates, name, comparingLong(ids)), name);
       }
     }
-    from = old == null ? "" : old.listed().spreadGroup();
-    to = next == null ? "" : next.listed().spreadGroup();
-    if (!from.equals(to)) {
-      spreadMembers.remove(from, name);
-      if (!to.isEmpty()) {
-        spreadMembers.put(to, name);
-      }
-    }
   }
 
-  private void place(Tracked vm) {
+  /** Puts the VM in each index that fits it, or takes it out of them. */
+  private void list(Tracked vm, boolean in, String fromHall) {
     String name = vm.name();
+    String host = vm.host().name();
     if (vm.present()) {
-      residents.computeIfAbsent(vm.host().name(), _ -> new TreeMap<>()).put(name, vm.listed());
+      residents
+          .computeIfAbsent(host, _ -> new TreeMap<>())
+          .compute(name, (_, _) -> in ? vm.listed() : null);
     } else {
-      absent.put(vm.host().name(), name);
+      list(absent.get(host), name, in);
     }
     if (!vm.group().isEmpty() && !vm.leftHost().isEmpty()) {
-      leavers.put(vm.leftHost(), name);
+      list(leavers.get(vm.leftHost()), name, in);
     }
     if (vm.awaited()) {
-      awaited.put(vm.observed().getAwaitedUntilEpochMs(), name);
+      list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
     }
-    list(missing, name, vm.missing());
-    list(owingPrograms, name, vm.present() && vm.observed().getProgramOwed());
+    if (vm.due()) {
+      vmsLeft += in ? 1 : -1;
+      bytesLeft += (in ? 1 : -1) * vm.vm().memoryBytes();
+    }
+    list(missing, name, in && vm.missing());
+    list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
+    list(askedBack, name, in && vm.unmet() && vm.askedHall().equals(fromHall));
+    list(offRow, name, in && (!vm.inFiles() || !(vm.seen() || host.equals(vm.listed().host()))));
   }
 
-  private void unplace(Tracked vm) {
-    String name = vm.name();
-    if (vm.present()) {
-      requireNonNull(residents.get(vm.host().name())).remove(name);
-    } else {
-      absent.remove(vm.host().name(), name);
-    }
-    leavers.remove(vm.leftHost(), name);
-    awaited.remove(vm.observed().getAwaitedUntilEpochMs(), name);
-    missing.remove(name);
-    owingPrograms.remove(name);
-  }
-
-  private static void list(Set<String> names, String name, boolean listed) {
+  static <T> void list(Set<T> names, T name, boolean listed) {
     if (listed) {
       names.add(name);
     } else {

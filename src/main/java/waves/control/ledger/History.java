@@ -39,12 +39,13 @@ public final class History {
     Action replaced = actions.put(action.getId(), action);
     namesInReplies += names(action) - (replaced == null ? 0 : names(replaced));
     if (actions.size() > MOST_ACTIONS) {
-      dropOldest();
+      namesInReplies -= names(actions.pollFirstEntry().getValue());
     }
+    shortenReplies();
   }
 
   /** Drops the names from old replies while they are too many. The commands' ids stay taken. */
-  void shortenReplies() {
+  private void shortenReplies() {
     for (Map.Entry<String, Action> kept : actions.entrySet()) {
       if (namesInReplies <= MOST_NAMES_IN_REPLIES) {
         return;
@@ -54,10 +55,6 @@ public final class History {
       action.getReplyBuilder().clearContinuing();
       kept.setValue(action.build());
     }
-  }
-
-  private void dropOldest() {
-    namesInReplies -= names(actions.pollFirstEntry().getValue());
   }
 
   private static int names(Action action) {

@@ -11,6 +11,7 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;
+import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Outcome;
 import waves.control.proto.ProgramResult;
@@ -22,19 +23,20 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
 
   void join(Joined joined) {
     String host = joined.getHost();
-    if (joined.getJoin().getFollows() == ledger.agent(host).getIncarnation()) {
+    Join join = joined.getJoin();
+    if (join.getFollows() == ledger.agent(host).getIncarnation()) {
       AgentState.Builder next =
           AgentState.newBuilder()
-              .setNonce(joined.getJoin().getNonce())
+              .setNonce(join.getNonce())
               .setOccupiedOutsider(ledger.agent(host).getOccupiedOutsider())
-              .setAssumesMtu(joined.getJoin().getAssumesMtu())
-              .setHasResumeProgram(joined.getJoin().getHasResumeProgram())
-              .putAllAddresses(joined.getJoin().getAddressesMap());
+              .setAssumesMtu(join.getAssumesMtu())
+              .setHasResumeProgram(join.getHasResumeProgram())
+              .putAllAddresses(join.getAddressesMap());
       String reason = "the agent of " + host + " restarted";
       moves.abort(
           Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
       succeed(host, next, reason);
-      if (!next.getHasResumeProgram() && ledger.hasInventory()) {
+      if (!next.getHasResumeProgram()) {
         ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
       }
     }
@@ -50,7 +52,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     Set<String> inDoubt = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host)) {
       if (attempt.getSource().equals(host)) {
-        moves.noteSourceLost(attempt);
+        Costs.noteSourceLost(ledger.fleet(), attempt);
       }
       if (attempt.getOutcome() == Outcome.COMMITTED && attempt.getDestination().equals(host)) {
         inDoubt.add(attempt.getVm());
@@ -164,17 +166,11 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   void takeIn(List<String> vms) {
     Newcomers.takeIn(ledger.fleet(), vms);
     Set<String> groups =
-        vms.stream()
-            .map(ledger.fleet()::get)
-            .filter(Tracked::due)
-            .map(Tracked::group)
-            .collect(toSet());
-    for (Attempt attempt : List.copyOf(ledger.attempts().all())) {
-      if (MoveRecords.undecided(attempt) && !attempt.getStaged()) {
-        String group = ledger.fleet().get(attempt.getVm()).group();
-        if (!group.isEmpty() && groups.contains(group)) {
-          moves.abort(attempt, "its group has gained a member");
-        }
+        ledger.fleet().get(vms).stream().filter(Tracked::due).map(Tracked::group).collect(toSet());
+    for (Attempt attempt : ledger.attempts().undecided()) {
+      String group = ledger.fleet().get(attempt.getVm()).group();
+      if (!attempt.getStaged() && !group.isEmpty() && groups.contains(group)) {
+        moves.abort(attempt, "its group has gained a member");
       }
     }
   }

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
-import waves.control.proto.Outcome;
 import waves.site.Constraint;
 
 /**
@@ -19,16 +19,12 @@ public final class Invariants {
   /** Every breach. It takes a step for each VM, so it is for a restore and not for each entry. */
   public static List<String> ofAll(Ledger ledger) {
     List<String> breaches = new ArrayList<>();
-    for (Attempt attempt : ledger.attempts().all()) {
-      String breach = of(ledger, attempt);
-      if (breach != null) {
-        breaches.add(breach);
-      }
-    }
-    if (ledger.hasInventory()) {
-      checkCounts(ledger.fleet(), breaches);
-      checkSplits(ledger.fleet(), breaches);
-    }
+    ledger.attempts().all().stream()
+        .map(attempt -> of(ledger, attempt))
+        .filter(Objects::nonNull)
+        .forEach(breaches::add);
+    checkCounts(ledger.fleet(), breaches);
+    checkSplits(ledger.fleet(), breaches);
     return breaches;
   }
 
@@ -41,8 +37,7 @@ public final class Invariants {
   }
 
   static boolean hasItsHosts(Ledger ledger, Attempt attempt) {
-    return ledger.hasInventory()
-        && ledger.fleet().findHost(attempt.getSource()) != null
+    return ledger.fleet().findHost(attempt.getSource()) != null
         && ledger.fleet().findHost(attempt.getDestination()) != null;
   }
 
@@ -54,14 +49,14 @@ public final class Invariants {
     if (vm == null) {
       return "names a VM that the ledger lacks";
     }
-    if (!isLive(attempt)) {
+    if (!Attempts.isLive(attempt)) {
       return null;
     }
     boolean undecided = MoveRecords.undecided(attempt);
     String owner = undecided ? attempt.getSource() : attempt.getDestination();
     if (!vm.host().name().equals(owner)) {
       return "has it on %s, and the ledger on %s".formatted(owner, vm.host().name());
-    } else if (ledger.attempts().ofVm(vm.name()).stream().filter(Invariants::isLive).count() > 1) {
+    } else if (ledger.attempts().ofVm(vm.name()).stream().filter(Attempts::isLive).count() > 1) {
       return "is not its only move under way";
     } else if (undecided && (attempt.getSourceSettled() || attempt.getDestinationSettled())) {
       return "was settled before it was decided";
@@ -73,10 +68,6 @@ public final class Invariants {
       return "breaks " + rule.words(vm.vm());
     }
     return null;
-  }
-
-  static boolean isLive(Attempt attempt) {
-    return MoveRecords.undecided(attempt) || attempt.getOutcome() == Outcome.COMMITTED;
   }
 
   private static boolean hasItsAgents(Ledger ledger, Attempt attempt) {

@@ -34,10 +34,10 @@ final class InventoryChange {
   InventoryChange(Ledger ledger, Intake intake, long epochMs) throws Refusal {
     this.ledger = ledger;
     this.epochMs = epochMs;
-    fleet = ledger.tables();
+    fleet = ledger.fleet();
     change = intake.from(fleet.files());
     next = change.next();
-    if (ledger.hasInventory() && !change.isNone()) {
+    if (!change.isNone()) {
       new InventoryCheck(ledger, change, epochMs).run();
     }
   }
@@ -50,15 +50,6 @@ final class InventoryChange {
   String apply(HostRecords hosts) {
     var told = new EventRecords(ledger, epochMs);
     if (change.isNone()) {
-      return "";
-    } else if (!ledger.hasInventory()) {
-      ledger.setFiles(next);
-      next.site().vms().forEach(row -> fleet.declare(row, Source.FILES));
-      next.site().vms().stream()
-          .map(Vm::affinityGroup)
-          .distinct()
-          .forEach(group -> fleet.groups().review(group, epochMs));
-      fleet.all().forEach(told::ofPlace);
       return "";
     }
     String note = AddedHosts.cordon(ledger, change);
@@ -161,7 +152,6 @@ final class InventoryChange {
     }
     if (!change.keepsHalls()) {
       observed.setJourney(nextJourney(known, observed.getHost())).clearUnlanded();
-
       request.clearAssignment();
     } else if (next.findHost(observed.getHost()) == null && known.standing() == Standing.MET) {
       // Without its host, nothing would show that its request was met.
@@ -179,12 +169,9 @@ final class InventoryChange {
   private boolean filesKnowBetter(Tracked known, Vm row) {
     String owner = known.host().name();
     boolean isNews = !row.host().equals(known.listed().host());
-    if (next.findHost(owner) == null || change.old().findHost(owner) == null) {
-      if (known.present() || isNews || !known.inFiles()) {
-        return true;
-      }
-    }
-    return (isNews && !known.observed().getTried() && !(known.present() && known.seen()))
+    boolean dropped = next.findHost(owner) == null || change.old().findHost(owner) == null;
+    return (dropped && (known.present() || isNews || !known.inFiles()))
+        || (isNews && !known.observed().getTried() && !(known.present() && known.seen()))
         || (!known.seen()
             && !owner.equals(row.host())
             && Census.isAtRest(ledger, row.name(), owner));
@@ -207,21 +194,22 @@ final class InventoryChange {
    * may now belong to another drain.
    */
   private boolean settleIn(@Nullable Tracked old, Tracked vm) {
-    if (old == null || old.present() != vm.present() || !old.vm().host().equals(vm.vm().host())) {
+    boolean turnsUp =
+        old == null || old.present() != vm.present() || !old.vm().host().equals(vm.vm().host());
+    boolean regrouped = old != null && !old.group().equals(vm.group());
+    if (turnsUp) {
       Newcomers.turnUp(fleet, vm.name(), old);
     }
-    if (old == null) {
-      return true;
-    } else if (!old.group().equals(vm.group())) {
-      fleet.changeJourney(vm.name(), Journey.Builder::clearLeftHost);
-      if (Requests.mayBeReverted(ledger, vm.name())) {
-        // That would split the group, whose hosts may have been called safe since it left them.
-        fleet.groups().closeWayBack(vm.group());
-      }
-      return true;
+    if (regrouped && ledger.attempts().mayRevert(vm.name())) {
+      // That would split the group, whose hosts may have been called safe since it left them.
+      fleet.groups().closeWayBack(vm.group());
     }
-    return !old.vm().host().equals(vm.vm().host())
-        || (vm.present() && !old.present())
-        || fleet.drains().emptying(old.host()) != fleet.drains().emptying(vm.host());
+    if (regrouped) {
+      fleet.changeJourney(vm.name(), Journey.Builder::clearLeftHost);
+    }
+    return old == null
+        || regrouped
+        || (turnsUp && vm.present())
+        || fleet.drains().emptying(old.host()) < fleet.drains().emptying(vm.host());
   }
 }

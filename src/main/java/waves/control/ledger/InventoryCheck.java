@@ -1,8 +1,21 @@
 package waves.control.ledger;
 
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import waves.control.ledger.Intake.Difference;
 import waves.control.proto.Attempt;
+import waves.site.Link;
+import waves.site.Shell;
+import waves.site.Vm;
 
 /** Refuses files that would undo a command, or take away what a move or a VM still needs. */
 record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
@@ -28,10 +41,10 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
         requireKept(host);
       }
     }
-    Conflicts.ofBudgets(ledger, change);
+    requireBudgetsKept();
     if (change.keepsHalls()) {
       new SplitCheck(ledger, change.next(), epochMs).ofFiles();
-      Conflicts.ofGroups(ledger, change);
+      requireGroupsAgreed();
     }
   }
 
@@ -55,6 +68,84 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
       throw new Refusal(
           "host %s holds VMs that have moved, or that a command named, so it must stay in the inventory, in %s"
               .formatted(host, hall));
+    }
+  }
+
+  /** A budget goes by its link's name, so that a link under a new name would lose it. */
+  private void requireBudgetsKept() throws Refusal {
+    Set<String> links = links(change.next());
+    Set<String> added = Sets.difference(links, links(change.old()));
+    Set<String> orphans = Sets.difference(ledger.controls().budgets().keySet(), links);
+    if (!added.isEmpty() && !orphans.isEmpty()) {
+      String link = orphans.iterator().next();
+      throw new Refusal(
+          "the files lack link %s, which has a budget, and add %s; run `waves pause` and `%s --reset`, give the files again, and set the budget under its new name"
+              .formatted(link, added.iterator().next(), Shell.command("waves budget", link)));
+    }
+  }
+
+  private static Set<String> links(SiteIndex files) {
+    return files.site().links().stream().map(Link::name).collect(toCollection(TreeSet::new));
+  }
+
+  /** A group moves as one, so no member that is to move may have a mate that was told otherwise. */
+  private void requireGroupsAgreed() throws Refusal {
+    Fleet fleet = ledger.fleet();
+    SiteIndex next = change.next();
+    ListMultimap<String, Tracked> joining = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (String vm : change.rows()) {
+      if (next.row(vm) instanceof Vm row
+          && !row.affinityGroup().isEmpty()
+          && fleet.find(vm) instanceof Tracked known
+          && !known.group().equals(row.affinityGroup())) {
+        joining.put(row.affinityGroup(), known);
+      }
+    }
+    for (String group : joining.keySet()) {
+      List<Tracked> members = new ArrayList<>(fleet.get(fleet.members(group)));
+      members.removeIf(
+          vm -> next.row(vm.name()) instanceof Vm row && !row.affinityGroup().equals(group));
+      members.addAll(joining.get(group));
+      requireNoneHeldBack(group, members);
+      // One that is due has more to conflict with than one that is excluded or gone.
+      Optional<Tracked> asked =
+          members.stream().filter(Tracked::pending).min(comparing(Tracked::excluded));
+      if (asked.isPresent()) {
+        for (Tracked mate : members) {
+          requireAlike(group, asked.get(), mate);
+        }
+      }
+    }
+  }
+
+  /** The group would be excluded as one, and so stay split if the switchover were reverted. */
+  private void requireNoneHeldBack(String group, List<Tracked> members) throws Refusal {
+    Optional<Tracked> excluded = members.stream().filter(Tracked::excluded).findFirst();
+    for (Tracked vm : members) {
+      if (excluded.isPresent() && !vm.excluded() && ledger.attempts().mayRevert(vm.name())) {
+        throw new Refusal(
+            "the files put %s, which is switching over, in group %s with %s, which is excluded; give them again once it runs"
+                .formatted(vm.name(), group, excluded.get().name()));
+      }
+    }
+  }
+
+  private static void requireAlike(String group, Tracked asked, Tracked mate) throws Refusal {
+    String hall = asked.goalHall();
+    String conflict = null;
+    String wayOn = "`waves cancel` the first or `waves move` the second";
+    if (mate.excluded() && !asked.excluded()) {
+      conflict = "is excluded";
+      wayOn = "`waves exclude` both or neither";
+    } else if (mate.assignment().getCancelled() && !asked.assignment().getCancelled()) {
+      conflict = "is cancelled";
+    } else if (!mate.goalHall().isEmpty() && !mate.goalHall().equals(hall)) {
+      conflict = "was asked to be in " + mate.goalHall();
+    }
+    if (conflict != null) {
+      throw new Refusal(
+          "the files put %s, which was asked to move to %s, in group %s with %s, which %s; %s, and give the files again"
+              .formatted(asked.name(), hall, group, mate.name(), conflict, wayOn));
     }
   }
 }

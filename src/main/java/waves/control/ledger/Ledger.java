@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,7 +43,7 @@ public final class Ledger {
   private Map<String, Long> excessBytes = new TreeMap<>();
   private WithdrawnRows withdrawn = new WithdrawnRows();
   private Fleet fleet = new Fleet();
-  private boolean hasInventory;
+
   private @Nullable Checkpoint checkpoint;
 
   private Settings settings = Settings.getDefaultInstance();
@@ -88,7 +87,8 @@ public final class Ledger {
       faults.add(new IllegalStateException("a " + entry.getBodyCase() + " entry failed", e));
       become(undo.replay());
       changed.clear();
-      reply = entry.hasCommand() ? Commands.failed(entry) : null;
+      reply =
+          entry.hasCommand() ? Commands.refusal(Commands.FAILED, entry.getEpochMs()).build() : null;
     }
     boolean local = faults.isEmpty() && files.equals(fleet.files());
     long epochMs = entry.getEpochMs();
@@ -119,7 +119,7 @@ public final class Ledger {
     excessBytes = other.excessBytes;
     withdrawn = other.withdrawn;
     fleet = other.fleet;
-    hasInventory = other.hasInventory;
+
     settings = other.settings;
     era = other.era;
     controls = other.controls;
@@ -137,12 +137,7 @@ public final class Ledger {
     presences.expire();
     Reply reply = null;
     switch (entry.getBodyCase()) {
-      case COMMAND ->
-          reply =
-              Senders.refusal(this, entry) instanceof Reply refusal
-                  ? refusal
-                  : new Commands(this, moves, hosts, epochMs)
-                      .apply(entry, intake != null ? intake : Intake.of(entry.getCommand()));
+      case COMMAND -> reply = new Commands(this, moves, hosts, epochMs).apply(entry, intake);
       case PROOF -> {
         entry.getProof().getAllowancesList().forEach(moves::allow);
         entry.getProof().getCostsList().forEach(moves::noteCost);
@@ -174,17 +169,11 @@ public final class Ledger {
   }
 
   public boolean hasInventory() {
-    return hasInventory;
+    return !fleet.files().equals(SiteIndex.NONE);
   }
 
-  /** Only once there is an inventory. */
+  /** It is empty before the first inventory. */
   public Fleet fleet() {
-    Preconditions.checkState(hasInventory, "there is no inventory yet");
-    return fleet;
-  }
-
-  /** The same, and empty before the first inventory. */
-  Fleet tables() {
     return fleet;
   }
 
@@ -297,20 +286,16 @@ public final class Ledger {
    * declared off and has had no agent since.
    */
   boolean isSeenSplit(String group) {
-    return fleet().isSplit(group)
-        && fleet().members(group).stream()
-                .map(fleet()::get)
+    return fleet.isSplit(group)
+        && Splits.spansHalls(
+            fleet.get(fleet.members(group)).stream()
                 .filter(vm ->
-                    fleet().inPlay(vm) && vm.confirmed() && agent(vm.host().name()).getNonce() != 0)
-                .map(vm -> vm.host().hall())
-                .distinct()
-                .count()
-            > 1;
+                    vm.inPlay() && vm.confirmed() && agent(vm.host().name()).getNonce() != 0));
   }
 
   void setFiles(SiteIndex next) {
     fleet.setFiles(next);
-    hasInventory = true;
+
     excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
     revise();
   }
@@ -330,9 +315,7 @@ public final class Ledger {
     }
     if (agent.getOff() != controls.off().contains(agent.getHost())) {
       Set<String> off = new TreeSet<>(controls.off());
-      if (!off.remove(agent.getHost())) {
-        off.add(agent.getHost());
-      }
+      FleetIndex.list(off, agent.getHost(), agent.getOff());
       controls = controls.withOff(off);
       revise();
     }

@@ -25,26 +25,12 @@ import waves.control.proto.Settle;
 import waves.site.Host;
 
 /** Applies the records of an attempt's life. One that no longer fits the state does nothing. */
-final class MoveRecords {
+record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventRecords told) {
   /** A reason may quote a hypervisor, and every VM keeps one. */
   private static final int MOST_REASON_CHARS = 1_000;
 
   private static final String MAY_BE_RESTORED =
       "most schedulers were rebooted or restored while it was moving";
-
-  private final Ledger ledger;
-  private final Attempts attempts;
-  private final long epochMs;
-  private final List<Attempt> changed;
-  private final EventRecords told;
-
-  MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventRecords told) {
-    this.told = told;
-    this.ledger = ledger;
-    this.attempts = ledger.attempts();
-    this.epochMs = epochMs;
-    this.changed = changed;
-  }
 
   static boolean undecided(Attempt attempt) {
     return attempt.getOutcome() == Outcome.UNDECIDED;
@@ -54,8 +40,8 @@ final class MoveRecords {
     Fleet fleet = ledger.fleet();
     Tracked tracked = fleet.find(move.getVm());
     Host destination = fleet.findHost(move.getDestination());
-    long id = move.getAttempt() == 0 ? attempts.lastId() + 1 : move.getAttempt();
-    if (tracked == null || destination == null || id <= attempts.lastId()) {
+    long id = move.getAttempt() == 0 ? ledger.attempts().lastId() + 1 : move.getAttempt();
+    if (tracked == null || destination == null || id <= ledger.attempts().lastId()) {
       return;
     }
     boolean staged = move.getStaged() && !tracked.group().isEmpty();
@@ -91,44 +77,35 @@ final class MoveRecords {
   }
 
   void allow(Allowance allowance) {
-    Attempt attempt = attempts.find(allowance.getAttempt());
+    Attempt attempt = ledger.attempts().find(allowance.getAttempt());
     if (attempt != null
         && !attempt.getSourceSettled()
         && attempt.getSourceIncarnation() == ledger.agent(attempt.getSource()).getIncarnation()) {
-      attempts.allow(allowance);
+      ledger.attempts().allow(allowance);
     }
   }
 
   /** Keeps an attempt's running totals, in case its source and the leader are both lost. */
   void noteCost(Cost cost) {
-    Attempt attempt = attempts.find(cost.getAttempt());
+    Attempt attempt = ledger.attempts().find(cost.getAttempt());
     if (attempt != null && undecided(attempt)) {
-      Cost most = withSoFar(attempt, cost);
-      attempts.put(
-          attempt.toBuilder()
-              .setBytesSoFar(most.getSentBytes())
-              .setWireBytesSoFar(most.getWireBytes())
-              .setThrottleSSoFar(most.getThrottleS())
-              .build());
+      Cost most = Costs.withSoFar(attempt, cost);
+      ledger
+          .attempts()
+          .put(
+              attempt.toBuilder()
+                  .setBytesSoFar(most.getSentBytes())
+                  .setWireBytesSoFar(most.getWireBytes())
+                  .setThrottleSSoFar(most.getThrottleS())
+                  .build());
     }
-  }
-
-  /** A new leader or a new agent may know less than the log does. */
-  private static Cost withSoFar(Attempt attempt, Cost cost) {
-    return attempt.getBytesSoFar() == 0
-        ? cost
-        : cost.toBuilder()
-            .setSentBytes(Math.max(cost.getSentBytes(), attempt.getBytesSoFar()))
-            .setWireBytes(Math.max(cost.getWireBytes(), attempt.getWireBytesSoFar()))
-            .setThrottleS(Math.max(cost.getThrottleS(), attempt.getThrottleSSoFar()))
-            .build();
   }
 
   void commit(Commit commit) {
     Fleet fleet = ledger.fleet();
     List<Attempt> named = new ArrayList<>();
     for (Cost cost : commit.getAttemptsList()) {
-      Attempt attempt = attempts.find(cost.getAttempt());
+      Attempt attempt = ledger.attempts().find(cost.getAttempt());
       if (attempt == null || !undecided(attempt)) {
         return;
       }
@@ -144,8 +121,8 @@ final class MoveRecords {
     Set<String> groups = new TreeSet<>();
     for (int i = 0; i < named.size(); i++) {
       Attempt attempt = named.get(i);
-      put(noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
-      charge(attempt, commit.getAttempts(i));
+      put(Costs.noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
+      Costs.charge(ledger.fleet(), attempt, commit.getAttempts(i));
       switchOver(attempt, commit);
       groups.add(fleet.get(attempt.getVm()).group());
     }
@@ -190,7 +167,7 @@ final class MoveRecords {
   }
 
   void rule(Ruling ruling) {
-    Attempt attempt = attempts.find(ruling.getAttempt());
+    Attempt attempt = ledger.attempts().find(ruling.getAttempt());
     if (attempt == null || !attempt.getDoubted()) {
       return;
     }
@@ -198,8 +175,8 @@ final class MoveRecords {
     if (committed == ruling.getAtDestination()) {
       put(attempt.toBuilder().clearDoubted());
     } else if (committed) {
-      revert(attempt, "it was found running at its source after a restore");
-    } else if (attempts.ofVm(attempt.getVm()).stream().noneMatch(Invariants::isLive)) {
+      revert(attempt, false, "it was found running at its source after a restore");
+    } else if (ledger.attempts().ofVm(attempt.getVm()).stream().noneMatch(Attempts::isLive)) {
       put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.COMMITTED));
       Fleet fleet = ledger.fleet();
       fleet.changeJourney(attempt.getVm(), Journey.Builder::clearLastFailure);
@@ -235,7 +212,7 @@ final class MoveRecords {
       String hall = fleet.host(attempt.getDestination()).hall();
       for (String name : fleet.members(group)) {
         Tracked mate = fleet.get(name);
-        if (fleet.inPlay(mate) && !crossing.contains(name) && !mate.host().hall().equals(hall)) {
+        if (mate.inPlay() && !crossing.contains(name) && !mate.host().hall().equals(hall)) {
           return false;
         }
       }
@@ -245,15 +222,15 @@ final class MoveRecords {
 
   void abort(Abort abort) {
     for (Cost cost : abort.getAttemptsList()) {
-      Attempt attempt = attempts.find(cost.getAttempt());
+      Attempt attempt = ledger.attempts().find(cost.getAttempt());
       if (attempt != null && undecided(attempt)) {
-        Cost whole = withSoFar(attempt, cost);
-        Attempt.Builder next = noting(attempt, whole);
+        Cost whole = Costs.withSoFar(attempt, cost);
+        Attempt.Builder next = Costs.noting(attempt, whole);
         if (cost.getStopped()) {
           next.setStoppedEpochMs(epochMs);
         }
         abort(next, abort.getReason());
-        charge(attempt, whole);
+        Costs.charge(ledger.fleet(), attempt, whole);
       } else if (attempt != null && cost.getStopped() && lacksStop(attempt)) {
         put(attempt.toBuilder().setStoppedEpochMs(epochMs));
       }
@@ -280,11 +257,8 @@ final class MoveRecords {
 
   /** Aborts every attempt that a change of requests or settings has left unwanted. */
   void abortUnwanted(String reason) {
-    for (Attempt attempt : List.copyOf(attempts.all())) {
-      Fleet fleet = ledger.fleet();
-      if (!undecided(attempt)) {
-        continue;
-      }
+    Fleet fleet = ledger.fleet();
+    for (Attempt attempt : ledger.attempts().undecided()) {
       Tracked vm = fleet.get(attempt.getVm());
       Host destination = fleet.host(attempt.getDestination());
       if (vm.heldBy() instanceof Absentee mate) {
@@ -307,7 +281,7 @@ final class MoveRecords {
   void settle(Settle settle) {
     String host = settle.getHost();
     for (Cost cost : settle.getAttemptsList()) {
-      Attempt attempt = attempts.find(cost.getAttempt());
+      Attempt attempt = ledger.attempts().find(cost.getAttempt());
       AgentState agent = ledger.agent(host);
       if (attempt == null
           || undecided(attempt)
@@ -332,10 +306,7 @@ final class MoveRecords {
         }
       }
       put(next);
-      charge(
-          attempt,
-          attempt.getUncharged() ? unchargedPart(attempt, host, cost) : rest(attempt, cost));
-      noteGaps(attempt, cost);
+      Costs.chargeSettling(ledger.fleet(), attempt, host, cost);
       ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
     }
   }
@@ -349,12 +320,12 @@ final class MoveRecords {
         !revert.getReason().isEmpty()
             ? Ascii.truncate(revert.getReason(), MOST_REASON_CHARS, "...")
             : attempt.getDestination() + " lost the guest before resuming it";
-    revert(attempt, revert, reason);
+    revert(attempt, revert.getGone(), reason);
   }
 
   /** The attempt, unless it has ended or its destination has another agent by now. */
   @Nullable Attempt revertible(Revert revert) {
-    Attempt attempt = attempts.find(revert.getAttempt());
+    Attempt attempt = ledger.attempts().find(revert.getAttempt());
     return attempt != null
             && attempt.getOutcome() == Outcome.COMMITTED
             && ledger.agent(attempt.getDestination()).getIncarnation() == revert.getIncarnation()
@@ -362,30 +333,20 @@ final class MoveRecords {
         : null;
   }
 
-  void revert(Attempt attempt, Revert record, String reason) {
-    if (record.getGone()) {
-      revert(attempt, attempt.getDestination(), true, reason);
-    } else {
-      revert(attempt, reason);
-    }
-  }
-
-  void revert(Attempt attempt, String reason) {
-    revert(attempt, attempt.getSource(), ledger.agent(attempt.getSource()).getOff(), reason);
-  }
-
-  private void revert(Attempt attempt, String host, boolean gone, String reason) {
+  /** With {@code noCopy}, the VM is gone, and is last known on its destination. */
+  void revert(Attempt attempt, boolean noCopy, String reason) {
+    String host = noCopy ? attempt.getDestination() : attempt.getSource();
+    boolean off = ledger.agent(host).getOff();
     Fleet fleet = ledger.fleet();
     put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.REVERTED));
-    if (gone) {
-      new Presences(ledger, told, epochMs)
-          .lose(fleet.get(attempt.getVm()), Presence.LOST, !ledger.agent(host).getOff());
+    if (noCopy || off) {
+      new Presences(ledger, told, epochMs).lose(fleet.get(attempt.getVm()), Presence.LOST, !off);
     }
     fleet.observe(
         attempt.getVm(),
         row ->
             row.setHost(host)
-                .setUnlanded(host.equals(attempt.getDestination()))
+                .setUnlanded(noCopy)
                 .getJourneyBuilder()
                 .setSwitchedEpochMs(row.getJourney().getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
@@ -423,75 +384,9 @@ final class MoveRecords {
     }
   }
 
-  /** A decision may come before its leader has heard the source, so it notes what it charged. */
-  private Attempt.Builder noting(Attempt attempt, Cost cost) {
-    Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS());
-    next.setChargedBytes(cost.getSentBytes()).setChargedWireBytes(cost.getWireBytes());
-    return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
-  }
-
-  /** What a settling adds to the charge of the attempt's decision. */
-  private static Cost rest(Attempt attempt, Cost cost) {
-    Cost.Builder rest = Cost.newBuilder().setPauseS(cost.getPauseS());
-    if (attempt.hasChargedThrottleS()) {
-      rest.setThrottleS(Math.max(0, cost.getThrottleS() - attempt.getChargedThrottleS()));
-    }
-    if (attempt.hasChargedBytes()) {
-      rest.setSentBytes(Math.max(0, cost.getSentBytes() - attempt.getChargedBytes()));
-      rest.setWireBytes(Math.max(0, cost.getWireBytes() - attempt.getChargedWireBytes()));
-    }
-    return rest.build();
-  }
-
-  private static Cost unchargedPart(Attempt attempt, String host, Cost cost) {
-    return attempt.getSource().equals(host) ? withSoFar(attempt, cost) : cost;
-  }
-
-  /** What the source of a failed move had yet to report is lost with it. */
-  void noteSourceLost(Attempt attempt) {
-    boolean aborted = attempt.getOutcome() == Outcome.ABORTED;
-    noteGaps(
-        attempt,
-        Cost.newBuilder()
-            .setPauseUnknown(
-                attempt.getOutcome() == Outcome.REVERTED
-                    || (aborted && attempt.getStoppedEpochMs() != 0))
-            .setCopyUndercounted(aborted)
-            .build());
-  }
-
-  private void noteGaps(Attempt attempt, Cost cost) {
-    if (cost.getPauseUnknown() || cost.getCopyUndercounted()) {
-      ledger
-          .fleet()
-          .changeJourney(
-              attempt.getVm(),
-              journey ->
-                  journey
-                      .setPauseUnknown(journey.getPauseUnknown() || cost.getPauseUnknown())
-                      .setCopyUndercounted(
-                          journey.getCopyUndercounted() || cost.getCopyUndercounted()));
-    }
-  }
-
-  private void charge(Attempt attempt, Cost cost) {
-    if (cost.getSentBytes() > 0 || cost.getThrottleS() > 0 || cost.getPauseS() > 0) {
-      ledger
-          .fleet()
-          .changeJourney(
-              attempt.getVm(),
-              journey ->
-                  journey
-                      .setSentBytes(journey.getSentBytes() + cost.getSentBytes())
-                      .setWireBytes(journey.getWireBytes() + cost.getWireBytes())
-                      .setThrottleS(journey.getThrottleS() + cost.getThrottleS())
-                      .setPauseS(Math.max(journey.getPauseS(), cost.getPauseS())));
-    }
-  }
-
   private void put(Attempt.Builder next) {
     Attempt attempt = next.build();
-    attempts.put(attempt);
+    ledger.attempts().put(attempt);
     changed.add(attempt);
   }
 }

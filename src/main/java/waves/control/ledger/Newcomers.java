@@ -12,7 +12,7 @@ import waves.site.Host;
 
 /**
  * Assigns a drain to a VM that has turned up, or has joined a declared group. A group moves as one,
- * so it must be asked for as one. {@link Conflicts} has refused the files that make that
+ * so it must be asked for as one. {@link InventoryCheck} has refused the files that make that
  * impossible.
  */
 record Newcomers(Fleet fleet, Set<String> names) {

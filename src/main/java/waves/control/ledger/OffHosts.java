@@ -3,7 +3,6 @@ package waves.control.ledger;
 import java.util.List;
 import java.util.stream.Stream;
 import waves.control.proto.Attempt;
-import waves.control.proto.Outcome;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Vm;
@@ -19,8 +18,7 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
   }
 
   private static boolean isDormant(Ledger ledger, Attempt attempt) {
-    return !MoveRecords.undecided(attempt)
-        && attempt.getOutcome() != Outcome.COMMITTED
+    return !Attempts.isLive(attempt)
         && Stream.of(attempt.getSource(), attempt.getDestination())
             .allMatch(host -> !Attempts.awaits(attempt, host) || ledger.agent(host).getOff());
   }
@@ -53,9 +51,8 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
   }
 
   private boolean isKept(String name, SiteIndex before) {
-    return ledger.fleet().findHost(name) instanceof Host host
-        && before.findHost(name) instanceof Host earlier
-        && host.hall().equals(earlier.hall());
+    return before.findHost(name) instanceof Host was
+        && ledger.fleet().files().hasHostIn(was.hall(), name);
   }
 
   /** Files that go on listing a VM on a host that it has left say nothing of that host. */

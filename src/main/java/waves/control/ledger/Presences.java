@@ -78,7 +78,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** Ends the waits whose time is up. A VM of which nothing more is to be known is forgotten. */
   void expire() {
-    Fleet fleet = ledger.tables();
+    Fleet fleet = ledger.fleet();
     while (fleet.hasSpentWait(epochMs)) {
       String name = fleet.index().awaited.values().iterator().next();
       fleet.observe(name, ObservedVm.Builder::clearAwaitedUntilEpochMs);

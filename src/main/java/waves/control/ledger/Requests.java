@@ -3,10 +3,10 @@ package waves.control.ledger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import waves.control.ledger.Tracked.Standing;
-import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
@@ -15,16 +15,8 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
-final class Requests {
+record Requests(Ledger ledger, Fleet fleet) {
   private static final int MOST_NAMED = 1_000;
-
-  private final Ledger ledger;
-  private final Fleet fleet;
-
-  Requests(Ledger ledger) {
-    this.ledger = ledger;
-    fleet = ledger.tables();
-  }
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
   static boolean isMovable(Tracked vm) {
@@ -76,15 +68,8 @@ final class Requests {
   private boolean hasLeft(Set<String> hosts, Tracked vm) {
     return isFrom(hosts, vm)
         || ledger.attempts().ofVm(vm.name()).stream()
-            .anyMatch(attempt -> mayRevert(attempt) && hosts.contains(attempt.getSource()));
-  }
-
-  private static boolean mayRevert(Attempt attempt) {
-    return attempt.getOutcome() == Outcome.COMMITTED;
-  }
-
-  static boolean mayBeReverted(Ledger ledger, String vm) {
-    return ledger.attempts().ofVm(vm).stream().anyMatch(Requests::mayRevert);
+            .anyMatch(attempt ->
+                attempt.getOutcome() == Outcome.COMMITTED && hosts.contains(attempt.getSource()));
   }
 
   /**
@@ -195,7 +180,7 @@ final class Requests {
       if (fleet.isCrossing(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
-      } else if (fleet.members(vm.group()).size() > 1 && mayBeReverted(ledger, vm.name())) {
+      } else if (fleet.members(vm.group()).size() > 1 && ledger.attempts().mayRevert(vm.name())) {
         throw new Refusal(
             "%s is switching over, and group %s is split if that fails; exclude it once it runs"
                 .formatted(vm.name(), vm.group()));
@@ -213,10 +198,13 @@ final class Requests {
       throw new Refusal("no VM was named");
     }
     for (String name : names) {
-      if (fleet.find(name) == null) {
-        throw new Refusal("the inventory has no VM " + name);
-      }
+      lookUp(name);
     }
     return fleet.get(new LinkedHashSet<>(names));
+  }
+
+  Tracked lookUp(String name) throws Refusal {
+    return Optional.ofNullable(fleet.find(name))
+        .orElseThrow(() -> new Refusal("the inventory has no VM " + name));
   }
 }

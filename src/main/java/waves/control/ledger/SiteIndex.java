@@ -16,6 +16,9 @@ import waves.site.Vm;
 
 /** One inventory, decoded and indexed. It never changes, so any thread may read it. */
 public final class SiteIndex {
+  /** What a ledger has before its first inventory. */
+  static final SiteIndex NONE = new SiteIndex(Inventory.getDefaultInstance());
+
   private final Inventory inventory;
   private final Site site;
   private final Map<String, Host> hosts = new HashMap<>();

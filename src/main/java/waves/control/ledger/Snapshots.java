@@ -20,7 +20,7 @@ public final class Snapshots {
 
   /** Cheap, since it shares the ledger's immutable parts. */
   public static Snapshot take(Ledger ledger) {
-    Fleet fleet = ledger.tables();
+    Fleet fleet = ledger.fleet();
     var declared =
         DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())

@@ -199,7 +199,7 @@ final class Splits {
     return spansHalls(takingPart(group).filter(Tracked::present));
   }
 
-  private static boolean spansHalls(Stream<Tracked> vms) {
+  static boolean spansHalls(Stream<Tracked> vms) {
     return vms.map(vm -> vm.host().hall()).distinct().limit(2).count() > 1;
   }
 

@@ -119,7 +119,8 @@ public record Tracked(
     return seen() && !observed.getPresumed();
   }
 
-  boolean inPlay() {
+  /** Whether it runs in one of the evacuation's two halls. */
+  public boolean inPlay() {
     return present() && inEitherHall;
   }
 

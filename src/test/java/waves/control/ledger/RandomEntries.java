@@ -96,7 +96,7 @@ public final class RandomEntries {
     for (int i = random.nextInt(4); i >= 0; i--) {
       String vm = any(VMS);
       Tracked known = ledger.fleet().find(vm);
-      Goal goal = known == null ? null : ledger.fleet().goal(known);
+      Goal goal = known == null ? null : known.goal();
       String host = goal == null ? any(HOSTS) : goal.hall() + random.nextInt(1, 4);
       var move =
           entry

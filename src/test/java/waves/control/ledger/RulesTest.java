@@ -89,7 +89,7 @@ class RulesTest {
   }
 
   private Goal goal(String vm) {
-    return requireNonNull(log.ledger.fleet().goal(log.ledger.fleet().get(vm)));
+    return requireNonNull(log.get(vm).goal());
   }
 
   private static Site with(String prefix, VmRules rules) {
