@@ -51,13 +51,29 @@ one that has stopped for 2 minutes.
 - **A deleted VM cannot be told from a crashed one.** So a VM that ends with its host, or within 2 minutes of a switchover, is
   `LOST` and stays in status. Any other leaves it, and leaves the ledger too if no files, command or report need it.
 
+## What it costs
+
+Milliseconds on the decision thread for 100,000 VMs on 5,000 hosts, in three warm rounds. The four cores also ran a lab, so
+only large differences count.
+
+| | before | first draft | now |
+| --- | ---: | ---: | ---: |
+| the first inventory, when nothing moves yet | 63 to 153 | 393 to 488 | 271 to 415 |
+| `evacuate` | 250 to 335 | 675 to 705 | 151 to 212 |
+| files that change one row | 14 to 32 | 4 | 3 to 4 |
+| `cancel --all` | 375 to 436 | 314 to 503 | 72 to 143 |
+| heap, MB | 93 | 75 | 75 |
+
+The first draft visited VMs host by host, and indexed each again at every change. The first inventory is slower because its
+rows are no longer built on another thread. An `evacuate` of one rack still reads every VM once, to find old cancels.
+
 ## What went wrong
 
 - The first version left the blocked groups out of the events. 13 of `SimulationTest`'s cases said so at once.
 - I expected unknown members only from wrong files. In seed 35 a tenant deleted a member before its host's first listing was
   logged, and the group was blocked for good. That is the rule as meant, so the seeded operator now gives the word that status asks for.
 - The first draft had 6,940 lines, more than the 6,746 that it replaced. The indexes that make work grow with the
-  change cost as much as the old formats had.
+  change cost as much as the old formats had. Merging repeated rules brought it just under.
 
 ## Not done
 

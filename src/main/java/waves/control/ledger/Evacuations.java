@@ -15,6 +15,7 @@ import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.Vm;
 import waves.site.VmRules;
 
 /** Applies the commands that say what is emptied, and when. */
@@ -28,7 +29,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
     Set<String> scope = scope(next, request);
     boolean goesOn = stock == null || stock.difference().keepsHalls();
-    boolean adds = !goesOn || addsVms(next, scope);
+    boolean adds =
+        !goesOn || addsVms(next, stock == null ? List.of() : stock.difference().rows(), scope);
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
 
@@ -179,14 +181,17 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   /**
    * Whether these hosts hold VMs that are not due yet, judged before the next inventory is taken.
    */
-  private boolean addsVms(SiteIndex next, Set<String> scope) {
+  private boolean addsVms(SiteIndex next, List<String> newRows, Set<String> scope) {
     Fleet fleet = ledger.fleet();
     return scope.stream()
             .flatMap(host -> fleet.residents(host).stream())
             .map(fleet::get)
             .anyMatch(vm -> !vm.due() && !vm.excluded())
-        || next.site().vms().stream()
-            .anyMatch(row -> scope.contains(row.host()) && fleet.find(row.name()) == null);
+        || newRows.stream()
+            .anyMatch(vm ->
+                fleet.find(vm) == null
+                    && next.row(vm) instanceof Vm row
+                    && scope.contains(row.host()));
   }
 
   /** The hosts that an evacuation empties. */

@@ -18,7 +18,7 @@ public final class EventRecords {
   private static final int MOST_REASON_CHARS = 400;
 
   private final Ledger ledger;
-  private final EventHistory history;
+
   private final long epochMs;
 
   /**
@@ -29,7 +29,7 @@ public final class EventRecords {
 
   EventRecords(Ledger ledger, long epochMs) {
     this.ledger = ledger;
-    this.history = ledger.events();
+
     this.epochMs = epochMs;
   }
 
@@ -82,18 +82,20 @@ public final class EventRecords {
       switch (found.getKind()) {
         case BLOCKED -> {
           if (ledger.fleet().isToMove(found.getVm())
-              && !history.blocked().contains(found.getVm())) {
+              && !ledger.events().blocked().contains(found.getVm())) {
             ofVm(Kind.BLOCKED, found.getVm(), found.getReason());
           }
         }
         case UNBLOCKED -> unblock(found.getVm());
         case RACK_SAFE -> {
-          if (here && !history.safeRacks().contains(rack) && racks.objectionInLog(rack) == null) {
+          if (here
+              && !ledger.events().safeRacks().contains(rack)
+              && racks.objectionInLog(rack) == null) {
             add(found.toBuilder());
           }
         }
         case RACK_UNSAFE -> {
-          if (here && history.safeRacks().contains(rack)) {
+          if (here && ledger.events().safeRacks().contains(rack)) {
             add(found.toBuilder());
           }
         }
@@ -107,7 +109,7 @@ public final class EventRecords {
    * follows from it.
    */
   void review() {
-    List<EventRecord> standing = history.standing();
+    List<EventRecord> standing = ledger.events().standing();
     if (standing.isEmpty()) {
       return;
     }
@@ -128,7 +130,7 @@ public final class EventRecords {
   }
 
   private void unblock(String vm) {
-    if (history.blocked().contains(vm)) {
+    if (ledger.events().blocked().contains(vm)) {
       add(about(Kind.UNBLOCKED, vm));
     }
   }
@@ -156,7 +158,7 @@ public final class EventRecords {
   private boolean entersSafeRack(EventRecord.Builder event) {
     return (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
         && ledger.fleet().findHost(event.getHost()) instanceof Host host
-        && history.safeRacks().contains(host.rack());
+        && ledger.events().safeRacks().contains(host.rack());
   }
 
   private void add(EventRecord.Builder event) {
@@ -167,6 +169,6 @@ public final class EventRecords {
     event
         .setEpochMs(epochMs)
         .setReason(Ascii.truncate(event.getReason(), MOST_REASON_CHARS, "..."));
-    history.add(event.build(), ledger.fleet().all().size());
+    ledger.events().add(event.build(), ledger.fleet().all().size());
   }
 }

@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -127,17 +125,11 @@ public final class Fleet {
     return Collections.unmodifiableList(index.members.get(group));
   }
 
-  /** These VMs, and the other members of their groups. */
+  /** These VMs and the other members of their groups; none may be given twice. */
   List<Tracked> withMates(Collection<Tracked> some) {
-    Set<String> names = new LinkedHashSet<>();
-    Set<String> groups = new HashSet<>();
-    for (Tracked vm : some) {
-      names.add(vm.name());
-      if (groups.add(vm.group())) {
-        names.addAll(members(vm.group()));
-      }
-    }
-    return get(names);
+    Stream<Tracked> mates =
+        some.stream().map(Tracked::group).distinct().flatMap(group -> get(members(group)).stream());
+    return Stream.concat(some.stream().filter(vm -> vm.group().isEmpty()), mates).toList();
   }
 
   FleetIndex index() {
@@ -307,6 +299,10 @@ public final class Fleet {
   }
 
   private int place(Tracked vm) {
-    return Collections.binarySearch(vms, vm, comparingLong(Tracked::id));
+    // Until a VM is removed, each has the place that its id suggests.
+    int likely = (int) Math.min(vm.id() - 1, vms.size() - 1);
+    return vms.get(likely).id() == vm.id()
+        ? likely
+        : Collections.binarySearch(vms, vm, comparingLong(Tracked::id));
   }
 }

@@ -61,12 +61,29 @@ final class FleetIndex {
     String name = requireNonNull(old != null ? old : next).name();
     regroup(members, name, old, next, Tracked::group);
     regroup(spreadMembers, name, old, next, vm -> vm.listed().spreadGroup());
-    if (old != null) {
-      list(old, false, fromHall);
+    boolean stays =
+        old != null
+            && next != null
+            && old.observed().equals(next.observed())
+            && old.listed().equals(next.listed());
+    if (old != null && !stays) {
+      place(old, false);
     }
-    if (next != null) {
-      list(next, true, fromHall);
+    if (next != null && !stays) {
+      place(next, true);
     }
+    vmsLeft += (next != null && next.due() ? 1 : 0) - (old != null && old.due() ? 1 : 0);
+    bytesLeft += dueBytes(next) - dueBytes(old);
+    list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
+    list(offRow, name, next != null && isOffRow(next));
+  }
+
+  private static long dueBytes(@Nullable Tracked vm) {
+    return vm != null && vm.due() ? vm.vm().memoryBytes() : 0;
+  }
+
+  private static boolean isOffRow(Tracked vm) {
+    return !vm.inFiles() || !(vm.seen() || vm.vm().host().equals(vm.listed().host()));
   }
 
   private void regroup(
@@ -86,8 +103,8 @@ final class FleetIndex {
     }
   }
 
-  /** Puts the VM in each index that fits it, or takes it out of them. */
-  private void list(Tracked vm, boolean in, String fromHall) {
+  /** Puts the VM in each index that its observed row calls for, or takes it out of them. */
+  private void place(Tracked vm, boolean in) {
     String name = vm.name();
     String host = vm.host().name();
     if (vm.present()) {
@@ -103,14 +120,8 @@ final class FleetIndex {
     if (vm.awaited()) {
       list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
     }
-    if (vm.due()) {
-      vmsLeft += in ? 1 : -1;
-      bytesLeft += (in ? 1 : -1) * vm.vm().memoryBytes();
-    }
     list(missing, name, in && vm.missing());
     list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
-    list(askedBack, name, in && vm.unmet() && vm.askedHall().equals(fromHall));
-    list(offRow, name, in && (!vm.inFiles() || !(vm.seen() || host.equals(vm.listed().host()))));
   }
 
   static <T> void list(Set<T> names, T name, boolean listed) {

@@ -43,7 +43,7 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
     }
     requireBudgetsKept();
     if (change.keepsHalls()) {
-      new SplitCheck(ledger, change.next(), epochMs).ofFiles();
+      new SplitCheck(ledger, fleet, change.next(), epochMs).ofFiles();
       requireGroupsAgreed();
     }
   }

@@ -1,9 +1,9 @@
 package waves.control.ledger;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -86,15 +86,11 @@ public record PowerOff(
 
   /** A host that has settled is through with an attempt, though the other may never be. */
   private static Set<String> settling(Collection<Attempt> attempts) {
-    Set<String> hosts = new HashSet<>();
-    for (Attempt attempt : attempts) {
-      for (String host : List.of(attempt.getSource(), attempt.getDestination())) {
-        if (Attempts.awaits(attempt, host)) {
-          hosts.add(host);
-        }
-      }
-    }
-    return hosts;
+    return attempts.stream()
+        .flatMap(one ->
+            Stream.of(one.getSource(), one.getDestination())
+                .filter(host -> Attempts.awaits(one, host)))
+        .collect(toSet());
   }
 
   /**

@@ -50,17 +50,14 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         crossing
             ? Math.max(untilEpochMs, groups.endsEpochMs(requireNonNull(group.split())))
             : untilEpochMs;
-    ledger
-        .fleet()
-        .observe(
-            vm.name(),
-            row -> {
-              row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
-              row.clearProgramOwed().clearProgramFailure();
-              if (!crossing) {
-                row.getJourneyBuilder().clearLeftHost();
-              }
-            });
+    Fleet fleet = ledger.fleet();
+    fleet.observe(
+        vm.name(),
+        row -> {
+          row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
+          row.clearProgramOwed().clearProgramFailure();
+          row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
+        });
     ledger.revise();
   }
 

@@ -31,10 +31,7 @@ final class Repairs {
         ledger
             .attempts()
             .put(attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true).build());
-        continue;
-      }
-
-      if (MoveRecords.undecided(attempt)) {
+      } else if (MoveRecords.undecided(attempt)) {
         moves.abort(attempt, "the schedulers' record of the move was inconsistent");
       }
     }

@@ -28,10 +28,15 @@ record Requests(Ledger ledger, Fleet fleet) {
     // A move back that was asked for earlier would fill those hosts again.
     Stream<Tracked> bound =
         fleet.get(fleet.index().askedBack).stream()
+            .filter(vm -> !hosts.contains(vm.host().name()))
             .filter(vm -> isFrom(hosts, vm) || isCopiedTo(hosts, vm))
             .filter(vm -> vm.pending() || fleet.isCrossing(vm.group()));
-    return Stream.concat(hosts.stream().flatMap(host -> fleet.allOn(host).stream()), bound)
-        .toList();
+    // For much of the fleet, one pass in its own order is several times quicker.
+    Stream<Tracked> on =
+        hosts.size() == fleet.racksToEmpty().size()
+            ? fleet.all().stream().filter(vm -> hosts.contains(vm.host().name()))
+            : hosts.stream().flatMap(host -> fleet.allOn(host).stream());
+    return Stream.concat(on, bound).toList();
   }
 
   private boolean isCopiedTo(Set<String> hosts, Tracked vm) {

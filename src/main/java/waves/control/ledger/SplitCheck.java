@@ -21,22 +21,7 @@ import waves.site.Vm;
  * Refuses the changes that would keep a group which is crossing from being whole in time. They can
  * be made once it is.
  */
-final class SplitCheck {
-  private final Ledger ledger;
-  private final Fleet old;
-  private final SiteIndex next;
-  private final Splits groups;
-  private final LeftOut leftOut;
-  private final long epochMs;
-
-  SplitCheck(Ledger ledger, SiteIndex next, long epochMs) {
-    this.ledger = ledger;
-    this.next = next;
-    this.epochMs = epochMs;
-    old = ledger.fleet();
-    groups = old.groups();
-    leftOut = new LeftOut(ledger, next);
-  }
+record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
 
   /** A member that has crossed needs a pause in which to turn back. */
   static void requireKeepable(Fleet fleet, Tracked vm, double pauseS) throws Refusal {
@@ -70,7 +55,7 @@ final class SplitCheck {
   }
 
   void ofFiles() throws Refusal {
-    for (SplitState split : groups.open()) {
+    for (SplitState split : old.groups().open()) {
       String group = split.getGroup();
       if (!old.isCrossing(group)) {
         continue;
@@ -88,7 +73,7 @@ final class SplitCheck {
       if (!old.isSplit(group)) {
         requireSameRacks(group);
       }
-      if (epochMs < groups.endsEpochMs(split) && lowered(group) instanceof String what) {
+      if (epochMs < old.groups().endsEpochMs(split) && lowered(group) instanceof String what) {
         throw refusal(group, "the files lower " + what + ", on which it was staged");
       } else if (takenAway(group) instanceof String what) {
         throw refusal(group, "the files " + what);
@@ -198,7 +183,7 @@ final class SplitCheck {
 
   /** The VM as the files would have it. */
   private Vm row(Tracked known) {
-    return next.row(known.name()) instanceof Vm row ? row : leftOut.row(known);
+    return next.row(known.name()) instanceof Vm row ? row : new LeftOut(ledger, next).row(known);
   }
 
   private void check(SplitState split, Tracked member) throws Refusal {
@@ -237,7 +222,7 @@ final class SplitCheck {
     for (Vm mate : vm.spreadGroup().isEmpty() ? List.<Vm>of() : files.site().vms()) {
       Tracked now = old.find(mate.name());
       String place =
-          now == null ? mate.host() : groups.isAway(now) ? now.leftHost() : now.host().name();
+          now == null ? mate.host() : old.groups().isAway(now) ? now.leftHost() : now.host().name();
       if ((now == null || now.present()) && files.findHost(place) instanceof Host host) {
         mates.add(new Placed(mate, host));
       }
@@ -255,13 +240,13 @@ final class SplitCheck {
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());
     return window.allowsCommit(epochMs)
-        && window.allowsCommit(Math.max(epochMs, groups.endsEpochMs(split)));
+        && window.allowsCommit(Math.max(epochMs, old.groups().endsEpochMs(split)));
   }
 
   /** Whether the host, as these files have it, holds its VMs and those that it keeps room for. */
   private boolean hasRoom(SiteIndex files, String name) {
     Stream<Vm> known =
-        Stream.concat(old.get(old.residents(name)).stream(), groups.awayFrom(name))
+        Stream.concat(old.get(old.residents(name)).stream(), old.groups().awayFrom(name))
             .map(vm -> requireNonNullElse(files.row(vm.name()), vm.listed()));
     Stream<Vm> added =
         files.site().vms().stream()
