@@ -68,6 +68,11 @@ class ObedienceTest {
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =
           before.stream().filter(vm -> ledger.isSeenSplit(vm.group())).map(Tracked::name).toList();
+      List<String> whole =
+          before.stream()
+              .filter(vm -> ledger.fleet().groups().of(vm.group()).split() == null)
+              .map(Tracked::name)
+              .toList();
       List<String> halls = halls();
       boolean fresh = ledger.history().action(entry.getCommand().getId()) == null;
       Ledger.Applied applied = ledger.apply(entry);
@@ -83,6 +88,14 @@ class ObedienceTest {
       for (Attempt attempt : applied.attempts()) {
         if (entry.hasCommit() && attempt.getOutcome() == Outcome.COMMITTED) {
           commits++;
+          String hall = ledger.fleet().host(attempt.getSource()).hall();
+          check(
+              !whole.contains(attempt.getVm())
+                  || withMates(Stream.of(attempt.getVm()))
+                      .noneMatch(mate -> mate.keepsPlace() && mate.host().hall().equals(hall)),
+              attempt.getVm(),
+              "left an absent member behind",
+              entry);
           boolean goesOn = crossing.stream().anyMatch(vm -> vm.name().equals(attempt.getVm()));
           check(
               !excluded.contains(attempt.getVm()), attempt.getVm(), "moved while excluded", entry);
@@ -227,7 +240,7 @@ class ObedienceTest {
     private void cancel(Cancel request) {
       Stream<String> names =
           request.getEverything()
-              ? before.stream().map(Tracked::name)
+              ? ledger.fleet().all().stream().map(Tracked::name)
               : Stream.concat(
                   request.getVmsList().stream(),
                   request.getGroupsList().stream()
