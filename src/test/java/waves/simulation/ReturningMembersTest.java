@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -62,7 +61,6 @@ class ReturningMembersTest {
   }
 
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "the hosts of vm0")
   void noGroupMovesBackTowardsAMemberThatOnlyFilesSayRuns() {
     World world = Drill.hall(3, vm -> vm.name().equals("vm2") ? vm : Drill.inGroup(vm));
     var drill = new Drill(world);

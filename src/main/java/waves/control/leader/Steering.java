@@ -63,7 +63,9 @@ final class Steering {
     admit(directives.admissions);
     directives.samples.forEach(this::sample);
     directives.compressionSamples.forEach(this::sampleCompression);
-    directives.retreats.forEach(group -> turn(group, Entry.newBuilder().setRetreat(group)));
+    directives.retreats.stream()
+        .filter(ledger.fleet()::mayRetreat)
+        .forEach(group -> turn(group, Entry.newBuilder().setRetreat(group)));
     directives.advances.forEach(group -> turn(group, Entry.newBuilder().setAdvance(group)));
   }
 

@@ -158,6 +158,10 @@ public final class Fleet {
     return splits.of(group).isCrossing();
   }
 
+  public boolean mayRetreat(String group) {
+    return isSplit(group) && (isCrossing(group) || splits.isFreeToTurn(group));
+  }
+
   /** By VM, the unknown member of its group that blocks it. No plan has such a VM. */
   public Map<String, Obstacle> blockedByMates() {
     Map<String, Obstacle> blocked = new TreeMap<>();

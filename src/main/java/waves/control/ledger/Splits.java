@@ -130,7 +130,7 @@ final class Splits {
   /** Turns a split group back, unless it is on its way nowhere. Says whether it did. */
   boolean retreat(String group) {
     Optional<Tracked> due = takingPart(group).filter(Tracked::due).findFirst();
-    if (!of(group).isSplit() || due.isEmpty()) {
+    if (!fleet.mayRetreat(group) || due.isEmpty()) {
       return false;
     }
     // A later request may have changed the hall that it is to leave.
@@ -181,9 +181,7 @@ final class Splits {
     if (split == null || !(isSplit || isCrossing)) {
       return new GroupState(null, false, false, List.copyOf(absentees.values()));
     }
-    // To turn back is a move too, which a cancel allows only to a group that must go on.
-    boolean mayRetreat =
-        isSplit && (isCrossing || takingPart(group).noneMatch(Splits::isCalledOff));
+    boolean mayRetreat = isSplit && (isCrossing || isFreeToTurn(group));
     return new GroupState(
         mayRetreat ? split : split.toBuilder().clearRetreating().build(),
         isSplit,
@@ -191,8 +189,10 @@ final class Splits {
         List.copyOf(absentees.values()));
   }
 
-  private static boolean isCalledOff(Tracked vm) {
-    return vm.assignment().getCancelled();
+  /** A group that was found split turns back only under no cancel, and to members that are seen. */
+  boolean isFreeToTurn(String group) {
+    return takingPart(group).noneMatch(vm -> vm.assignment().getCancelled())
+        && spansHalls(takingPart(group).filter(vm -> vm.present() && vm.confirmed()));
   }
 
   boolean runsInBothHalls(String group) {
