@@ -54,7 +54,8 @@ final class Evacuations {
     List<Night> nights = new ArrayList<>();
     for (int i = 0; i <= changes.size(); i++) {
       Request next = i < changes.size() ? changes.get(i) : null;
-      List<Event> upToEnd = events.stream().filter(event -> precedes(event, next, run)).toList();
+      double cutS = next == null ? Double.POSITIVE_INFINITY : cutS(next, run);
+      List<Event> upToEnd = events.stream().filter(event -> precedes(event, next, cutS)).toList();
       nights.add(
           i == 0
               ? new Night(run.world, List.of(upToEnd), run, true)
@@ -63,21 +64,29 @@ final class Evacuations {
     return nights;
   }
 
-  private static boolean precedes(Event event, @Nullable Request change, Night run) {
+  private static boolean precedes(Event event, @Nullable Request change, double cutS) {
     return change == null
         || switch (event) {
           case Request request -> request.sentS() < change.sentS();
           case Event.StatusRead _, Event.RacksRead _ -> event.atS() < change.sentS();
-          default -> event.atS() < cutS(change, run);
+          default -> event.atS() < cutS;
         };
   }
 
-  /** Old moves may end until the change is answered. New ones may begin before, if it asks so. */
+  /**
+   * Old moves may end until the change is answered. If it also asks for moves, the first of those
+   * may begin before, and shows that it has been taken.
+   */
   private static double cutS(Request change, Night run) {
     boolean evacuates =
         run.requests.stream()
             .anyMatch(other -> other.sentS() == change.sentS() && BEGINS.contains(other.action()));
-    return evacuates ? change.sentS() : change.atS();
+    return run.guests().stream()
+        .flatMap(guest -> guest.receivings.stream())
+        .filter(start -> evacuates && start.atS() >= change.sentS())
+        .filter(start -> run.host(start.host()).hall().equals(change.names().getLast()))
+        .mapToDouble(Event::atS)
+        .reduce(change.atS(), Math::min);
   }
 
   private static Night after(

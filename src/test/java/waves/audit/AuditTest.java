@@ -187,6 +187,19 @@ class AuditTest {
     }
 
     @Test
+    void aMoveMayEndWhileAReturnIsOnItsWayAndNotAfterItsAnswer() {
+      assertThat(returnAnsweredAt(31).failures()).doesNotContainEntry("durable", BROKEN);
+      assertThat(returnAnsweredAt(29.5).failures()).containsEntry("durable", BROKEN);
+    }
+
+    private History returnAnsweredAt(double atS) {
+      return History.withGroupMoved()
+          .move("solo", "a1", "b1", 30, 0.05)
+          .without(event -> event instanceof Event.StatusRead)
+          .add(new Event.Request(29, atS, Action.RETURN, List.of(), 0, Outcome.ACKNOWLEDGED));
+    }
+
+    @Test
     void aMoveBeforeTheStartTimeIsCaught() {
       breaks("durable", History.clean().ask(2, Action.START, 1000));
     }
