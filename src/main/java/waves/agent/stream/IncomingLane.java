@@ -93,6 +93,7 @@ final class IncomingLane implements Pump.Client {
       double nowS = stream.settings.nowS();
       frameGapS += GAP_WEIGHT * (Math.min(nowS - frameAtS, LONGEST_GAP_S) - frameGapS);
       frameAtS = nowS;
+      stream.heardOn(this);
       seat.expect(1 / (frameGapS * stream.laneCount()), Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
     requireHeard(seat);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import waves.agent.compression.Codec;
 import waves.agent.compression.Codecs;
 import waves.net.Identity;
@@ -32,6 +33,7 @@ public final class IncomingStream implements Closeable {
   private final Runnable onClose;
   private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile double hurriedAtS = Double.NEGATIVE_INFINITY;
+  private volatile @Nullable IncomingLane latestLane;
   private volatile boolean loaded;
   private volatile boolean ended;
   private volatile boolean closed;
@@ -132,13 +134,25 @@ public final class IncomingStream implements Closeable {
     return loaded && ended;
   }
 
+  /** A frame has arrived on this connection. */
+  void heardOn(IncomingLane lane) {
+    latestLane = lane;
+  }
+
+  /** One connection is enough to say how much is taken, and each that is woken costs the same. */
+  private void tellTaken() {
+    if (latestLane instanceof IncomingLane lane) {
+      lane.poke();
+    }
+  }
+
   private void pokeLanes() {
     lanes.values().forEach(IncomingLane::poke);
   }
 
   private void writeHypervisor(Supplier<Codec> codecs) {
     try (var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs))) {
-      ended = new Delivery(reassembly, batches, hypervisor, this::pokeLanes).deliverAll();
+      ended = new Delivery(reassembly, batches, hypervisor, this::tellTaken).deliverAll();
       pokeLanes();
     } catch (IOException e) {
       fail(e);

@@ -22,6 +22,12 @@ final class Lane {
   /** Linux's default limit on a socket's buffer leaves about 2.8 MiB in flight. */
   private static final double BYTES_IN_FLIGHT_A_CONNECTION = 2.5 * (1 << 20);
 
+  /** A path's delay varies, and its quickest answer shows only the least. */
+  private static final double ROUND_TRIPS_IN_FLIGHT = 1.2;
+
+  /** The first answers wait for handshakes and for code to load, and say little of the path. */
+  private static final int TELLING_ANSWERS = 8;
+
   private static final int MOST_CONNECTIONS = 32;
 
   /** How far a connection's queue may be longer than the shortest of its lane. */
@@ -41,6 +47,8 @@ final class Lane {
   private final List<Strand> strands = new ArrayList<>();
   private final FullSockets fullSockets = new FullSockets();
   private int fullPayloadBytes;
+  private long answers;
+  private double quickestAnswerS = Double.POSITIVE_INFINITY;
   private boolean starved;
   private boolean closed;
 
@@ -52,25 +60,38 @@ final class Lane {
     this.changed = stream.lock.newCondition();
   }
 
-  /** Opens as many connections as the rate and the allowance need. They stay when those fall. */
   void renew(Lease lease) {
     if (pacer.renew(lease, stream.settings.nowS())) {
       fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes());
-      double forCores =
-          Math.min(
-              lease.bytesPerS() / cost.scale() / BYTES_PER_S_A_CONNECTION, MOST_BUSY_CONNECTIONS);
-      double forBuffers = lease.allowanceBytes() / cost.scale() / BYTES_IN_FLIGHT_A_CONNECTION;
-      double needed = Math.ceil(Math.max(forCores, forBuffers));
-      while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
-        strands.add(Strand.start(this, strands.size()));
-      }
+      openStrands();
       wake();
+    }
+  }
+
+  /**
+   * Opens as many connections as the rate and the path need. They stay when the rate falls.
+   *
+   * <p>Neither the allowance nor the latest round trips count. Both grow when the hosts fall
+   * behind, and more connections would put them further behind.
+   */
+  private void openStrands() {
+    double bytesPerS = pacer.bytesPerS() / cost.scale();
+    double forCores = Math.min(bytesPerS / BYTES_PER_S_A_CONNECTION, MOST_BUSY_CONNECTIONS);
+    double pathS = answers < TELLING_ANSWERS ? 0 : quickestAnswerS;
+    double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
+    double needed = Math.ceil(Math.max(forCores, forBuffers));
+    while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
+      strands.add(Strand.start(this, strands.size()));
     }
   }
 
   /** A frame that was sent at this time has been answered. */
   void answered(double sentAtS) {
     double nowS = stream.settings.nowS();
+    quickestAnswerS = Math.min(quickestAnswerS, nowS - sentAtS);
+    if (++answers == TELLING_ANSWERS && !closed) {
+      openStrands();
+    }
     double beforeS = pacer.roundTrip().seconds();
     pacer.roundTrip().resumed(nowS - sentAtS, nowS);
     if (pacer.roundTrip().seconds() != beforeS) {

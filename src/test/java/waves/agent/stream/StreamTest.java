@@ -175,6 +175,33 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void aWiderAllowanceAndLateAnswersOpenNoMoreConnections() {
+    Route route = one.route("one", 0);
+    double bytesPerS = 0.9e9 * SCALE;
+    outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.005 * bytesPerS, POSITIVE_INFINITY)));
+    outgoing.start(source, ZstdCodec::new);
+    awaitWholeStream();
+    await(() -> one.connections.get() == 2);
+
+    one.delay(Duration.ofMillis(20));
+    await(() -> outgoing.status().lanes().getFirst().roundTripS() > 0.03);
+    outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.09 * bytesPerS, POSITIVE_INFINITY)));
+    holds(() -> one.connections.get() == 2);
+  }
+
+  @Test
+  void aLongPathGetsConnectionsForWhatItHolds() {
+    one.delay(Duration.ofMillis(20));
+    double bytesPerS = 0.4e9 * SCALE;
+    outgoing.lease(
+        Map.of(one.route("one", 0), new Lease(bytesPerS, 0.045 * bytesPerS, POSITIVE_INFINITY)));
+    // 16 MB are on their way.
+    await(() -> one.connections.get() >= 7);
+    outgoing.start(source, ZstdCodec::new);
+    awaitWholeStream();
+  }
+
+  @Test
   void connectionsThatWaitForEachOtherCarryOnAfterAStall() {
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
