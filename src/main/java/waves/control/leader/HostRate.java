@@ -4,7 +4,8 @@ import java.util.function.DoubleSupplier;
 
 /**
  * What one host is found to carry, over all its streams. It is limited to that once it has fallen
- * short twice in a row, and the limit is raised again, in growing steps, while it keeps up.
+ * short twice in a row. The cut is undone unless the host then loses a smaller share of its leases.
+ * The limit is raised again, in growing steps, while it keeps up.
  *
  * <p>A limit is quickly set and cheap to get wrong. Calling the host slow is neither, so that takes
  * further steps up that fail at the same rate, from a limit that it does carry.
@@ -29,11 +30,16 @@ final class HostRate {
   /** No limit is under this share of a stream's top rate, or one bad spell would starve a host. */
   private static final double LEAST_SHARE = 0.03;
 
-  /**
-   * A host that falls short of this many limits, with no step up between, loses a share of any
-   * lease, as a lossy path does. Less would not help, so it has no limit for a while.
-   */
-  private static final int MOST_CUTS = 3;
+  /** A cut is judged once so many reviews have followed it. */
+  private static final int TELLING_REVIEWS = 2;
+
+  /** A cut that leaves a host this much of the share that it was losing has not helped. */
+  private static final double UNCURED_SHARE = 0.5;
+
+  /** A host that carries less than this share of any lease is limited all the same. */
+  private static final double LEAST_USUAL_SHARE = 0.5;
+
+  private static final double USUAL_FOR_S = 10;
 
   /** So many steps up must fail before it is called slow. */
   private static final int FAILED_STEPS = 2;
@@ -44,7 +50,6 @@ final class HostRate {
   /** Two rates within this factor are taken for the same. */
   private static final double SAME_RATE = 1.2;
 
-  private static final double UNLIMITED_FOR_S = 10;
   private static final double NONE = Double.POSITIVE_INFINITY;
 
   private final double listedBytesPerS;
@@ -53,8 +58,14 @@ final class HostRate {
   private double limitBytesPerS = NONE;
   private double step;
   private double raiseAtS;
-  private double unlimitedUntilS = Session.LONG_AGO;
-  private int cuts;
+
+  /** The limit was last lowered, and not raised. */
+  private boolean atCut;
+
+  /** What it is known to carry of any lease, however small. It is judged against that. */
+  private double usualShare = 1;
+
+  private double usualUntilS;
   private double heardAtS;
   private int failedSteps;
 
@@ -67,6 +78,12 @@ final class HostRate {
   private double leasedAtCutBytes;
 
   private double forgoneAtCutBytes;
+  private int reviewsAtCut;
+
+  /** Its limit before the last cut, and the share of its leases that it was losing. */
+  private double limitBeforeCutBytesPerS;
+
+  private double lossBeforeCut;
 
   private double gatheringSinceS = Flight.NEVER;
   private double leasedBytes;
@@ -74,6 +91,8 @@ final class HostRate {
 
   /** What it carried when it last fell short, if it has not kept up since. */
   private double shortBytesPerS = Double.NaN;
+
+  private double shortShare;
 
   /** {@code leasedBytesPerS} gives what its moves hold now. */
   HostRate(double listedBytesPerS, double streamBytesPerS, DoubleSupplier leasedBytesPerS) {
@@ -85,6 +104,11 @@ final class HostRate {
   /** Infinite if it has none. */
   double limitBytesPerS() {
     return limitBytesPerS;
+  }
+
+  /** Whether it has a limit that it has yet to be seen carrying. */
+  boolean isUntried() {
+    return atCut && reviewsAtCut < TELLING_REVIEWS && !isSlow();
   }
 
   boolean isSlow() {
@@ -122,36 +146,66 @@ final class HostRate {
       return false;
     }
     double share = 1 - forgoneBytes / leasedBytes;
-    if (cuts > 0) {
+    if (atCut) {
+      reviewsAtCut++;
       leasedAtCutBytes += leasedBytes;
       forgoneAtCutBytes += forgoneBytes;
     }
     gatheringSinceS = Flight.NEVER;
     leasedBytes = 0;
     forgoneBytes = 0;
+    usualShare = nowS < usualUntilS ? usualShare : 1;
 
     double before = limitBytesPerS;
     boolean wasSlow = isSlow();
     double leased = leasedBytesPerS.getAsDouble();
-    boolean probing = limitBytesPerS < NONE && cuts == 0;
-    if (share >= (probing ? KEEPING_UP_SHARE : SHORT_SHARE)) {
+    double usableBytesPerS = Math.min(1, share / usualShare) * leased;
+    boolean probing = limitBytesPerS < NONE && !atCut;
+    if (hasCutFailed()) {
+      undoCut(nowS);
+    } else if (share >= usualShare * (probing ? KEEPING_UP_SHARE : SHORT_SHARE)) {
       shortBytesPerS = Double.NaN;
-      keptUp(share * leased, nowS);
-    } else if (fallsShort() && mayCut && nowS >= unlimitedUntilS) {
-      double carried = Math.max(shortBytesPerS, share * leased);
+      keptUp(usableBytesPerS, nowS);
+    } else if (fallsShort() && mayCut && isSameRate(shortShare, share)) {
+      double carried = Math.max(shortBytesPerS, usableBytesPerS);
       failedSteps += probing && standsOut && bearsOutCut(carried) ? 1 : 0;
       failedLeaseBytesPerS = limitBytesPerS == NONE ? leased : failedLeaseBytesPerS;
+      lossBeforeCut = 1 - Math.max(shortShare, share);
       cut(carried, nowS);
     } else {
-      shortBytesPerS = share * leased;
+      shortBytesPerS = usableBytesPerS;
+      shortShare = share;
     }
     return limitBytesPerS != before || isSlow() != wasSlow;
   }
 
+  /**
+   * A host that stalls now and then, or is behind a lossy path, loses a share of any lease. A lower
+   * limit only makes it carry less, and would be followed by one lower still.
+   */
+  private boolean hasCutFailed() {
+    return atCut
+        && reviewsAtCut >= TELLING_REVIEWS
+        && forgoneAtCutBytes / leasedAtCutBytes
+            > Math.max(1 - usualShare * KEEPING_UP_SHARE, UNCURED_SHARE * lossBeforeCut);
+  }
+
+  private void undoCut(double nowS) {
+    usualShare = Math.max(LEAST_USUAL_SHARE, 1 - forgoneAtCutBytes / leasedAtCutBytes);
+    usualUntilS = nowS + USUAL_FOR_S;
+    shortBytesPerS = Double.NaN;
+    atCut = false;
+    raiseAtS = nowS;
+    limit(limitBeforeCutBytesPerS);
+  }
+
   private boolean bearsOutCut(double carriedBytesPerS) {
     return forgoneAtCutBytes <= (1 - CARRIED_SHARE) * leasedAtCutBytes
-        && Math.max(carriedBytesPerS, cutToBytesPerS)
-            <= SAME_RATE * Math.min(carriedBytesPerS, cutToBytesPerS);
+        && isSameRate(carriedBytesPerS, cutToBytesPerS);
+  }
+
+  private static boolean isSameRate(double one, double other) {
+    return Math.max(one, other) <= SAME_RATE * Math.min(one, other);
   }
 
   private void keptUp(double carriedBytesPerS, double nowS) {
@@ -168,14 +222,12 @@ final class HostRate {
     cutToBytesPerS = bytesPerS;
     leasedAtCutBytes = 0;
     forgoneAtCutBytes = 0;
-    if (++cuts > MOST_CUTS) {
-      unlimitedUntilS = nowS + UNLIMITED_FOR_S;
-      limit(NONE);
-    } else {
-      step = FIRST_STEP;
-      raiseAtS = nowS + (isSlow() ? SLOW_STEP_AFTER_S : FIRST_STEP_AFTER_S);
-      limit(Math.max(bytesPerS, LEAST_SHARE * streamBytesPerS));
-    }
+    reviewsAtCut = 0;
+    atCut = true;
+    limitBeforeCutBytesPerS = limitBytesPerS;
+    step = FIRST_STEP;
+    raiseAtS = nowS + (isSlow() ? SLOW_STEP_AFTER_S : FIRST_STEP_AFTER_S);
+    limit(Math.max(bytesPerS, LEAST_SHARE * streamBytesPerS));
   }
 
   private void raise(double nowS) {
@@ -183,7 +235,7 @@ final class HostRate {
       return;
     }
     double next = limitBytesPerS * (1 + step);
-    cuts = 0;
+    atCut = false;
     step *= 2;
     raiseAtS = nowS + NEXT_STEP_AFTER_S;
     // One that could not fill a stream and now can has recovered, and may never be asked for two.
@@ -200,7 +252,7 @@ final class HostRate {
   private void limit(double bytesPerS) {
     limitBytesPerS = bytesPerS < listedBytesPerS ? bytesPerS : NONE;
     if (limitBytesPerS == NONE) {
-      cuts = 0;
+      atCut = false;
       failedSteps = 0;
     }
   }

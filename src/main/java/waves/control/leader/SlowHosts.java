@@ -113,8 +113,9 @@ final class SlowHosts {
     for (var each = hosts.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<String, HostRate> host = each.next();
       boolean limited = rates.containsKey(host.getKey());
-      if (nowS - busyAtS > IDLE_S
-          || nowS - host.getValue().heardAtS() > (limited ? LIMIT_MEMORY_S : IDLE_S)) {
+      // A limit can keep moves away from its host, and with them the news that it was wrong.
+      double memoryS = limited && !host.getValue().isUntried() ? LIMIT_MEMORY_S : IDLE_S;
+      if (nowS - busyAtS > IDLE_S || nowS - host.getValue().heardAtS() > memoryS) {
         each.remove();
         changed |= limited;
       } else if (host.getValue().review(!excused.contains(host.getKey()), standsOut, nowS)) {

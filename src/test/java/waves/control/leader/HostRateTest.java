@@ -52,6 +52,20 @@ class HostRateTest {
     assertThat(sum / 300).isGreaterThan(7 * STREAM);
   }
 
+  @Test
+  void aCutThatLeavesTheHostLosingTheSameShareIsUndone() {
+    run(0.5, offered -> 0.75 * offered);
+    assertThat(host.limitBytesPerS()).isEqualTo(750);
+    run(0.5, offered -> 0.75 * offered);
+    assertThat(run(9, offered -> 0.75 * offered)).isEqualTo(10 * STREAM);
+  }
+
+  @Test
+  void aHostThatLosesAShareOfAnyLeaseIsStillLimitedToWhatItCanTake() {
+    run(3, offered -> 0.75 * Math.min(offered, 400));
+    assertThat(host.limitBytesPerS()).isBetween(300.0, 500.0);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {1, 3})
   void aBadSpellNamesNoHostAndLeavesNoLimit(double spellS) {
