@@ -156,7 +156,7 @@ final class Flight implements Move {
         && reports.remainingBytes() <= pace.stopBelowBytes() + leadBytes();
   }
 
-  /** Its lease, or less if it has been carrying less. */
+  /** Its lease, or less if it has been carrying less, or has yet to show that it can carry that. */
   double likelyBytesPerS() {
     return throughput.likelyBytesPerS(leasedBytesPerS());
   }
@@ -225,10 +225,16 @@ final class Flight implements Move {
     return bytes > 0 ? bytes + leadBytes() : 0;
   }
 
-  /** For a move that is fit to stop: when it should, if no later report reaches its mark. */
+  /**
+   * For a move that is fit to stop: when it should, if no later report reaches its mark. The mark
+   * is reckoned with the whole lease, so a stream that carries less must get that much lower.
+   */
   double stopDueAtS(double nowS) {
     double fitAtS = switchover.fit(nowS);
-    return reports.remainingBytes() <= markBytes() ? nowS : fitAtS + PauseBudget.MOST_SWEEP_WAIT_S;
+    double likelyShare = leasedBytesPerS() > 0 ? likelyBytesPerS() / leasedBytesPerS() : 1;
+    return reports.remainingBytes() <= likelyShare * markBytes()
+        ? nowS
+        : fitAtS + PauseBudget.MOST_SWEEP_WAIT_S;
   }
 
   double sweepS() {

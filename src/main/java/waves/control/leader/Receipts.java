@@ -25,6 +25,9 @@ final class Receipts {
   private final SlowHosts slowHosts;
   private final Runnable reroute;
 
+  /** The most that any stream has carried under this leader. */
+  private double fastestBytesPerS;
+
   Receipts(Window window, SlowHosts slowHosts, Runnable reroute) {
     this.window = window;
     this.slowHosts = slowHosts;
@@ -96,6 +99,8 @@ final class Receipts {
 
   private void hearThroughput(Flight flight, double nowS) {
     Progress progress = flight.reports.progress();
+    fastestBytesPerS =
+        flight.throughput.shown.hear(progress, flight.measuredAtS(), fastestBytesPerS);
     boolean flowing = hasPlenty(flight) && flight.leasedBytesPerS() > 0;
     long marginBytes = 0;
     for (LaneLease lane : flight.lease.lanes) {
@@ -116,10 +121,16 @@ final class Receipts {
     }
   }
 
+  /** In round one what is left is known to wait, so it need not be much beside a vast lease. */
   private static boolean hasPlenty(Flight flight) {
+    double leasedBytesPerS = flight.leasedBytesPerS();
+    double bytesPerS =
+        flight.round() == 1
+            ? flight.throughput.shown.possibleBytesPerS(leasedBytesPerS)
+            : leasedBytesPerS;
     return flight.stage() == Stage.COPYING
         && !flight.lease.isYielding()
-        && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS();
+        && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS(bytesPerS);
   }
 
   /** A hypervisor that no longer says what is left is taken to have plenty. */

@@ -5,16 +5,21 @@ import waves.control.proto.Progress;
 
 /** What one stream carries of what it is leased, over the spans in which it had plenty to send. */
 final class Throughput {
-  private static final double LEAST_SPAN_S = 0.2;
+  static final double LEAST_SPAN_S = 0.2;
 
   /** Tokens wait for a whole frame, so a span must hold many frames. */
   private static final int LEAST_MARGINS_A_SPAN = 10;
 
-  /** A stream that has caught up is not measured again, so a shortfall is believed only so long. */
+  /**
+   * A stream that has caught up is not measured again, so a shortfall is believed only so long. It
+   * is then trusted with the most that it has shown.
+   */
   private static final double BELIEVED_S = 2;
 
   /** What its leases gave in one span, and what it forwent of that while it waited for each end. */
   record Span(double leasedBytes, double forSourceBytes, double forDestinationBytes) {}
+
+  final ShownRate shown = new ShownRate();
 
   private @Nullable Progress from;
   private double fromS;
@@ -44,6 +49,9 @@ final class Throughput {
           share < HostRate.SHORT_SHARE
               ? share * Math.max(leasedBytes / lengthS, leasedBytesPerS)
               : Double.POSITIVE_INFINITY;
+      if (share < HostRate.SHORT_SHARE) {
+        shown.fellShort();
+      }
       starved = share < HostRate.SHORT_SHARE && span.forSourceBytes() > forDestinationBytes;
     }
     from = progress;
@@ -62,7 +70,7 @@ final class Throughput {
 
   /** What it can be expected to carry on this lease. */
   double likelyBytesPerS(double leasedBytesPerS) {
-    return Math.min(leasedBytesPerS, shortBytesPerS);
+    return Math.min(shown.trustedBytesPerS(leasedBytesPerS), shortBytesPerS);
   }
 
   /** Whether its last span fell short for want of bytes from its source. */
