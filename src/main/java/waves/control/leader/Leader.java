@@ -518,7 +518,8 @@ public final class Leader {
       return null;
     }
     double usableBytesPerS = leases.review(link -> rooms.getOrDefault(link, 0.0), nowS);
-    boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken();
+    boolean backedUp = gate.isBackedUp(ledger.fleet().site().limits().maxDowntimeS(), nowS);
+    boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken() && !backedUp;
     return planner.ask(
         dispatcher -> dispatcher.steer(flights.undecided(), usableBytesPerS, mayAdmit, nowS));
   }
