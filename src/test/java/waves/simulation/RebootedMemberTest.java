@@ -49,6 +49,19 @@ class RebootedMemberTest {
     assertThat(drill.pass(600).ledger().events().safeRacks()).containsAll(left);
   }
 
+  @Test
+  void aMateThatIsBootedAcrossTurnsBackWithTheRest() {
+    drill.evacuate().until(() -> behind().size() == 4);
+    Tracked stuck = behind().getLast();
+    Tracked rebooted = behind().get(2);
+    var tooBrief = SetVmLimits.newBuilder().setVm(stuck.name()).setMaxDowntimeS(0.005);
+    drill.ask(Command.newBuilder().setSetVmLimits(tooBrief));
+    drill.simulation.halls.host(rebooted.host().name()).shutDown(rebooted.name());
+    drill.pass(2).simulation.halls.host("b5").hypervisor.boot(rebooted.listed());
+
+    assertThat(drill.pass(600).ledger().fleet().splits()).as("groups that are split").isEmpty();
+  }
+
   private Tracked stopTheLastMember() {
     drill.evacuate().until(() -> behind().size() == 1);
     Tracked last = behind().getFirst();

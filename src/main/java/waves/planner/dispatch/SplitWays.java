@@ -45,6 +45,7 @@ final class SplitWays {
     this.sampler = sampler;
     String hall = dueIn(split.group());
     boolean outward = hall.equals(cluster.inventory().evacuation().to());
+    boolean anyWasMoved = false;
     for (String name : cluster.members(split.group())) {
       Vm vm = cluster.vm(name);
       Migration migration = groups.of(name);
@@ -56,21 +57,23 @@ final class SplitWays {
                 : new Leg(migration.member(), migration.left().bytes()));
       } else if (vm != null && cluster.host(vm.host()).hall().equals(hall)) {
         String left = cluster.cameFrom(name);
-        Host home = outward ? listed(left) : null;
         boolean found = outward && !split.retreating() && vm.host().equals(left);
+        Host home = outward && !found ? listed(left) : null;
+        anyWasMoved |= !found;
         boolean welcome =
             home != null
                 && cluster.reachable(left)
                 && cluster.controls().takesVms(left)
                 && cluster.mayEnter(name, left);
         backIsOpen &=
-            !found
-                && cluster.reachable(vm.host())
+            cluster.reachable(vm.host())
                 && !cluster.isImpeded(name)
                 && (welcome || canLeave(vm, hall));
         back.add(whole(vm, home));
       }
     }
+    // Members that were found across are taken back only to undo a split that moves have a part in.
+    backIsOpen &= anyWasMoved;
   }
 
   /** Whether some member that has yet to follow is getting nowhere. */
