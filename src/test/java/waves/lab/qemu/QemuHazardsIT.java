@@ -443,17 +443,17 @@ final class QemuHazardsIT extends OrdinaryQemus {
         .matches(listed ? "its image .*/disk has no device, or lies under .*" : "");
   }
 
-  /** QEMU refuses a {@code cont} from its own stop of the guest until its migration has ended. */
+  /**
+   * QEMU would refuse a {@code cont} for all of a final copy, which begins by giving up the disks.
+   */
   @Test
   void aBriefStopInACopyThatMayBeThrottledIsUndone() throws Exception {
-    boot(withDisk(), 32768 * MIB);
-    source.expectThrottle(VM);
-    ReadableByteChannel out = source.startSending(VM, 1);
-    Files.writeString(root.resolve("a.log"), "");
+    boot(withDisk(), 64 * MIB);
     monitor("trace-event-set-state", Map.of("name", "migration_block_activation", "enable", true));
-    Channels.newInputStream(out).readNBytes(1 << 20);
+    source.expectThrottle(VM);
+    var _ = discard(source.startSending(VM, 1));
+    await().atMost(LIMIT).until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2);
     monitor("stop", Map.of());
-    var _ = discard(out);
     await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("cancelled"));
     await().until(() -> runState("a").equals("paused"));
     monitor("cont", Map.of());
