@@ -38,8 +38,9 @@ final class StatusText {
     }
     printProgress(status, out);
     for (Verdict.Caveat caveat : status.verdict().caveats()) {
-      if (caveat.doubt() && !caveat.details().isEmpty()) {
-        out.printf("  DOUBT     %s: %s%n", caveat.words(), names(caveat.details()));
+      if (!caveat.details().isEmpty()) {
+        String label = caveat.doubt() ? "DOUBT" : "WARNING";
+        out.printf("  %-9s %s: %s%n", label, caveat.words(), names(caveat.details()));
       }
     }
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));

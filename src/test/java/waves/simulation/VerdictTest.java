@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Inventories;
@@ -162,6 +163,29 @@ class VerdictTest {
     StatusSnapshot snapshot = drill.lookAtRacks();
     assertThat(snapshot.status().hosts().unseenInHall()).isZero();
     assertThat(snapshot.report().racks()).flatMap(Rack::silent).isEmpty();
+  }
+
+  @Test
+  void aSpreadRuleIsNamedWhileATenantsBootBreaksIt() {
+    UnaryOperator<Vm> spread =
+        vm ->
+            new Vm(vm.name(), vm.host(), 1L << 30, 1, "", "", "dns", 0.3, 0, null, null, List.of());
+    var drill = new Drill(Drill.hall(2, spread)).evacuate().pass(30);
+    assertThat(verdict(drill).caveats()).isEmpty();
+    Vm mate = drill.ledger().fleet().get("vm1").vm();
+    String host = drill.runs("vm0").getLast();
+    drill.simulation.halls.host(mate.host()).shutDown("vm1");
+    drill.pass(150).simulation.halls.host(host).hypervisor.boot(mate.on(host));
+
+    Verdict verdict = verdict(drill.pass(25));
+    assertThat(verdict.outcome()).isEqualTo(Outcome.DONE);
+    assertThat(verdict.tone()).isEqualTo(Tone.WARNING);
+    assertThat(drill.lookAtRacks().report().notices())
+        .extracting(Notice::text)
+        .containsExactly("vm0 and vm1, of spread group dns, share " + host + ".");
+
+    drill.simulation.halls.host(host).shutDown("vm1");
+    assertThat(verdict(drill.pass(150)).caveats()).isEmpty();
   }
 
   private static void assertInDoubt(Drill drill, Kind kind, String... details) {

@@ -43,8 +43,9 @@ final class Caveats {
   }
 
   /** {@code givenUp} of the VMs that stay were cancelled. */
-  List<Caveat> list(int givenUp, List<Status.Split> splits) {
+  List<Caveat> list(int givenUp, List<Status.Split> splits, List<String> brokenSpreads) {
     ofVms(givenUp, splits);
+    add(Kind.BROKEN_SPREADS, brokenSpreads.size(), "spread rule", "broken", false, brokenSpreads);
     ofHosts();
     // The record of an earlier evacuation calls no rack safe, so its racks say nothing.
     if (!facts.powerOff().closed() && found.stream().noneMatch(Caveat::doubt)) {

@@ -33,6 +33,7 @@ final class StatusNotices {
     attention.vms(vms, VmStatus.State.UNKNOWN);
     attention.vms(status.gone(), VmStatus.State.GONE);
     attention.leftBehind(status, vms);
+    attention.caveat(status, Verdict.Kind.BROKEN_SPREADS, "too near");
     attention.racks(status);
     attention.hosts(status.hosts());
     attention.queues(status);
@@ -109,13 +110,17 @@ final class StatusNotices {
     notices.addAll(Notice.about("cold move", cases.stream()));
   }
 
-  private void racks(Status status) {
-    Status.Racks racks = status.racks();
+  private void caveat(Status status, Verdict.Kind kind, String label) {
     for (Verdict.Caveat caveat : status.verdict().caveats()) {
-      if (caveat.kind() == Verdict.Kind.UNSAFE_RACKS) {
-        warn("not safe", "", Notice.names(caveat.details()) + ".", null);
+      if (caveat.kind() == kind) {
+        warn(label, "", Notice.names(caveat.details()) + ".", null);
       }
     }
+  }
+
+  private void racks(Status status) {
+    Status.Racks racks = status.racks();
+    caveat(status, Verdict.Kind.UNSAFE_RACKS, "not safe");
     if (!racks.safeOnWord().isEmpty()) {
       String text =
           "A host there was declared off, which no listing bears out. Check its power first.";

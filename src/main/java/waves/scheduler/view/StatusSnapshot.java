@@ -176,7 +176,8 @@ public final class StatusSnapshot {
             errand.givenUp(),
             stopped.size(),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
-            new Caveats(facts, hosts.get(), state, counts).list(errand.givenUp(), splits));
+            new Caveats(facts, hosts.get(), state, counts)
+                .list(errand.givenUp(), splits, index.brokenSpreads(facts.vms())));
     return new Status(
         state,
         judge.verdict(),

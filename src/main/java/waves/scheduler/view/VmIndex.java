@@ -26,6 +26,7 @@ final class VmIndex {
   private final Multiset<String> unknown = HashMultiset.create();
   private Set<String> recounted = new HashSet<>();
   private @Nullable HostRows hostRows;
+  private BrokenSpreads spreads = new BrokenSpreads();
   private final BitSet held = new BitSet();
   private State[] states = {};
   private String[] hosts = {};
@@ -66,6 +67,11 @@ final class VmIndex {
     return sheet;
   }
 
+  synchronized List<String> brokenSpreads(List<Tracked> latest) {
+    follow(latest);
+    return spreads.list();
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void follow(List<Tracked> latest) {
     if (latest == vms) {
@@ -83,6 +89,7 @@ final class VmIndex {
       residents.clear();
       unknown.clear();
       hostRows = null;
+      spreads = new BrokenSpreads();
     }
     for (int i = 0; i < size; i++) {
       if (resized || !isSame(latest, vms, i)) {
@@ -92,7 +99,9 @@ final class VmIndex {
           residents.remove(hosts[i], isResident(states[i]) ? 1 : 0);
           unknown.remove(hosts[i], states[i] == State.UNKNOWN ? 1 : 0);
           recounted.add(hosts[i]);
+          spreads.remove(vms.get(i));
         }
+        spreads.add(vm);
         positions.put(vm.name(), i);
         residents.add(vm.host().name(), vm.present() ? 1 : 0);
         unknown.add(vm.host().name(), vm.missing() ? 1 : 0);
