@@ -25,6 +25,13 @@ def least_copied(night, state):
     return max(found, key=lambda vm: (bool((vm["copy"] or {}).get("sent_bytes")), vm["memory_bytes"]))
 
 
+def end_guest(night, how, name):
+    """A group would wait two minutes for a member that may be rebooting, so the operator says that it is gone."""
+    night.change_hall(how, name)
+    if HALL.vms[name].group and wait_until(lambda: night.caller.vm(name)["state"] == "GONE", SETTLE_LIMIT_S):
+        night.operator.command(clients.resolve_gone(name))
+
+
 def lose_power(night, host, random):
     with night.damage.recorded("power-off", [host]):
         night.change_hall("power-off", host)
@@ -44,7 +51,7 @@ def play(night):
         operator.evacuate()
         create(night, "early")
         for how, state in random.sample([("delete", "MOVING"), ("shutdown", "MOVING"), ("shutdown", "WAITING")], 3):
-            night.change_hall(how, least_copied(night, state)["vm"])
+            end_guest(night, how, least_copied(night, state)["vm"])
             if random.random() < 0.5:
                 night.damage.fail_over(random)
         lose_power(night, least_copied(night, "MOVING")["copy"]["destination"], random)
