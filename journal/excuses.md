@@ -129,8 +129,12 @@ true, and the audit of d6cb82d excused any guest for 30 s after its boot. That e
 | 783, 101167, 107565, 642676 | The events had 12 s to catch up, but not for a rack that became safe within those 12 s. That happened often, since a short night ends about when a lost member is given up. | The 12 s start again. | |
 | 72921, 101732, 102486 | The end of a run waited only for those members of a retry that had already begun. | It takes in the others, for the same minute. | |
 | 640953, 204109 | The operator knew that files may not add to a crossing group, but not that one which awaits a member is crossing. | It waits for that too, up to `max_split_s`. | |
+| 303860 of f8281eb3 | Files had to be refused for putting a due VM in a cancelled group, though the cluster could only count it as across. | Not while the host on which it died is silent. | `aVmLosesItsRequestToNewMates…` |
+| 325583 of d55baae7 | A boot in the place of a committed copy made a split that was found, though it lands the move. | It may count as a move. | `aMemberThatIsBootedInPlace…` |
+| 1436, 332113 of e76281d1 | An old move that ended while a `return` was on its way counted in the new evacuation. | The new one begins at the answer, or with its first move. | `aMoveMayEndWhileAReturn…` |
+| 311727, 312473 of 0670738f | The operator never tended a guest in doubt whose copy was whole. | It follows the runbook. | |
 
-`windows` changed with its promise: a member of a split group may cross late.
+`windows` changed with its promise: a member of a split group may cross late. So a closed window no longer bears out such a group's block.
 
 ### A word that goes stale
 

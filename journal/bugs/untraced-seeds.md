@@ -24,8 +24,13 @@ two moves in a pause.
 | 71381, 101175 | A group that was found split waited for a window that opened after its limit, and status did not say that the limit would pass. | [see there](found-split-group-waits-past-limit.md) |
 | 70609 | After its fast destination had lost power, a staged group's members were booked on a slow one, and blocked. The search for faster hosts added up their writes, though they cross in turn, so it never found room for all. | `StagedGroupsTest.membersThatCrossInTurn…` |
 | 205876 | The dispatcher threw, since a plan that was being replaced named a host that the files had dropped. | `DispatchTest.filesMayDropTheHost…` |
-| 71504, 101487, 109516 | The leader's clock was wrong at `evacuate`. | below |
-| 72874 | A source obeyed an order to stop that had outlived its leader. | below |
+| 71504, 101487, 109516 | The leader's clock was wrong at `evacuate`. It now refuses such a command. | below |
+| 72874 | A source obeyed an order to stop that had outlived its leader. It now refuses one. | below |
+| 311210 of 0670738f | A restarted agent's resume was refused, and the source had lost its copy. Status advised `resolve`, which would have destroyed the only one left. | `DoubtTest.noWordEndsTheOnlyCopy…` |
+| 318850 of 0670738f | A found split's window opened at 145 s of its 150, so status gave no warning. | `PlanAndNightTest.aGroupThatIsFoundSplit…` |
+| 324186 of d55baae7 | An agent ignored a guest's end, as it still remembered a finished move of that name. The leader found the VM in that old listing 16 s later. | `SightingsTest.aGuestThatComesAndGoes…` |
+| 326404 of d55baae7 | Stale files revived a member on a dead host. Its mates moved back into the hall to join it. | `ReturningMembersTest.noGroupMovesBack…` |
+| 332513 of e76281d1 | One member that was booted in the other hall closed its whole group's way back. | `RebootedMemberTest.aMateThatIsBootedAcross…` |
 
 The first scripts for 101967, 643251 and 70609 all passed on the faulty code. 101967 needs the host to be declared off and dropped twice. 643251
 needs the agent back and its listing late. In 70609 a lucky sample of the writes ends the block after a minute, so the test must look early.
@@ -36,9 +41,15 @@ needs the agent back and its listing late. In 70609 a lucky sample of the writes
 
 ## Not mended
 
-In 72244 nine faults fell on three switchovers of one 16 GiB member of a group that was found split. Two of its copies went to a host that is ten
-times slower than the other, whose agent was frozen or cut off just then. The split counted 156 s of 150. A failed node excuses its own time, but
-not the copy that it wasted. Starting again on the fast host once it is back would have kept the limit. That was not built.
+Each of these came about once in 20,000 to 50,000 seeds.
+
+- **Faults that waste one copy after another** (72244; 326334 of d55baae7). Three or four destinations in a row died at the switchover of one 16 GiB member
+  of a group that was found split. Each copy took 57 s, of a limit of 150. A failed node excuses its own time, but not the copy that it wasted. Taking the
+  found member back instead was tried, and did not help: no host may take it, since the other member's host counts as left once a commit from it was reverted.
+- **Two wrong clocks** (330218 of e76281d1). The leader's clock and the source's had both jumped ahead, and a guest stopped 0.4 s before its window. The promise
+  goes by those two clocks, and the audit by the true time.
+- **A guest that is blamed for four faults** (309950 of f8281eb3). It was rebooted twice in mid-copy, and then lost on two destinations. That blocks it for
+  half an hour, or until `waves move`.
 
 # First readings
 
