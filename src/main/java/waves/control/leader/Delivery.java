@@ -20,6 +20,12 @@ final class Delivery {
   /** Memory is delivered in batches, so a copy must have forgone a few of them to be stuck. */
   private static final double LEAST_FORGONE_TRICKLE_S = 12;
 
+  /**
+   * A path that loses large packets still passes a small frame now and then. So only this much of a
+   * trickle, or of a smaller lease, counts, and it must come within {@link #LAPSE_S}.
+   */
+  private static final double LEAST_DELIVERY_S = 0.5;
+
   /** Where a stuck copy's memory stays. */
   enum Layer {
     SOURCE("the hypervisor of %1$s hands over none of its memory"),
@@ -38,6 +44,8 @@ final class Delivery {
   }
 
   private long deliveredBytes;
+  private double countedAtS = Session.LONG_AGO;
+  private double leasedBytesPerS;
   private double sentBytesThen;
   private double deliveredAtS = Session.LONG_AGO;
   private double heardAtS = Session.LONG_AGO;
@@ -62,8 +70,13 @@ final class Delivery {
     long bytes =
         (long)
             (progress.hasDeliveredBytes() ? progress.getDeliveredBytes() : progress.getSentBytes());
-    if (bytes > deliveredBytes) {
+    leasedBytesPerS = owedBytesPerS > 0 ? owedBytesPerS : leasedBytesPerS;
+    boolean flows = bytes - deliveredBytes > LEAST_DELIVERY_S * Math.min(trickle, leasedBytesPerS);
+    if (flows || nowS - countedAtS > LAPSE_S) {
       deliveredBytes = bytes;
+      countedAtS = nowS;
+    }
+    if (flows) {
       sentBytesThen = progress.getSentBytes();
       flowed(nowS);
     } else if (owedBytesPerS > 0) {
