@@ -32,6 +32,10 @@ The same mistake was looked for in 2,100 drawn halls of 4 to 14 VMs with short w
 Playing those rounds for every move cut the mean error of the forecast only from 1.8% to 1.6%, and would count them twice in large halls. It was not kept.
 Parking the lower move instead of aborting it would save its copy, but nothing would then bound how long it holds its destination.
 
+**What is left.** On 1,500 further halls, which played no part in the fixes, 15 of the 1,324 that fitted had lost a window. Now 2 of 1,306 do. In those, busy
+guests take most of a 10 Gbps link, the night falls a minute behind its plan, and the window then meets other moves or other chatter. Playing the rounds for every move
+under heavy chatter cured none of them. The script passes on real processes, with stand-in guests.
+
 **Test.** `PlanAndNightTest.aMoveWhoseChatterIsInTheWayOfAWindowIsPutBack`, `aHallFitsOnlyIfTheNightKeepsItsWindows` and
 `aGuestThatGainsTooSlowlyIsThrottledOnlyIfItsWindowNeedsIt`.
 
