@@ -204,7 +204,7 @@ class PageIT {
           "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
             "failing": [], "slow": []},
           "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
-          "waiting": []},
+          "waiting": [], "gone": []},
          "vms": [{"vm": %s, "state": "MOVED", "hall": "a", "home": "a-1", "host": "a-2",
            "app": "", "group": "", "reason": "It was moved back.", "fix": %s, "pause_s": 0}],
          "hosts": [{"host": "a-1", "hall": "a", "rack": "first", "state": "EMPTY"},
@@ -274,7 +274,7 @@ class PageIT {
           "hosts": {"cordoned": ["a  2"], "unlisted": [], "silent_guests": [], "strays": [],
             "failing": [], "slow": []},
           "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
-          "waiting": []},
+          "waiting": [], "gone": []},
          "vms": [
           {"vm": "web", "state": "WAITING", "hall": "east", "home": "a-1", "host": "a-1",
            "app": "", "group": ""},
