@@ -59,7 +59,10 @@ final class SafeRacksCheck {
         // The answer may be of any moment until it was given.
         continue;
       } else if (stay.fromS > read.sentS()) {
-        if (stay.received && !mayBeAskedLater(read, copy) && reported.add(copy)) {
+        if (stay.received
+            && !mayBeAskedLater(read, copy)
+            && !turnsBackToItsBoot(read, copy)
+            && reported.add(copy)) {
           findings.lack(
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
@@ -70,6 +73,15 @@ final class SafeRacksCheck {
             night.since(read.sentS()), rack, stay.host, name(copy));
       }
     }
+  }
+
+  /** Its tenant started it there after the read, and its split group takes it back. */
+  private boolean turnsBackToItsBoot(RacksRead read, Copy copy) {
+    double atS = copy.stay.fromS;
+    return copy.guest.boots.stream()
+            .anyMatch(boot ->
+                boot.host().equals(copy.stay.host) && read.sentS() < boot.atS() && boot.atS() < atS)
+        && Splits.perhapsKnown(night, copy.guest, atS, atS).findAny().isPresent();
   }
 
   /** Whether the operator may have said that its host is off, while it held this copy. */

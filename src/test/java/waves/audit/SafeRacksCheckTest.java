@@ -93,6 +93,24 @@ class SafeRacksCheckTest {
     assertThat(verdict(night.add(new Event.Receiving(40, "web", "a1")))).isEqualTo(BROKEN);
   }
 
+  @Test
+  void aSplitGroupMayTurnBackToWhereATenantBootedItsMemberAfterTheRead() {
+    assertThat(verdict(turningBackToABoot())).isEqualTo(HELD);
+    assertThat(verdict(turningBackToABoot().racks(30, "a1"))).isEqualTo(BROKEN);
+  }
+
+  /** Rack a1 is called safe at 11 s. Web is booted there, crosses, and sets out back at 40 s. */
+  private static History turningBackToABoot() {
+    return new History()
+        .add(new Event.Deleted(2, "web", "a1"))
+        .move("solo", "a1", "b1", 10, 0.05)
+        .racks(11, "a1")
+        .add(new Event.Created(12, "web", "a1", 1, 1, 0))
+        .add(new Event.Running(12, "web", "a1", 0, 0))
+        .move("web", "a1", "b1", 20, 0.05)
+        .add(new Event.Receiving(40, "web", "a1"));
+  }
+
   /** Only web crosses, at 20 s. */
   private static History split() {
     return new History().move("web", "a1", "b1", 20, 0.05);
