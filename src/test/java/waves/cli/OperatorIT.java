@@ -237,7 +237,8 @@ class OperatorIT {
     await().atMost(Duration.ofSeconds(30)).until(() -> json("status").at("/racks/safe").isEmpty());
     assertThat(ok("racks")).contains("rack-1  unknown: a-2 does not answer");
     ok("resolve", "--host-off", "a-2");
-    assertThat(ok("status")).containsPattern("GONE \\([1-9]");
+    assertThat(ok("status")).doesNotContain("GONE (");
+    assertThat(ok("status", "--list", "gone")).contains(listed.stream().map(Vm::name).toList());
     assertThat(ok("status")).contains("safe to power off: 1 of 2 in hall-a: rack-1");
   }
 
