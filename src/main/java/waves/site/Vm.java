@@ -142,6 +142,13 @@ public record Vm(
     return with(coldMoveReason, compression, own, uuid, store);
   }
 
+  /** Whether that UUID is another VM's, with or without hyphens. An empty one tells nothing. */
+  public boolean isOtherThan(String otherUuid) {
+    return !uuid.isEmpty()
+        && !otherUuid.isEmpty()
+        && !uuid.replace("-", "").equals(otherUuid.replace("-", ""));
+  }
+
   public Vm withUuid(String own) {
     return with(coldMoveReason, compression, rules, own, store);
   }

@@ -29,6 +29,12 @@ final class GuestCheck {
       return new Obstacle(
           "it cannot move live: %s; %s%s".formatted(cause, caution, REMEDY),
           Shell.command("waves move", listed.name()));
+    } else if (listed.isOtherThan(guest.getUuid())) {
+      // The row's limits and rules were written for another guest.
+      return new Obstacle(
+          "it has the UUID %s, and its row is for %s, another VM of that name; correct the row"
+              .formatted(guest.getUuid(), listed.uuid()),
+          null);
     } else if (Census.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.
       return new Obstacle(

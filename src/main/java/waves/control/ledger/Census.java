@@ -54,7 +54,8 @@ public final class Census {
     }
     for (String vm : ledger.fleet().residents(host)) {
       boolean listed = unexplained.remove(vm);
-      if (listed && !ledger.fleet().get(vm).confirmed()) {
+      Tracked known = ledger.fleet().get(vm);
+      if (listed && (!known.confirmed() || known.unwatched())) {
         record.addSeen(vm);
       } else if (!listed && isAtRest(ledger, vm, host)) {
         record.addGone(vm);

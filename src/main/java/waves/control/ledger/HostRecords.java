@@ -36,6 +36,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
       moves.abort(
           Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
       succeed(host, next, reason);
+      presences.agentRestarted(host);
       if (!next.getHasResumeProgram()) {
         ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
       }
@@ -121,6 +122,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     if (!Census.isCurrent(ledger, host.name(), record.getIncarnation(), record.getFinished())) {
       return;
     }
+    presences.listed(host.name(), record.getSeenList());
     record.getProgramsList().stream()
         .filter(result -> Census.isNews(fleet, host.name(), result))
         .forEach(this::noteProgram);

@@ -150,6 +150,10 @@ final class InventoryChange {
       // To leave a VM out is the operator's word that it is not there.
       observed.setPresence(Presence.GONE).clearAwaitedUntilEpochMs();
     }
+    if (known.listed().isOtherThan(row.uuid())) {
+      // Limits that were allowed for one guest may harm another. An exclusion or a cancel cannot.
+      request.clearMaxDowntimeS().clearMaxThrottle();
+    }
     if (!change.keepsHalls()) {
       observed.setJourney(nextJourney(known, observed.getHost())).clearUnlanded();
       request.clearAssignment();

@@ -22,11 +22,27 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   /** How long a VM that has ended may only be rebooting. */
   static final long REBOOT_MS = 120_000;
 
+  void agentRestarted(String host) {
+    Fleet fleet = ledger.fleet();
+    fleet.get(fleet.residents(host)).stream()
+        .filter(Tracked::seen)
+        .forEach(vm -> fleet.observe(vm.name(), row -> row.setUnwatched(true)));
+  }
+
+  /** The host's present agent lists these VMs. */
+  void listed(String host, List<String> vms) {
+    Fleet fleet = ledger.fleet();
+    vms.stream()
+        .filter(vm -> fleet.residents(host).contains(vm) && fleet.get(vm).unwatched())
+        .forEach(vm -> fleet.observe(vm, ObservedVm.Builder::clearUnwatched));
+  }
+
   /** Its host does not list it. */
   void vanished(Tracked vm) {
     long switchedMs = vm.journey().getSwitchedEpochMs();
     boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
-    lose(vm, justMoved ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
+    boolean lost = justMoved || vm.unwatched();
+    lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
     told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
     ledger.fleet().groups().review(vm.group(), epochMs);
   }
@@ -55,7 +71,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         vm.name(),
         row -> {
           row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
-          row.clearProgramOwed().clearProgramFailure();
+          row.clearProgramOwed().clearProgramFailure().clearUnwatched();
           row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
         });
     ledger.revise();

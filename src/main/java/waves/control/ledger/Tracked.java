@@ -114,6 +114,11 @@ public record Tracked(
     return observed.getSeen();
   }
 
+  /** Whether its host's agent has restarted since it was last listed. */
+  boolean unwatched() {
+    return observed.getUnwatched();
+  }
+
   /** Whether more than files say that it runs. */
   boolean confirmed() {
     return seen() && !observed.getPresumed();

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.AddedHosts;
 import waves.control.ledger.Census;
 import waves.control.ledger.Inventories;
@@ -17,7 +18,7 @@ import waves.site.Vm;
  *
  * @param inventoryDigest of the files that it has; empty unless a host is declared off
  * @param hosts those of those files; empty unless one is cordoned
- * @param outgrown the guests that cannot move live only because they are larger than their rows
+ * @param outgrown the guests that cannot move live only because their rows do not describe them
  * @param emptyingRacks those that an evacuate has named
  * @param emptyingHosts all that evacuates of racks or hosts have covered
  */
@@ -33,8 +34,13 @@ public record Groundwork(
   /** A host, and its hall and rack. */
   public record Place(String host, String rack) {}
 
-  /** A guest, and the memory that its hypervisor lists. */
-  public record Outgrown(String vm, long memoryBytes) {}
+  /** A guest, and the memory and any UUID that its hypervisor lists. */
+  public record Outgrown(String vm, long memoryBytes, @Nullable String uuid) {
+    /** Whether the row is this guest's, and has room for it. */
+    public boolean fits(Vm row) {
+      return !Census.isLarger(memoryBytes, row) && (uuid == null || !row.isOtherThan(uuid));
+    }
+  }
 
   public static String digest(Site files) {
     return Hashing.sha256().hashBytes(Inventories.encode(files).toByteArray()).toString();
@@ -66,10 +72,10 @@ public record Groundwork(
 
   /** The outgrown guests whose rows these files have corrected. */
   Set<String> correctedBy(Site files) {
-    var sizes = outgrown.stream().collect(toMap(Outgrown::vm, Outgrown::memoryBytes));
+    var guests = outgrown.stream().collect(toMap(Outgrown::vm, guest -> guest));
     Set<String> corrected = new HashSet<>();
     for (Vm row : files.vms()) {
-      if (sizes.get(row.name()) instanceof Long bytes && !Census.isLarger(bytes, row)) {
+      if (guests.get(row.name()) instanceof Outgrown guest && guest.fits(row)) {
         corrected.add(row.name());
       }
     }

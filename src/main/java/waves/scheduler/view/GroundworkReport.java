@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Tracked;
 import waves.control.proto.Guest;
@@ -46,9 +45,11 @@ final class GroundworkReport {
             && guest.getState() == GuestState.RUNNING
             && guest.getObstacle().isEmpty()
             && view.ledger().fleet().find(guest.getVm()) instanceof Tracked vm
-            && vm.host().name().equals(host.host().name())
-            && Census.isLarger(guest, vm.listed())) {
-          outgrown.add(new Groundwork.Outgrown(vm.name(), guest.getMemoryBytes()));
+            && vm.host().name().equals(host.host().name())) {
+          var found = new Groundwork.Outgrown(vm.name(), guest.getMemoryBytes(), guest.getUuid());
+          if (!found.fits(vm.listed())) {
+            outgrown.add(found);
+          }
         }
       }
     }

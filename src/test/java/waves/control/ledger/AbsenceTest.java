@@ -19,6 +19,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.Proof;
+import waves.control.proto.SetVmLimits;
 import waves.site.Vm;
 
 /** A VM that is not seen to run keeps its group, its rules and its room, until that is ended. */
@@ -112,6 +113,28 @@ class AbsenceTest {
     assertThat(log.ledger.fleet().all()).hasSameSizeAs(SITE.vms());
     log.list("b1", vm("tenant2", "b1", "", ""));
     assertThat(log.get("tenant2").id()).isGreaterThan(id);
+  }
+
+  @Test
+  void aVmThatEndedWhileItsAgentWasDownIsNotTakenForDeleted() {
+    log.list("a2", row("db2"), row("spare"));
+    log.restart("a2");
+    log.list("a2", row("spare"));
+    log.list("a2");
+    after(Duration.ofMinutes(2));
+    assertThat(log.get("db2").deleted()).isFalse();
+    assertThat(log.get("spare").deleted()).isTrue();
+  }
+
+  @Test
+  void aLaterVmOfTheSameNameDoesNotInheritLooserLimits() {
+    log.survey(with(SITE, row("lone").withUuid("first")));
+    var limits = SetVmLimits.newBuilder().setVm("lone").setMaxDowntimeS(9);
+    assertAccepted(log.command(Command.newBuilder().setSetVmLimits(limits)));
+    log.survey(with(SITE, row("lone").withUuid("first").withMemory(GIB)));
+    assertThat(log.get("lone").vm().maxDowntimeS()).isEqualTo(9);
+    log.survey(with(SITE, row("lone").withUuid("second")));
+    assertThat(log.get("lone").vm().maxDowntimeS()).isEqualTo(row("lone").maxDowntimeS());
   }
 
   @Test
