@@ -3,7 +3,7 @@
 Real guests' memory compresses to about a third, but one core does only 150 to 250 MB of it a second, and a stream wants 1,250.
 So the stage must be parallel, and must add little to a pause.
 
-Unless said otherwise, figures are from `bench/data-path STREAM` on four cores of a 32-core AMD EPYC virtual machine whose other cores
+Unless said otherwise, figures are from `bench/compressor STREAM` on four cores of a 32-core AMD EPYC virtual machine whose other cores
 were busy. Both ends run in one JVM, with two migration cores each. The streams are those that `bench/real-guests save` leaves: a
 database, a JVM and a cache of 1 GiB each. Speeds there drift by a third from minute to minute, so each run times the library
 alone just before. Sizes repeat exactly. The switches that chose the losers are in 7e778f6, and b269bd2 removed them.

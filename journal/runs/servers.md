@@ -224,7 +224,7 @@ All were taken on a 32-core AMD EPYC virtual machine.
 
 ### The data path
 
-`bench/data-path` runs both ends in one JVM over loopback, with the agent's options, an `mtu` of 9,000 and a
+`bench/data-path`, which [`bench/real-rates`](../real-rates.md) has replaced, ran both ends in one JVM over loopback, with the agent's options, an `mtu` of 9,000 and a
 5 ms window. The guest is a buffer in memory. These are three runs at 8b4b00f on four cores, with other work on the
 rest. A cell is the median of five 3 s samples, then the least and the most.
 

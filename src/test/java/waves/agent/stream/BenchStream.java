@@ -2,7 +2,6 @@ package waves.agent.stream;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import waves.agent.compression.ZstdCodec;
@@ -14,8 +13,7 @@ import waves.net.Identity;
 
 /** Both ends of a stream over loopback, under a lease that never ends. */
 final class BenchStream implements OutgoingStream.Listener, AutoCloseable {
-  static final Identity HOST = Identity.agent("bench");
-
+  private static final Identity HOST = Identity.agent("bench");
   private static final String LOOPBACK = "127.0.0.1";
   private static final int MTU = 9000;
 
@@ -23,22 +21,18 @@ final class BenchStream implements OutgoingStream.Listener, AutoCloseable {
   final BenchMemory destination = new BenchMemory();
   private final StreamServer server;
 
-  BenchStream(StreamSettings from, StreamSettings to, int lanes, double bytesPerS)
-      throws IOException {
+  BenchStream(StreamSettings from, StreamSettings to, double bytesPerS) throws IOException {
     var id = new StreamId("vm", 1);
     server = new StreamServer(to, new Address(LOOPBACK, 0));
     server.expect(id, HOST.name(), destination, ZstdCodec::new, this::failed);
     outgoing = new OutgoingStream(from, id, HOST.name(), this);
-    double rate = bytesPerS / lanes;
     double allowance =
-        Math.max(Tuning.forScale(from.scale()).leastAllowanceBytes(), rate * Tuning.LEAST_MARGIN_S);
-    Map<Route, Lease> leases = new HashMap<>();
-    for (int lane = 0; lane < lanes; lane++) {
-      leases.put(
-          new Route("link-" + lane, new Address(LOOPBACK, server.port()), MTU),
-          new Lease(rate, allowance, Double.POSITIVE_INFINITY));
-    }
-    outgoing.lease(leases);
+        Math.max(
+            Tuning.forScale(from.scale()).leastAllowanceBytes(), bytesPerS * Tuning.LEAST_MARGIN_S);
+    outgoing.lease(
+        Map.of(
+            new Route("link", new Address(LOOPBACK, server.port()), MTU),
+            new Lease(bytesPerS, allowance, Double.POSITIVE_INFINITY)));
     outgoing.expect(Long.MAX_VALUE / 2);
   }
 

@@ -17,7 +17,7 @@ import waves.agent.compression.ZstdCodec;
 import waves.net.Credentials;
 import waves.net.ProcessClock;
 
-/** Times the compression stage on a saved migration stream. Run bench/data-path STREAM. */
+/** Times the compression stage on a saved migration stream. Run bench/compressor STREAM. */
 public final class CompressionBench {
   private static final int ROUNDS = 5;
   private static final int SETTLE_MS = 500;
@@ -93,7 +93,7 @@ public final class CompressionBench {
   /** Sends all of the file once. */
   private void whole(FileChannel file, double leaseBytesPerS) throws IOException {
     long bytes = file.size();
-    try (var stream = new BenchStream(settings(), settings(), 1, leaseBytesPerS)) {
+    try (var stream = new BenchStream(settings(), settings(), leaseBytesPerS)) {
       double startS = clock.nowS();
       stream.outgoing.expect(bytes);
       stream.outgoing.compress(true);
@@ -117,7 +117,7 @@ public final class CompressionBench {
     List<BenchStream> streams = new ArrayList<>();
     List<BenchMemory> sources = new ArrayList<>();
     for (int i = 0; i < streamCount; i++) {
-      streams.add(new BenchStream(from, to, 1, leaseBytesPerS / streamCount));
+      streams.add(new BenchStream(from, to, leaseBytesPerS / streamCount));
       sources.add(new BenchMemory(pages));
       streams.getLast().outgoing.compress(true);
       streams.getLast().outgoing.start(sources.getLast(), ZstdCodec::new);

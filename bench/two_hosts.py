@@ -1,0 +1,122 @@
+"""What the benchmarks on real QEMUs share: three schedulers, and the agents of two hosts, a and b, over one link."""
+from __future__ import annotations
+
+import contextlib
+import json
+import socket
+import subprocess
+import threading
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+MIB = 1 << 20
+SHARE = 0.7
+PAUSE_MS = 300
+HOST_GBPS = 400
+
+
+def spawn(work: Callable[..., object], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+def free_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return "%s:%d" % probe.getsockname()
+
+
+def start(stack: contextlib.ExitStack, log: Path, *words: str | Path) -> subprocess.Popen:
+    """Starts a process that is killed when the stack ends."""
+    with log.open("a") as file:
+        process = stack.enter_context(subprocess.Popen(words, stdout=file, stderr=file))
+    stack.callback(process.kill)
+    return process
+
+
+def agent_monitors(folder: Path, vm: str) -> list[str]:
+    """The options that let the agent of this folder drive a QEMU."""
+    return [word for name in ("qmp", "fence") for word in (
+        "-chardev", f"socket,id=waves-{name},path={folder}/{vm}.{name},server=on,wait=off",
+        "-mon", f"chardev=waves-{name},mode=control")]
+
+
+def serve_counters(stack: contextlib.ExitStack, carried_bytes: Callable[[], int], gbps: float) -> str:
+    """Returns the URL of the counters of a link that carries nothing but moves."""
+    class Page(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            octets = carried_bytes()
+            figures = {"octets_total": octets, "migration_octets_total": octets, "speed_bits_per_second": gbps * 1e9}
+            with contextlib.suppress(OSError):
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write("".join(
+                    f'waves_link_{name}{{link="only"}} {value}\n' for name, value in figures.items()).encode())
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    server = HTTPServer(("127.0.0.1", 0), Page)
+    spawn(server.serve_forever)
+    stack.callback(server.shutdown)
+    return "http://%s:%d/" % server.server_address
+
+
+class Cluster:
+    """Its processes end with the stack. The hosts' QEMUs listen in FOLDER/a and FOLDER/b, and FOLDER/start starts them.
+
+    `settings` go into site.yaml. The hosts and racks are never the limit.
+    """
+
+    def __init__(self, stack: contextlib.ExitStack, folder: Path, logs: Path, budget_gbps: float,
+                 settings: dict[str, object], waves: Path = ROOT / "waves") -> None:
+        self.stack, self.folder, self.logs, self.waves = stack, folder, logs, waves
+        self.file, self.site = folder / "cluster.json", folder / "site"
+        self.link_gbps = round(budget_gbps / SHARE, 6)
+        self.addresses = {host: free_address() for host in "ab"}
+        self.commands: dict[str, list[str | Path]] = {}
+        self.processes: dict[str, subprocess.Popen] = {}
+        self.site.mkdir()
+        (self.site / "site.yaml").write_text(json.dumps({
+            "links": [{"name": "only", "between": ["hall-a", "hall-b"], "mtu": 65536, "gbps": self.link_gbps}],
+            "migration_share": SHARE, "rack_uplink_gbps": HOST_GBPS, "max_downtime_ms": PAUSE_MS,
+            "max_throttle_pct": 99, "max_split_s": 600, "vcpus_per_core": 4,
+            "evacuate": {"from": "hall-a", "to": "hall-b", "within": "1h"}} | settings))
+        (self.site / "hosts.csv").write_text("host,hall,rack,memory_gib,cores,migration_gbps\n" + "".join(
+            f"{host},hall-{host},{host},512,96,{HOST_GBPS}\n" for host in "ab"))
+
+    def list_guests(self, names: list[str], **columns: object) -> None:
+        """Writes vms.csv, with guests that are alike and on host a."""
+        rows = [["vm", "host", "vcpus", *columns], *([name, "a", 1, *columns.values()] for name in names)]
+        (self.site / "vms.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+
+    def up(self, carried_bytes: Callable[[], int], only: Callable[[str], str], link: str | None = None) -> None:
+        """`only` gives the text that marks a host's QEMUs. With `link`, host b is reached at that address."""
+        ids = [f"scheduler-{i}" for i in range(3)]
+        self.file.write_text(json.dumps({"credentials": "credentials", "schedulers": [
+            {"id": name, "raft": free_address(), "agent": free_address(), "api": free_address()} for name in ids]}))
+        self.ask("certs", "--site", self.site, "operator:bench")
+        counters = serve_counters(self.stack, carried_bytes, self.link_gbps)
+        for name in ids:
+            self.commands[name] = ["scheduler", "--id", name, "--data", self.folder / name,
+                                   "--runtime", self.folder / f"{name}-run", "--counters", counters]
+        for host, address in self.addresses.items():
+            driver = f"qemu:{self.folder}/{host}?start={self.folder}/start&only={only(host)}"
+            self.commands[host] = ["agent", "--host", host, "--listen", address, "--hypervisor", driver]
+        if link:
+            self.commands["b"] += ["--advertise", f"*={link}"]
+        for name in self.commands:
+            self.start(name)
+
+    def start(self, name: str) -> None:
+        words = self.waves, *self.commands[name], "--cluster", self.file
+        self.processes[name] = start(self.stack, self.logs / f"{name}.log", *words)
+
+    def ask(self, *words: str | Path, check: bool = True) -> str:
+        """Runs a command, and returns what it printed. All of that is also in commands.log."""
+        done = subprocess.run([self.waves, *words, "--cluster", self.file], capture_output=True, text=True)
+        with (self.logs / "commands.log").open("a") as log:
+            print(words[0], done.stdout, done.stderr, file=log)
+        if check and done.returncode:
+            raise SystemExit(done.stdout + done.stderr)
+        return done.stdout
