@@ -4,17 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
-import waves.control.proto.ToScheduler;
 import waves.site.Host;
-import waves.site.Limits;
 import waves.site.Site;
-import waves.site.Units;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -68,44 +64,6 @@ class BusyMachinesTest {
     Summary summary = drill.finish();
     assertThat(summary.moved()).isEqualTo(100);
     assertThat(summary.aborts()).isZero();
-  }
-
-  @Test
-  void movesThatAreFarBackAtAShutGateReportOnlyForTheirLeases() {
-    var reports = new AtomicInteger();
-    World world = Drill.hall(GUESTS, vm -> vm.withMemory(256L << 20));
-    Site site = world.site();
-    var slow = new Limits(0.7, 100 * Units.GBPS, 0.4 * Units.GBPS, 0.3, 0.99, 600, 4, false);
-    var drill =
-        new Drill(
-            Drill.writing(
-                world.withSite(
-                    new Site(
-                        site.links(),
-                        slow,
-                        site.evacuation(),
-                        site.hosts(),
-                        site.vms(),
-                        List.of())),
-                1,
-                world.guests().keySet().toArray(String[]::new)),
-            Spoilt.agents(host ->
-                (_, args, passOn) -> {
-                  if (host.startsWith("a")
-                      && args.stream()
-                          .anyMatch(arg -> arg instanceof ToScheduler sent && sent.hasReport())) {
-                    reports.incrementAndGet();
-                  }
-                  return passOn.get();
-                }));
-    drill.evacuate().pass(3).simulation.log.commitS = 0.1;
-    drill.pass(7);
-    assertThat(drill.simulation.halls.streams).hasSize(GUESTS);
-    reports.set(0);
-    drill.pass(1);
-    assertThat(reports.get()).as("8 moves at 20 a second, and the rest at 4").isLessThan(500);
-    drill.simulation.log.commitS = Delays.COMMIT_S;
-    assertThat(drill.finish().aborts()).isZero();
   }
 
   @Test

@@ -56,9 +56,6 @@ final class Flight implements Move {
   /** The operator has paused it. */
   boolean held;
 
-  /** It is fit to stop, and so far back in the {@link StopQueue} that its reports can wait. */
-  boolean farBack;
-
   /** The router has no link left to try for it. */
   boolean pathless;
 
@@ -215,14 +212,9 @@ final class Flight implements Move {
     return new Distances(pathS, sender.roundTrip.seconds(), receiver.roundTrip.seconds());
   }
 
-  /** Its source should report at once when no more than this is left. */
-  double nearBytes() {
-    return farBack ? 0 : markBytes();
-  }
-
   /**
-   * What should be left at its stop. A sweep shrinks what is left at a steady pace, where rounds do
-   * so ever more slowly, so a lone guest's final copy can cheaply be brought to nothing.
+   * What its source should report at once. A sweep shrinks what is left at a steady pace, where
+   * rounds do so ever more slowly, so a lone guest's final copy can cheaply be brought to nothing.
    */
   double markBytes() {
     double bytes =

@@ -120,7 +120,7 @@ final class Granter {
         || last.getThrottle() != throttle
         || last.getMaxThrottle() != flight.vm.maxThrottle()
         || last.getExpectsThrottle() != flight.expectsThrottle()
-        || last.getNearBytes() != flight.nearBytes()
+        || last.getNearBytes() != flight.markBytes()
         || last.getMayBeReady() != flight.lastCall.hasBegun()
         || last.getStopForS() != stopForS) {
       Order.Builder order =
@@ -131,7 +131,7 @@ final class Granter {
               .setThrottle(throttle)
               .setMaxThrottle(flight.vm.maxThrottle())
               .setExpectsThrottle(flight.expectsThrottle())
-              .setNearBytes(flight.nearBytes())
+              .setNearBytes(flight.markBytes())
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setAsksFirst(stopForS > 0 && flight.lastCall.isOrdered())
               .setMayBeReady(flight.lastCall.hasBegun())
