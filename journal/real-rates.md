@@ -39,7 +39,7 @@ since the links idle where before they ran ahead. **It does not cure a machine t
 | with them | 46, 64 | 8, 16 |
 | also, moves far back in the queue report 4 times a second and not 20 | 98, 97 | 35, 29 |
 
-The last row is the commit before this file's, and was removed. It was also on a later base, so it is not sure that it did
+The last row was built ("Let moves far back at a shut gate report only for their leases") and removed. It was also on a later base, so it is not sure that it did
 the harm. In every run about 50 moves were open before the first could stop, and nothing landed for 15 to 35 s. Meanwhile
 the links carried a tenth of their leases and the cores were full: half a core for the leader, and a quarter for each source.
 Two of the six runs had one pause past its limit.
