@@ -50,6 +50,10 @@ Each of these came about once in 20,000 to 50,000 seeds.
   goes by those two clocks, and the audit by the true time.
 - **A guest that is blamed for four faults** (309950 of f8281eb3). It was rebooted twice in mid-copy, and then lost on two destinations. That blocks it for
   half an hour, or until `waves move`.
+- **A burst after a short cut** (348440 of b8cc76ee). A slow destination had let a link's allowances grow to 80 ms of its rate. They landed at once when a cut of
+  0.46 s ended, 28 MB over the room in a quarter of a second. The budget held. The audit allows 20 ms, and a lane that knew of the hold could pay it back.
+- **A staged group with no way on or back** (900236 of b8cc76ee). Two members converged only compressed, behind one slow port. One crossed and the other could not.
+  The first could not be compressed fast enough on its way back to that host, and may enter no other. No group should be staged unless each member could return.
 
 # First readings
 
