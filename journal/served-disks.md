@@ -24,6 +24,6 @@ with a second's patience. A guest that has never been traced leaves every empty 
 **A store in the way.** A VM whose store stands in what is being emptied is blocked, or the plan would say that a hall fits which can never lose power. My first rule was every
 VM whose store is in the hall. That would strand a whole site on its `return`, once its disks were in the second hall, and would stop an evacuation of one rack for a store in another.
 
-**Not tried:** real Ceph, NFS or iSCSI. A disk behind an address that floats between hosts counts only for the host that has it now.
+**Not tried:** real Ceph or NFS. A disk behind an address that floats between hosts counts only for the host that has it now.
 
 **Tests.** `ServedDisksTest`, `DiskServersTest`, `VolumesTest`.

@@ -1,14 +1,17 @@
 package waves.agent;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +44,33 @@ final class DiskServers {
   private final Map<Disk, CompletableFuture<?>> lookUps = new HashMap<>();
   private final Map<Disk, Set<String>> found = new ConcurrentHashMap<>();
 
+  /** The disks of the guests that were last listed as running. */
+  private volatile Map<String, List<Disk>> running = Map.of();
+
   DiskServers(Storage storage, Finder finder) {
     this.storage = storage;
     this.finder = finder;
   }
 
+  /** Whether a guest that was last listed as running has other disks now. */
+  boolean isOutdated(Set<String> leftAlone) {
+    for (var last : Maps.filterKeys(running, vm -> !leftAlone.contains(vm)).entrySet()) {
+      if (ask(last.getKey()).filter(now -> !now.equals(last.getValue())).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   synchronized List<Guest> addTo(List<Guest> guests) {
     disks.keySet().retainAll(guests.stream().map(Guest::getVm).toList());
     guests.forEach(this::readDisks);
+    Set<String> runs =
+        guests.stream()
+            .filter(guest -> guest.getState() == GuestState.RUNNING)
+            .map(Guest::getVm)
+            .collect(toSet());
+    running = Map.copyOf(Maps.filterKeys(disks, runs::contains));
     Set<Disk> used = Set.copyOf(disks.values().stream().flatMap(List::stream).toList());
     found.keySet().retainAll(used);
     boolean stale = age.elapsed().compareTo(KEPT) > 0;
@@ -79,11 +101,16 @@ final class DiskServers {
   private void readDisks(Guest guest) {
     if (guest.getState() == GuestState.RUNNING
         || (guest.getState() == GuestState.PAUSED && !disks.containsKey(guest.getVm()))) {
-      try {
-        disks.put(guest.getVm(), storage.disks(guest.getVm()));
-      } catch (IOException e) {
-        LOG.debug("cannot list the disks vm={}", guest.getVm(), e);
-      }
+      ask(guest.getVm()).ifPresent(own -> disks.put(guest.getVm(), own));
+    }
+  }
+
+  private Optional<List<Disk>> ask(String vm) {
+    try {
+      return Optional.of(storage.disks(vm));
+    } catch (IOException e) {
+      LOG.debug("cannot list the disks vm={}", vm, e);
+      return Optional.empty();
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,7 @@ import waves.site.Addresses;
 /** The effects that look at guests or carry out an outcome, and so need no stream. */
 final class Guests {
   private static final Logger LOG = LoggerFactory.getLogger(Guests.class);
-  private static final int SETTLE_AGAIN_S = 2;
+  private static final int AGAIN_S = 2;
 
   private final Machinery machinery;
   private final Hypervisor hypervisor;
@@ -74,6 +75,24 @@ final class Guests {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
+  }
+
+  /** QEMU announces no new disk, so each guest that is not moving is asked now and then. */
+  void watchDisks() {
+    if (diskServers instanceof DiskServers servers) {
+      later(() -> loop.post((core, _) -> compareDisks(servers, core.moving())));
+    }
+  }
+
+  private void compareDisks(DiskServers servers, Set<String> moving) {
+    commands.aside(
+        () -> {
+          if (servers.isOutdated(moving)) {
+            loop.post((core, nowS) -> core.disksChanged(nowS));
+          }
+          watchDisks();
+        },
+        _ -> watchDisks());
   }
 
   private Listing hostFacts() throws IOException {
@@ -276,7 +295,7 @@ final class Guests {
   }
 
   private void later(Runnable onLoop) {
-    CompletableFuture.delayedExecutor(SETTLE_AGAIN_S, TimeUnit.SECONDS, Thread::startVirtualThread)
+    CompletableFuture.delayedExecutor(AGAIN_S, TimeUnit.SECONDS, Thread::startVirtualThread)
         .execute(() -> loop.post((_, _) -> onLoop.run()));
   }
 

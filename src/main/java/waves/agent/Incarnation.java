@@ -107,6 +107,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.listen(this);
     core.start(clock.nowS());
     watches.add(GuestWatch.start(machinery));
+    guests.watchDisks();
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
       deputy.beatIfDue(clock.nowS());

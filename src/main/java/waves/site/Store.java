@@ -12,6 +12,8 @@ import java.util.List;
  */
 public record Store(
     String name, String hall, List<String> racks, double bytesPerS, String movesTo) {
+  /** Stands among a disk's servers for machines that its name and its host do not reveal. */
+  public static final String ANYWHERE = "*";
 
   /** Whether it may go down when this rack loses power. */
   public boolean standsIn(String otherHall, String rack) {

@@ -27,6 +27,7 @@ class ServedDisksTest {
 
   private boolean serving = true;
   private boolean traced = true;
+  private String server = A1;
 
   @Test
   void aHostThatServesADiskKeepsItsRackUnsafeUntilItStops() {
@@ -48,7 +49,7 @@ class ServedDisksTest {
   @Test
   void theGuestOfASilentHostStillCountsUnderANewLeader() {
     Drill drill = servedByA1().evacuate().pass(30);
-    drill.fault(Fault.Action.KILL, drill.ledger().fleet().get("vm0").host().name(), 600);
+    drill.fault(Fault.Action.KILL, hostOfVm0(drill), 600);
     drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(200);
     assertSafe(drill, "r0", "r2");
   }
@@ -62,6 +63,30 @@ class ServedDisksTest {
         .singleElement()
         .asString()
         .contains("cannot tell where the disks of vm0 are served from");
+  }
+
+  @Test
+  void aGuestWhoseOtherDisksWereTracedIsDoubtedToo() {
+    Drill drill = servedByA1().evacuate().pass(30);
+    traced = false;
+    assertSafe(drill.fault(Fault.Action.KILL, hostOfVm0(drill), 5).pass(30));
+  }
+
+  @Test
+  void aDiskThatMayBeAnywhereKeepsEveryRackUnknownThoughItsHostIsSilentUnderANewLeader() {
+    server = Store.ANYWHERE;
+    Drill drill = servedByA1().evacuate().pass(30);
+    assertSafe(drill);
+    drill.fault(Fault.Action.KILL, hostOfVm0(drill), 600);
+    assertSafe(drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(200));
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons())
+        .singleElement()
+        .asString()
+        .contains("which machines serve the disks of vm0");
+  }
+
+  private static String hostOfVm0(Drill drill) {
+    return drill.ledger().fleet().get("vm0").host().name();
   }
 
   @Test
@@ -113,7 +138,9 @@ class ServedDisksTest {
       }
       for (Guest.Builder guest : listing.getGuestsBuilderList()) {
         if (guest.getVm().equals("vm0")) {
-          guest.setDiskServersUnknown(!traced).addAllDiskServers(traced ? List.of(A1) : List.of());
+          guest
+              .setDiskServersUnknown(!traced)
+              .addAllDiskServers(traced ? List.of(server) : List.of());
         }
       }
     });

@@ -18,6 +18,9 @@ import waves.agent.qemu.QemuCommands;
  * @param images by disk, from its top image down
  */
 record Hardware(Map<String, List<String>> images, Set<String> devices) {
+  /** Where QEMU keeps the devices that it was given, with an id and without. */
+  static final List<String> DEVICES = List.of("/machine/peripheral", "/machine/peripheral-anon");
+
   static Hardware read(QemuCommands qmp) throws IOException {
     Map<String, List<String>> images = new HashMap<>();
     for (JsonNode disk : qmp.call("query-block")) {
@@ -26,7 +29,7 @@ record Hardware(Map<String, List<String>> images, Set<String> devices) {
           disk.path("inserted").findValuesAsText("filename"));
     }
     Set<String> devices = new HashSet<>();
-    for (String path : List.of("/machine/peripheral", "/machine/peripheral-anon")) {
+    for (String path : DEVICES) {
       devices.addAll(qmp.call("qom-list", Map.of("path", path)).findValuesAsText("name"));
     }
     return new Hardware(images, devices);

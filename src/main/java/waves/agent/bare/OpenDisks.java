@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
@@ -29,6 +31,9 @@ import waves.agent.storage.Volumes;
 record OpenDisks(List<Drive> drives) {
   /** The firmware and its variables travel in the stream. */
   private static final String FLASH = ".*(system|virt)\\.flash\\d+";
+
+  private static final Pattern VHOST =
+      Pattern.compile("child<(vhost-(user-(blk|scsi|fs)|scsi)).*>");
 
   /**
    * One of the guest's devices that has a medium.
@@ -88,7 +93,7 @@ record OpenDisks(List<Drive> drives) {
   }
 
   private static Map<String, List<Disk>> images(QemuCommands qmp, Path process) throws IOException {
-    Map<String, List<Disk>> images = new LinkedHashMap<>();
+    Map<String, List<Disk>> images = servedAside(qmp);
     List<JsonNode> drives =
         qmp.call("query-block")
             .valueStream()
@@ -112,6 +117,24 @@ record OpenDisks(List<Drive> drives) {
       images.put(drive.path("qdev").asText(), found);
     }
     return images;
+  }
+
+  /** The devices whose storage another program or the kernel serves, unseen by QEMU. */
+  private static Map<String, List<Disk>> servedAside(QemuCommands qmp) throws IOException {
+    List<String> kinds = new ArrayList<>();
+    for (String folder : Hardware.DEVICES) {
+      for (JsonNode device : qmp.call("qom-list", Map.of("path", folder))) {
+        Matcher kind = VHOST.matcher(device.path("type").asText());
+        if (kind.matches()) {
+          kinds.add(kind.group(1));
+        }
+      }
+    }
+    Map<String, List<Disk>> devices = new LinkedHashMap<>();
+    for (String kind : kinds.stream().sorted().toList()) {
+      devices.put(kind + devices.size(), List.of(new Disk(kind, List.of(), "", "", false)));
+    }
+    return devices;
   }
 
   /** A relative path counts from QEMU's own folder, if the agent may know that. */

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.Watchdog;
+import waves.agent.storage.Mounts;
 import waves.agent.storage.Volumes;
 
 /**
@@ -88,7 +89,7 @@ final class Attachment implements Closeable {
 
   /** This host as it is now, to be asked on that connection. */
   Need.Host host(Libvirt libvirt) throws IOException {
-    return new Need.Host(libvirt, new Places(folder), volumes);
+    return new Need.Host(libvirt, new Places(folder, Mounts.OWN), volumes);
   }
 
   Watchdog watchdog(String vm) {

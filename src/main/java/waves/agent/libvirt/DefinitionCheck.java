@@ -217,7 +217,12 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
   }
 
   private void checkVolume(Element source, String place) throws IOException {
-    Element pool = pools.describe(source.getAttribute("pool"));
+    Element pool;
+    try {
+      pool = pools.describe(source.getAttribute("pool"));
+    } catch (Refused lacking) {
+      throw GuestRefusedException.because(vm, String.valueOf(lacking.getMessage()));
+    }
     if (!pool.getAttribute("type").matches(NETWORK_POOLS)) {
       String folder = Xml.text(Xml.child(pool, "target"), "path");
       checkPath(

@@ -23,6 +23,7 @@ import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Progress;
@@ -140,7 +141,7 @@ final class LibvirtHost extends DrivenHost
             var requirement = new Requirement(Json.MAPPER.writeValueAsString(need), need.words());
             found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
           }
-        } catch (Refused e) {
+        } catch (Refused | GuestRefusedException e) {
           // Its destination still asks, before it starts a copy.
           LOG.warn("cannot tell the needs of vm={} cause=\"{}\"", domain.name(), e.getMessage());
         }

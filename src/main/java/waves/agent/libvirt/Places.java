@@ -24,6 +24,7 @@ final class Places {
   /** The administrator's list. Each line is a path, or a part of a definition. */
   final Path list;
 
+  private final Mounts mounts;
   private final List<String> allowed;
   private final List<String> declared;
 
@@ -32,7 +33,8 @@ final class Places {
    *
    * @param folder the driver's. The nearest {@code etc/libvirt} above it is its daemon's
    */
-  Places(Path folder) throws IOException {
+  Places(Path folder, Mounts mounts) throws IOException {
+    this.mounts = mounts;
     Path root = folder.toAbsolutePath();
     while (!Files.isDirectory(root.resolve("etc/libvirt")) && root.getParent() instanceof Path up) {
       root = up;
@@ -78,8 +80,8 @@ final class Places {
       } else if (real.path().startsWith(DEVICES)) {
         return new BlockDevices(Path.of("/")).isShared(real.path());
       }
-      Mounts.Mount mount = Mounts.OWN.of(real);
-      return mount.isShared() && !mount.device().equals(Mounts.OWN.of(RealPath.of("/")).device());
+      Mounts.Mount mount = mounts.of(real);
+      return mount.isShared() && !mount.device().equals(mounts.of(RealPath.of("/")).device());
     } catch (IOException dangling) {
       return false;
     }

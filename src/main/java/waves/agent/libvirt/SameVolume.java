@@ -13,8 +13,7 @@ import waves.agent.storage.Volume;
 record SameVolume(Disk disk, Volume volume) implements Need {
   static SameVolume of(Disk disk, Host host) throws IOException {
     try {
-      return new SameVolume(
-          disk, host.volumes().identify(DomainDisks.outOfItsPool(disk, host.libvirt())));
+      return new SameVolume(disk, identify(disk, host));
     } catch (Refused e) {
       return new SameVolume(disk, Volume.unknown(disk, "not to be found, as " + e.getMessage()));
     }
@@ -27,6 +26,16 @@ record SameVolume(Disk disk, Volume volume) implements Need {
 
   @Override
   public Optional<String> objection(Host host) throws IOException {
-    return host.volumes().objection(volume, of(disk, host).volume);
+    try {
+      return host.volumes().objection(volume, identify(disk, host));
+    } catch (Refused e) {
+      return Optional.of(
+          "it has no %s (%s). A pool there must be started, and refreshed once it has a new volume"
+              .formatted(disk.words(), e.getMessage()));
+    }
+  }
+
+  private static Volume identify(Disk disk, Host host) throws IOException {
+    return host.volumes().identify(DomainDisks.outOfItsPool(disk, host.libvirt()));
   }
 }

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.site.Store;
 
 /**
  * What the kernel says of a block device: which volume it is, who serves it, and whether it is a
@@ -45,7 +46,10 @@ public record BlockDevices(Path root) {
     return entry(device) instanceof Path entry ? wwidOf(entry) : "";
   }
 
-  /** The addresses that its iSCSI sessions and NVMe controllers dial, or its Ceph monitors. */
+  /**
+   * The addresses that its iSCSI sessions and NVMe controllers dial, or its Ceph monitors. Sysfs
+   * does not say where DRBD or NBD lead.
+   */
   List<String> servers(Path device) throws IOException {
     return entry(device) instanceof Path entry ? serversOf(entry) : List.of();
   }
@@ -123,6 +127,8 @@ public record BlockDevices(Path root) {
         }
       } else if (name.matches("rbd\\d+")) {
         servers.addAll(new Ceph(root).monitors(""));
+      } else if (name.matches("(drbd|nbd|ublkb)\\d+")) {
+        servers.add(Store.ANYWHERE);
       }
     }
     return servers.stream().filter(server -> !server.isEmpty()).distinct().toList();

@@ -24,6 +24,9 @@ public record Mounts(Path table) {
           "nfs4?|cifs|smb3|ceph|gfs2|ocfs2|gpfs|lustre|beegfs|afs|acfs"
               + "|fuse\\.(glusterfs|ceph-fuse|quobyte.*|vstorage)");
 
+  /** The kinds whose data is where the mount says. Ceph's OSDs are found from its monitors. */
+  private static final Pattern TRACEABLE = Pattern.compile("nfs4?|cifs|smb3|ceph|gfs2|ocfs2");
+
   /**
    * As in {@code //filer/vms}, {@code filer:/vms}, {@code [fd00::1]:/vms} and {@code filer:vms}.
    */
@@ -43,6 +46,11 @@ public record Mounts(Path table) {
     /** Whether it is of a kind that several hosts can mount at once. */
     public boolean isShared() {
       return NETWORK.matcher(type).matches();
+    }
+
+    /** Whether its data is spread over machines that the mount does not name. */
+    boolean hidesItsServers() {
+      return isShared() && !TRACEABLE.matcher(type).matches();
     }
 
     /** The addresses that the kernel dials, where it says. A name can lead elsewhere by now. */

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.agent.storage.Mounts.Mount;
+import waves.site.Store;
 
 /**
  * Tells which volume a disk is on this host, and judges whether it is the one that a guest's source
@@ -26,6 +27,12 @@ public final class Volumes {
   private static final String LOCAL = "on that host's own storage";
   private static final String CONTENT = "content";
   private static final String RBD = "rbd";
+
+  /** The protocols whose server only says which other machines have the data. */
+  private static final String SPREAD = "gluster|sheepdog";
+
+  /** The protocols of disks that are the host's own. */
+  private static final String SERVERLESS = Disk.NULL + "|nvme|dir|vvfat\\??";
 
   private final Path root;
   private final Mounts mounts;
@@ -123,24 +130,38 @@ public final class Volumes {
     }
   }
 
-  /** The addresses of the machines that a disk is served from. It throws if it cannot tell. */
+  /**
+   * The addresses of the machines that a disk is served from, with {@link Store#ANYWHERE} if there
+   * may be others. It throws if it cannot tell now.
+   */
   public Set<String> servers(Disk disk) throws IOException {
     List<String> servers = new ArrayList<>();
     if (!disk.hasPath()) {
       servers.addAll(dialled(disk));
-    } else if (disk.name().startsWith("/")) {
+      if (disk.protocol().matches(SPREAD)
+          || (servers.isEmpty() && !disk.protocol().matches(SERVERLESS))) {
+        servers.add(Store.ANYWHERE);
+      }
+    } else if (!disk.name().startsWith("/")) {
+      servers.add(Store.ANYWHERE);
+    } else {
       RealPath real = RealPath.of(disk.name());
       if (BlockDevices.isBlockDevice(real.path())) {
         servers.addAll(devices.servers(real.path()));
       } else {
         Mount mount = mounts.of(real);
         servers.addAll(mount.servers());
-        if (mount.source().startsWith("/dev/")) {
+        if (mount.hidesItsServers()) {
+          servers.add(Store.ANYWHERE);
+        } else if (mount.source().startsWith("/dev/")) {
           servers.addAll(devices.servers(RealPath.of(mount.source()).path()));
         }
       }
     }
     Set<String> addresses = new TreeSet<>();
+    if (servers.removeIf(Store.ANYWHERE::equals)) {
+      addresses.add(Store.ANYWHERE);
+    }
     for (String server : servers.stream().filter(each -> !each.startsWith("/")).toList()) {
       List<InetAddress> resolved = Machine.resolve(server);
       if (resolved.isEmpty()) {

@@ -327,14 +327,25 @@ public final class HostAgent {
    */
   public void glanced(Set<String> names, double nowS) {
     if (member != null) {
-      Set<String> moving =
-          sides.all().stream()
-              .filter(side -> !side.counted)
-              .map(side -> side.attempt.getVm())
-              .collect(toSet());
-      member.census().glanced(names, moving, nowS);
+      member.census().glanced(names, moving(), nowS);
       advance(nowS);
     }
+  }
+
+  /** A guest has other disks than it was last listed with. */
+  public void disksChanged(double nowS) {
+    if (member != null) {
+      member.census().listSoon(nowS);
+      advance(nowS);
+    }
+  }
+
+  /** The VMs that this host has yet to finish a move of. */
+  public Set<String> moving() {
+    return sides.all().stream()
+        .filter(side -> !side.counted)
+        .map(side -> side.attempt.getVm())
+        .collect(toSet());
   }
 
   /** The VMs whose autostart a move has left off on this host. */

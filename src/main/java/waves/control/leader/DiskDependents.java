@@ -107,15 +107,23 @@ final class DiskDependents {
   @Nullable String doubt() {
     for (var each : untraced.entrySet()) {
       for (String vm : isOff(each.getKey()) ? List.<String>of() : each.getValue()) {
-        Tracked known = ledger.fleet().find(vm);
-        if (known == null || (known.diskServers().isEmpty() && known.vm().store().isEmpty())) {
+        if (hasNoStore(vm)) {
           return ("%s cannot tell where the disks of %s are served from; mend its storage, or give"
                   + " that VM a store in vms.csv")
               .formatted(each.getKey(), vm);
         }
       }
     }
-    return null;
+    index(ledger.fleet());
+    String hidden = names(usersOf(Store.ANYWHERE).filter(this::hasNoStore));
+    return hidden.isEmpty()
+        ? null
+        : "no agent can tell which machines serve the disks of %s; give each a store in vms.csv"
+            .formatted(hidden);
+  }
+
+  private boolean hasNoStore(String vm) {
+    return !(ledger.fleet().find(vm) instanceof Tracked known) || known.vm().store().isEmpty();
   }
 
   private void index(Fleet fleet) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.storage.Mounts;
 
 /** In the definitions, SHARED stands for a folder that the host declares to be shared. */
 final class DefinitionCheckTest {
@@ -207,6 +208,7 @@ final class DefinitionCheckTest {
         type ->
             Xml.parse("<pool type='%s'><target><path>/etc</path></target></pool>".formatted(type));
     return Xml.print(
-        new DefinitionCheck("web", new Places(root.resolve("run/waves")), pools).admit(xml));
+        new DefinitionCheck("web", new Places(root.resolve("run/waves"), Mounts.OWN), pools)
+            .admit(xml));
   }
 }

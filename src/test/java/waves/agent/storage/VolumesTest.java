@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.site.Store;
 
 /** Each host has a kernel, addresses and mounts of its own, and all see this machine's files. */
 final class VolumesTest {
@@ -132,6 +133,20 @@ final class VolumesTest {
     assertThat(host(1, "nfs4 filer:/vms rw,addr=10.0.0.100").servers(linked))
         .containsExactly("10.0.0.100");
     assertThat(host(1, LOCAL).servers(linked)).isEmpty();
+  }
+
+  @Test
+  void storageThatDoesNotNameAllItsServersMayBeAnywhere() throws IOException {
+    for (String mount :
+        List.of("fuse.glusterfs localhost:/vms rw", "gpfs fs0 rw", "fuse.ceph-fuse ceph-fuse rw")) {
+      assertThat(host(1, mount).servers(image)).as(mount).containsExactly(Store.ANYWHERE);
+    }
+    Volumes host = host(1, LOCAL);
+    assertThat(host.servers(new Disk("gluster", List.of("10.0.0.7"), "vms/web", "", false)))
+        .containsExactly(Store.ANYWHERE, "10.0.0.7");
+    assertThat(host.servers(new Disk("vhostuser", List.of(), "/run/spdk", "", false)))
+        .containsExactly(Store.ANYWHERE);
+    assertThat(host.servers(new Disk(Disk.NULL, List.of(), "", "", false))).isEmpty();
   }
 
   @Test

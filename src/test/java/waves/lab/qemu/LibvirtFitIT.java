@@ -126,6 +126,21 @@ final class LibvirtFitIT {
   }
 
   @Test
+  void aVolumeThatADestinationCannotFindIsNotOneToVouchFor() throws IOException {
+    Path name = image("pooled");
+    boot("pooled", DEVICES, DISK.formatted("raw", name, ""));
+    List<String> terms =
+        terms("pooled").stream()
+            .map(need -> need.replace("\"file\",\"servers\":[]", "\"pool\",\"servers\":[\"vms\"]"))
+            .toList();
+    assertThat(objections(terms))
+        .singleElement()
+        .asString()
+        .startsWith("it has no pool://vms/")
+        .doesNotContain("&same=");
+  }
+
+  @Test
   void aDestinationSaysWhatItLacksOfACpu() throws IOException {
     boot("like-host", "<features>", "<cpu mode='maximum'/><features>");
     assertTaken("like-host");
@@ -168,6 +183,7 @@ final class LibvirtFitIT {
           {"<interface type='bridge'><source bridge='no-br7'/></interface>", "bridge no-br7"},
           {"<interface type='network'><source network='lan'/></interface>", "network lan"},
           {"<interface type='user'><filterref filter='clean'/></interface>", "filter clean"},
+          {"<disk type='volume'><source pool='vms' volume='web'/></disk>", "libvirt says"},
           {
             "<disk type='network'><auth><secret type='ceph' usage='vms'/></auth></disk>",
             "secret ceph vms"

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -14,6 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.Storage;
+import waves.agent.storage.Disk;
+import waves.agent.storage.Volumes;
+import waves.site.Store;
 
 /** A destination's QEMU must have opened the volumes that its source's has. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -58,6 +63,44 @@ final class QemuVolumesIT extends OrdinaryQemus {
     boot(PLAIN + drive("a", one), 64 * MIB);
     assertRefused(drive("a", serve("two")), "cannot prove");
     assertMoves(drive("a", one));
+  }
+
+  @Test
+  void aVhostUserDiskIsNeitherProvedNorTraced() throws IOException {
+    String atSource = vhostUser("one");
+    boot(atSource, 64 * MIB);
+    Disk disk = source.capability(Storage.class).orElseThrow().disks(VM).getFirst();
+    assertThat(new Volumes(List.of()).servers(disk)).containsExactly(Store.ANYWHERE);
+    Files.writeString(root.resolve("b.cfg"), vhostUser("two"));
+    assertThatThrownBy(() -> copy(64 * MIB))
+        .isInstanceOf(GuestRefusedException.class)
+        .hasMessageContaining("cannot prove that vhost-user-blk:");
+  }
+
+  /** Serves the image, and returns a whole configuration that uses it. */
+  private String vhostUser(String image) throws IOException {
+    Path socket = root.resolve(image + ".vhost");
+    servers.add(
+        new ProcessBuilder(
+                "qemu-storage-daemon",
+                "--blockdev=file,node-name=f,filename=" + root.resolve(image),
+                "--export=vhost-user-blk,id=e,node-name=f,addr.type=unix,addr.path=" + socket)
+            .start());
+    await().until(() -> Files.exists(socket));
+    return PLAIN
+        + """
+        memory-backend = "ram"
+        [object "ram"]
+        qom-type = "memory-backend-memfd"
+        size = "64M"
+        [chardev "store"]
+        backend = "socket"
+        path = "%s"
+        [device]
+        driver = "vhost-user-blk"
+        chardev = "store"
+        """
+            .formatted(socket);
   }
 
   private String serve(String image) throws IOException {

@@ -1,0 +1,13 @@
+# A disk that was plugged in from a safe rack was seen up to 20 s late
+
+**Cause.** A read of the racks has only their own hosts list afresh. The guest with the new disk is on another host, which lists every 20 s.
+
+**Fix.** Every 2 s an agent compares the disks of each running guest that is not moving with its last listing, and lists again if they differ. The promise states the 3 s that are left.
+
+| option | why not |
+| --- | --- |
+| Have every host list for each read | It would be exact, but the page and the metrics read all night, and each read would ask every guest of both halls. |
+| Wait for an event | QEMU announces a device's removal, and not its arrival. |
+| Watch the connections into the rack | A file on a share that is already mounted opens none. |
+
+**Test.** `DiskServersTest`.
