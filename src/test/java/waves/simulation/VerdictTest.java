@@ -27,8 +27,10 @@ import waves.scheduler.api.Verdict.Kind;
 import waves.scheduler.api.Verdict.Outcome;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Vm;
 import waves.world.Fault;
+import waves.world.World;
 
 /** When an evacuation is done, and green. Rack {@code rN} of a hall has the one host N. */
 class VerdictTest {
@@ -186,6 +188,17 @@ class VerdictTest {
 
     drill.simulation.halls.host(host).shutDown("vm1");
     assertThat(verdict(drill.pass(150)).caveats()).isEmpty();
+  }
+
+  @Test
+  void aStoreInARackOfItsOwnIsADoubtWhileAGuestOfTheOtherHallUsesIt() {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.on("b0").withStore("nfs") : vm);
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "")));
+    Drill drill = new Drill(world.withSite(site)).evacuate().pass(30);
+    assertInDoubt(drill, Kind.UNSAFE_RACKS, "store nfs, in r9, serves the disks of 1 VM");
+
+    drill.simulation.halls.host("b0").shutDown("vm0");
+    assertThat(verdict(drill.pass(150)).tone()).isEqualTo(Tone.GOOD);
   }
 
   private static void assertInDoubt(Drill drill, Kind kind, String... details) {

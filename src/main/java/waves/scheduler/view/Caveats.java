@@ -1,17 +1,23 @@
 package waves.scheduler.view;
 
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import waves.control.proto.Scope;
+import waves.report.Figures;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict.Caveat;
 import waves.scheduler.api.Verdict.Kind;
+import waves.site.Store;
 
 /**
  * Finds what will be amiss even when every VM that is due has moved. It reads the rows that say
@@ -19,6 +25,7 @@ import waves.scheduler.api.Verdict.Kind;
  */
 final class Caveats {
   private final StatusSnapshot.Facts facts;
+  private final VmIndex index;
   private final HostRows.Sheet sheet;
   private final State state;
   private final Status.Counts vms;
@@ -29,8 +36,14 @@ final class Caveats {
 
   private final List<Caveat> found = new ArrayList<>();
 
-  Caveats(StatusSnapshot.Facts facts, HostRows.Sheet sheet, State state, Status.Counts vms) {
+  Caveats(
+      StatusSnapshot.Facts facts,
+      VmIndex index,
+      HostRows.Sheet sheet,
+      State state,
+      Status.Counts vms) {
     this.facts = facts;
+    this.index = index;
     this.sheet = sheet;
     this.state = state;
     this.vms = vms;
@@ -43,8 +56,9 @@ final class Caveats {
   }
 
   /** {@code givenUp} of the VMs that stay were cancelled. */
-  List<Caveat> list(int givenUp, List<Status.Split> splits, List<String> brokenSpreads) {
+  List<Caveat> list(int givenUp, List<Status.Split> splits) {
     ofVms(givenUp, splits);
+    List<String> brokenSpreads = index.brokenSpreads(facts.vms());
     add(Kind.BROKEN_SPREADS, brokenSpreads.size(), "spread rule", "broken", false, brokenSpreads);
     ofHosts();
     // The record of an earlier evacuation calls no rack safe, so its racks say nothing.
@@ -114,9 +128,39 @@ final class Caveats {
 
   private void ofRacks() {
     List<RackStatus> racks = sheet.racks().stream().filter(this::isUnsafeThoughEmptied).toList();
+    Map<String, String> storage = racksOfStoresInUse();
     List<String> reasons =
-        racks.stream().flatMap(rack -> rack.reasons().stream()).distinct().toList();
-    add(Kind.UNSAFE_RACKS, racks.size(), "rack", "not safe to power off", true, reasons);
+        Stream.concat(
+                racks.stream().flatMap(rack -> rack.reasons().stream()), storage.values().stream())
+            .distinct()
+            .toList();
+    add(
+        Kind.UNSAFE_RACKS,
+        racks.size() + storage.size(),
+        "rack",
+        "not safe to power off",
+        true,
+        reasons);
+  }
+
+  /** By rack, why one that has only storage, and so no row, must stay on in an emptied hall. */
+  private Map<String, String> racksOfStoresInUse() {
+    Map<String, String> reasons = new TreeMap<>();
+    if (state != State.DONE || !facts.emptying().getWholeHall() || facts.site() == null) {
+      return reasons;
+    }
+    Multiset<String> users = index.storeUsers(facts.vms());
+    for (Store store : facts.site().stores()) {
+      int count = users.count(store.name());
+      for (String rack : count > 0 && isInHall(store.hall()) ? store.racks() : List.<String>of()) {
+        reasons.put(
+            rack,
+            "store %s, in %s, serves the disks of %s"
+                .formatted(store.name(), rack, Figures.count(count)));
+      }
+    }
+    sheet.racks().forEach(rack -> reasons.remove(rack.rack()));
+    return reasons;
   }
 
   /** During the night, a rack that is occupied or reserved may only be waiting for a move. */

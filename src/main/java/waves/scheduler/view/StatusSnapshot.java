@@ -176,8 +176,7 @@ public final class StatusSnapshot {
             errand.givenUp(),
             stopped.size(),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
-            new Caveats(facts, hosts.get(), state, counts)
-                .list(errand.givenUp(), splits, index.brokenSpreads(facts.vms())));
+            new Caveats(facts, index, hosts.get(), state, counts).list(errand.givenUp(), splits));
     return new Status(
         state,
         judge.verdict(),

@@ -24,6 +24,7 @@ final class VmIndex {
   private final Map<String, Integer> positions = new HashMap<>();
   private final Multiset<String> residents = HashMultiset.create();
   private final Multiset<String> unknown = HashMultiset.create();
+  private final Multiset<String> storeUsers = HashMultiset.create();
   private Set<String> recounted = new HashSet<>();
   private @Nullable HostRows hostRows;
   private BrokenSpreads spreads = new BrokenSpreads();
@@ -67,6 +68,12 @@ final class VmIndex {
     return sheet;
   }
 
+  /** Each store, once for every VM that may be using it. */
+  synchronized Multiset<String> storeUsers(List<Tracked> latest) {
+    follow(latest);
+    return HashMultiset.create(storeUsers);
+  }
+
   synchronized List<String> brokenSpreads(List<Tracked> latest) {
     follow(latest);
     return spreads.list();
@@ -88,6 +95,7 @@ final class VmIndex {
       positions.clear();
       residents.clear();
       unknown.clear();
+      storeUsers.clear();
       hostRows = null;
       spreads = new BrokenSpreads();
     }
@@ -100,7 +108,9 @@ final class VmIndex {
           unknown.remove(hosts[i], states[i] == State.UNKNOWN ? 1 : 0);
           recounted.add(hosts[i]);
           spreads.remove(vms.get(i));
+          storeUsers.remove(vms.get(i).vm().store(), mayRun(vms.get(i)) ? 1 : 0);
         }
+        storeUsers.add(vm.vm().store(), mayRun(vm) ? 1 : 0);
         spreads.add(vm);
         positions.put(vm.name(), i);
         residents.add(vm.host().name(), vm.present() ? 1 : 0);
@@ -115,6 +125,10 @@ final class VmIndex {
       }
     }
     vms = latest;
+  }
+
+  private static boolean mayRun(Tracked vm) {
+    return vm.present() || vm.keepsPlace();
   }
 
   private static boolean isResident(State state) {
