@@ -28,12 +28,11 @@ public final class Admissions {
 
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
   public static boolean fits(Ledger ledger, Tracked tracked, Host host) {
-    if (ledger.controls().cordoned().contains(host.name())
-        || !isClear(ledger, tracked, host.name())
-        || !Inbound.mayEnter(ledger, tracked, host)) {
-      return false;
-    }
-    return hasRoom(ledger, tracked, host) && broken(ledger, tracked, host) == null;
+    return !ledger.controls().cordoned().contains(host.name())
+        && isClear(ledger, tracked, host.name())
+        && Inbound.mayEnter(ledger, tracked, host)
+        && hasRoom(ledger, tracked, host)
+        && broken(ledger, tracked, host) == null;
   }
 
   /**
@@ -86,8 +85,7 @@ public final class Admissions {
       return null;
     }
     List<Placed> mates = new ArrayList<>();
-    for (String name : fleet.index().spreadMembers.get(tracked.vm().spreadGroup())) {
-      Tracked mate = fleet.get(name);
+    for (Tracked mate : fleet.get(fleet.index().spreadMembers.get(tracked.vm().spreadGroup()))) {
       for (String place : places.apply(mate)) {
         if (fleet.findHost(place) instanceof Host known) {
           mates.add(new Placed(mate.vm(), known));
@@ -145,13 +143,13 @@ public final class Admissions {
 
   /** Whether the operator's requests, rules and settings still call for this move. */
   static boolean isWanted(Ledger ledger, Tracked tracked, Host destination, boolean staged) {
-    Fleet fleet = ledger.fleet();
-    Goal goal = tracked.goal();
-    return goal != null
+    return tracked.goal() instanceof Goal goal
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())
         && broken(ledger, tracked, destination) == null
-        && (!staged || fleet.isSplit(tracked.group()) || maySplit(ledger, tracked.group()));
+        && (!staged
+            || ledger.fleet().isSplit(tracked.group())
+            || maySplit(ledger, tracked.group()));
   }
 
   /** A group is split only with leave and a budget, and while no cordon closes its way back. */
@@ -161,8 +159,7 @@ public final class Admissions {
     return ledger.controls().allowsStaging(fleet.site(), group)
         && fleet.site().crossings().stream()
             .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
-        && fleet.members(group).stream()
-            .map(fleet::get)
+        && fleet.get(fleet.members(group)).stream()
             .noneMatch(vm -> vm.inPlay() && cordoned.contains(vm.host().name()));
   }
 }

@@ -26,7 +26,7 @@ import waves.site.Link;
 import waves.site.Units;
 
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
-final class Commands {
+record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochMs) {
   /** The answer to a command on which the ledger itself failed. */
   static final String FAILED =
       "the schedulers failed on this command, and it changed nothing; their logs have the fault";
@@ -44,22 +44,6 @@ final class Commands {
           Command.BodyCase.ALLOW_STAGING,
           Command.BodyCase.CORDON,
           Command.BodyCase.REVOKE);
-
-  private final Ledger ledger;
-  private final MoveRecords moves;
-  private final HostRecords hosts;
-  private final Requests requests;
-  private final Evacuations evacuations;
-  private final long epochMs;
-
-  Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochMs) {
-    this.ledger = ledger;
-    this.moves = moves;
-    this.hosts = hosts;
-    this.epochMs = epochMs;
-    requests = new Requests(ledger, ledger.fleet());
-    evacuations = new Evacuations(ledger, requests, hosts, epochMs);
-  }
 
   Reply apply(Entry entry, @Nullable Intake prepared) {
     Command command = entry.getCommand();
@@ -152,18 +136,19 @@ final class Commands {
     if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
       throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
     }
+    var evacuations = new Evacuations(ledger, requests(), hosts, epochMs);
     switch (command.getBodyCase()) {
       case EVACUATE -> {
         return withHoldUp(evacuations.evacuate(command.getEvacuate(), intake));
       }
       case MOVE -> {
-        return withHoldUp(requests.move(command.getMove()));
+        return withHoldUp(requests().move(command.getMove()));
       }
       case CANCEL -> {
-        return requests.cancel(command.getCancel());
+        return requests().cancel(command.getCancel());
       }
       case EXCLUDE -> {
-        return requests.exclude(command.getExclude());
+        return requests().exclude(command.getExclude());
       }
       case SURVEY -> {
         var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
@@ -177,7 +162,8 @@ final class Commands {
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> powerOff(command.getResolveHostOff());
       case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
-      case RESOLVE_GONE -> hosts.presences().confirmGone(requests.lookUp(command.getResolveGone()));
+      case RESOLVE_GONE ->
+          hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
       case REVOKE -> revoke(command.getRevoke());
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
@@ -214,7 +200,7 @@ final class Commands {
 
   private void allowStaging(AllowStaging change) throws Refusal {
     if (!change.getEverything()) {
-      requests.members(change.getGroup());
+      requests().members(change.getGroup());
     } else if (!change.getGroup().isEmpty()) {
       throw new Refusal("name one group, or all of them, but not both");
     }
@@ -273,7 +259,7 @@ final class Commands {
   }
 
   private void limit(SetVmLimits change) throws Refusal {
-    Tracked named = requests.lookUp(change.getVm());
+    Tracked named = requests().lookUp(change.getVm());
     boolean all = change.getWithGroup() && !named.group().isEmpty();
     double downtimeS = change.getMaxDowntimeS();
     if (change.hasMaxDowntimeS() && !(downtimeS > 0 && Double.isFinite(downtimeS))) {
@@ -323,5 +309,9 @@ final class Commands {
       throw new Refusal("the inventory has no host " + host);
     }
     return host;
+  }
+
+  private Requests requests() {
+    return new Requests(ledger, ledger.fleet());
   }
 }

@@ -14,12 +14,8 @@ import waves.site.Host;
  * Adds the events of one entry to the history. Each that is about a VM names its owner, if it has
  * one.
  */
-public final class EventRecords {
+public record EventRecords(Ledger ledger, long epochMs) {
   private static final int MOST_REASON_CHARS = 400;
-
-  private final Ledger ledger;
-
-  private final long epochMs;
 
   /**
    * What the events up to an index add up to, for a reader that cannot have them all. Any thread
@@ -27,14 +23,8 @@ public final class EventRecords {
    */
   public record Sum(long index, Iterable<EventRecord> events) {}
 
-  EventRecords(Ledger ledger, long epochMs) {
-    this.ledger = ledger;
-
-    this.epochMs = epochMs;
-  }
-
   public static Sum sum(Ledger ledger, long epochMs) {
-    List<Tracked> vms = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
+    List<Tracked> vms = ledger.fleet().copyOfAll();
     List<EventRecord> standing =
         ledger.events().standing().stream()
             .map(event ->
@@ -81,21 +71,16 @@ public final class EventRecords {
       boolean here = found.getHall().equals(ledger.fleet().files().fromHall());
       switch (found.getKind()) {
         case BLOCKED -> {
-          if (ledger.fleet().isToMove(found.getVm())
-              && !ledger.events().blocked().contains(found.getVm())) {
-            ofVm(Kind.BLOCKED, found.getVm(), found.getReason());
+          String vm = found.getVm();
+          if (ledger.fleet().isToMove(vm) && !ledger.events().blocked().contains(vm)) {
+            ofVm(Kind.BLOCKED, vm, found.getReason());
           }
         }
         case UNBLOCKED -> unblock(found.getVm());
-        case RACK_SAFE -> {
-          if (here
-              && !ledger.events().safeRacks().contains(rack)
-              && racks.objectionInLog(rack) == null) {
-            add(found.toBuilder());
-          }
-        }
-        case RACK_UNSAFE -> {
-          if (here && ledger.events().safeRacks().contains(rack)) {
+        case RACK_SAFE, RACK_UNSAFE -> {
+          boolean safe = found.getKind() == Kind.RACK_SAFE;
+          boolean news = here && safe != ledger.events().safeRacks().contains(rack);
+          if (news && (!safe || racks.objectionInLog(rack) == null)) {
             add(found.toBuilder());
           }
         }
@@ -162,7 +147,6 @@ public final class EventRecords {
   }
 
   private void add(EventRecord.Builder event) {
-
     if (entersSafeRack(event)) {
       review();
     }

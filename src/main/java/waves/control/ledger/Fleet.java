@@ -214,14 +214,12 @@ public final class Fleet {
 
   /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
   void declare(Vm row, Source source) {
-    Tracked old = find(row.name());
-    long id = old == null ? ++lastId : old.id();
-    declare(
-        id,
-        row,
-        source,
-        old == null ? ObservedVm.getDefaultInstance() : old.observed(),
-        old == null ? RequestedVm.getDefaultInstance() : old.request());
+    if (find(row.name()) instanceof Tracked old) {
+      declare(old.id(), row, source, old.observed(), old.request());
+    } else {
+      declare(
+          ++lastId, row, source, ObservedVm.getDefaultInstance(), RequestedVm.getDefaultInstance());
+    }
   }
 
   /** The same, with its rows in the other two tables. A new VM must have the highest id. */

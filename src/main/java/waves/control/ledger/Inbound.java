@@ -41,12 +41,9 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
     }
     Map<String, String> groupByHost = new TreeMap<>();
     for (String group : groups) {
-      for (String name : fleet.members(group)) {
-        Tracked member = fleet.get(name);
-        if (!member.host().hall().equals(hall) && !member.leftHost().isEmpty()) {
-          groupByHost.put(member.leftHost(), group);
-        }
-      }
+      fleet.get(fleet.members(group)).stream()
+          .filter(vm -> !vm.host().hall().equals(hall) && !vm.leftHost().isEmpty())
+          .forEach(vm -> groupByHost.put(vm.leftHost(), group));
     }
     return new Inbound(returning, groupByHost);
   }

@@ -36,22 +36,21 @@ public final class Invariants {
         : "attempt %d of %s %s".formatted(attempt.getId(), attempt.getVm(), wrong);
   }
 
-  static boolean hasItsHosts(Ledger ledger, Attempt attempt) {
-    return ledger.fleet().findHost(attempt.getSource()) != null
-        && ledger.fleet().findHost(attempt.getDestination()) != null;
+  /** What the attempt names and the ledger does not have, or null. */
+  static @Nullable String unknownPart(Fleet fleet, Attempt attempt) {
+    if (fleet.findHost(attempt.getSource()) == null
+        || fleet.findHost(attempt.getDestination()) == null) {
+      return "names a host that the inventory lacks";
+    }
+    return fleet.find(attempt.getVm()) == null ? "names a VM that the ledger lacks" : null;
   }
 
   private static @Nullable String wrongWith(Ledger ledger, Attempt attempt) {
-    if (!hasItsHosts(ledger, attempt)) {
-      return "names a host that the inventory lacks";
+    String unknown = unknownPart(ledger.fleet(), attempt);
+    if (unknown != null || !Attempts.isLive(attempt)) {
+      return unknown;
     }
-    Tracked vm = ledger.fleet().find(attempt.getVm());
-    if (vm == null) {
-      return "names a VM that the ledger lacks";
-    }
-    if (!Attempts.isLive(attempt)) {
-      return null;
-    }
+    Tracked vm = ledger.fleet().get(attempt.getVm());
     boolean undecided = MoveRecords.undecided(attempt);
     String owner = undecided ? attempt.getSource() : attempt.getDestination();
     if (!vm.host().name().equals(owner)) {

@@ -26,11 +26,9 @@ final class Repairs {
         continue;
       }
       breached.accept(breach);
-      if (!Invariants.hasItsHosts(ledger, attempt)
-          || ledger.fleet().find(attempt.getVm()) == null) {
-        ledger
-            .attempts()
-            .put(attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true).build());
+      if (Invariants.unknownPart(ledger.fleet(), attempt) != null) {
+        var settled = attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true);
+        ledger.attempts().put(settled.build());
       } else if (MoveRecords.undecided(attempt)) {
         moves.abort(attempt, "the schedulers' record of the move was inconsistent");
       }

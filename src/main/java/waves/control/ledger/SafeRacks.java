@@ -1,7 +1,5 @@
 package waves.control.ledger;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -9,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff.Sight;
 import waves.control.ledger.PowerOff.State;
 import waves.control.ledger.PowerOff.Verdict;
+import waves.control.proto.AgentState;
 import waves.site.Host;
 
 /**
@@ -18,12 +17,10 @@ import waves.site.Host;
 public final class SafeRacks {
   private final Ledger ledger;
   private final PowerOff rule;
-  private final Multiset<String> unseen = HashMultiset.create();
 
   public SafeRacks(Ledger ledger) {
     this.ledger = ledger;
     rule = PowerOff.of(ledger, false);
-    ledger.fleet().get(ledger.fleet().index().missing).forEach(vm -> unseen.add(vm.host().name()));
   }
 
   public Inbound inbound() {
@@ -44,8 +41,9 @@ public final class SafeRacks {
         hosts.isEmpty() ? new Verdict(State.UNKNOWN, "the inventory no longer has it") : null;
     for (Host host : hosts) {
       String name = host.name();
+      int unseen = (int) fleet.absentFrom(name).stream().filter(Tracked::missing).count();
       Verdict verdict =
-          rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen.count(name))
+          rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen)
               .unlessServing(served.get(name));
       if (verdict.state() == State.UNKNOWN) {
         unknown = verdict;
@@ -58,19 +56,12 @@ public final class SafeRacks {
 
   /** Why the rack is not safe whatever its agents may say, or null. */
   @Nullable String objectionInLog(String rack) {
-    Verdict verdict =
-        objection(
-            rack,
-            host -> {
-              boolean joined = ledger.agent(host).getIncarnation() > 0;
-              return new Sight(
-                  ledger.agent(host).getOff(),
-                  joined,
-                  false,
-                  joined ? Integer.valueOf(0) : null,
-                  "");
-            },
-            Map.of());
+    Verdict verdict = objection(rack, host -> atBest(ledger.agent(host)), Map.of());
     return verdict == null ? null : verdict.reason();
+  }
+
+  private static Sight atBest(AgentState agent) {
+    boolean joined = agent.getIncarnation() > 0;
+    return new Sight(agent.getOff(), joined, false, joined ? Integer.valueOf(0) : null, "");
   }
 }

@@ -31,7 +31,6 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
     Map<String, String> hosts = new LinkedHashMap<>();
     Set<String> groups = new HashSet<>();
     for (Tracked vm : vms) {
-
       String began = halls.get(vm.home());
       // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
