@@ -161,8 +161,15 @@ class ConversionTest {
           .hasSameElementsAs(
               then.vm().rules().emptiedHosts().stream().filter(old::isBeingEmptied).toList());
     }
-    // A group now waits for a member that is absent, and the released ledger let it go.
-    if (now.heldBy() == null) {
+    if (old.isRetreating(then.group())
+        && !old.isCrossing(then.group())
+        && !fleet.mayRetreat(then.group())) {
+      // A group that was found split no longer turns back towards a member that nobody has seen.
+      assertThat(now.goal() == null ? null : now.goal().hall())
+          .as(where)
+          .isEqualTo(due ? then.state().getGoalHall() : null);
+    } else if (now.heldBy() == null) {
+      // A group now waits for a member that is absent, and the released ledger let it go.
       Goal goal = old.inPlay(then) ? old.goal(then) : null;
       assertThat(
               now.goal() == null
