@@ -216,7 +216,9 @@ public final class Planner {
       SideWork side) {
     Planner planner = new Planner(backlog, measured, links, pastMoves, Progress.NONE, false);
     Site site = backlog.site();
-    boolean sure = measured.keySet().containsAll(backlog.goals().keySet());
+    boolean sure =
+        measured.keySet().containsAll(backlog.goals().keySet())
+            && planner.jobs.stream().allMatch(job -> job.unluckyS == 0);
     var withHeaders =
         site.namesEveryMtu() ? null : side.start(planner.timeS(1, site.withAssumedMtu()));
     var calm = sure ? null : side.start(planner.timeS(1 / DOUBT, site));

@@ -21,6 +21,9 @@ final class Predictor {
   /** The unluckiest of the last moves is copied again this many times as often as the average. */
   private static final double UNLUCKY_TIMES = 2;
 
+  /** The ends of a range have this share fewer of those copies, or more. */
+  private static final double LUCK_SHARE = 0.5;
+
   private final Backlog backlog;
   private final Rates rates;
   private final CostModel costs;
@@ -105,6 +108,7 @@ final class Predictor {
               together ? tightestS : move.vm.maxDowntimeS(),
               costs.roundTripS(),
               together ? job.moves.size() : 1);
+      tries = 1 + (tries - 1) * (1 + LUCK_SHARE * Math.signum(rates.doubt() - 1));
       job.unluckyS = Math.max(job.unluckyS, UNLUCKY_TIMES * (tries - 1) * move.timeS());
       move.bytes *= tries;
       move.memoryBytes *= tries;

@@ -129,8 +129,11 @@ class PlanAndNightTest {
   @ValueSource(doubles = {0.015, 0.017})
   void switchoversThatWillBeGivenUpAreForecast(double limitS) {
     World world = Drill.hall(150, vm -> vm.withLimits(limitS, 0.99));
-    assertThat(plan(world).timeS())
-        .isCloseTo(new Drill(world).evacuate().finish().timeS(), withinPercentage(15));
+    Assessment plan = plan(world);
+    double nightS = new Drill(world).evacuate().finish().timeS();
+    assertThat(plan.timeS()).isCloseTo(nightS, withinPercentage(15));
+    assertThat(plan.earliestS()).isLessThan(Math.min(nightS, 0.95 * requireNonNull(plan.timeS())));
+    assertThat(plan.latestS()).isGreaterThan(nightS);
   }
 
   @Test
