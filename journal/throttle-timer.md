@@ -49,3 +49,11 @@ stream, though, so an agent that was not reading never learned of the end. [One 
 
 An early version, in which the agent drained, let the drain take the lock that a late reader waited for, so that closing did not wake that reader
 while QEMU was frozen. The test of a frozen QEMU hung on it.
+
+## Scraps that came in long reads
+
+The relay took any read of under 16 KiB for empty sections, and made its socket small for those. The test of a caught-up
+copy on a trickle failed once in a run of all tests, and never in 12 runs of its own. In a migration's first 0.1 s QEMU has
+no threshold yet, makes no look, and wrote 5 MB of empty sections a second, in reads of up to 40 KB. One such read gives the
+socket its full size, which then takes a trickle over 3.5 s to empty. That this was the failure is inferred from its timing.
+A read now counts as scraps if it ends in empty sections, and the next is kept short.

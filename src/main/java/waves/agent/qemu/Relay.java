@@ -26,12 +26,6 @@ final class Relay {
   /** QEMU can look for dirty pages once it has sent this much more. */
   private static final int STRETCH_BYTES = 256 << 10;
 
-  /**
-   * A read shorter than this is of a QEMU that has caught up, and looks between any two writes. A
-   * socket full of such scraps would take a small lease many seconds to free, so it is made small.
-   */
-  private static final int SCRAPS_BYTES = 16 << 10;
-
   private static final Duration SLICE = Duration.ofMillis(50);
 
   /** A tick that came due while QEMU was frozen is over once it has sent in this many slices. */
@@ -104,7 +98,7 @@ final class Relay {
     long sliceEndNanos = System.nanoTime();
     try (agent;
         qemu) {
-      for (int slices = 0; slices < DRAIN_SLICES && qemu.read(buffer.clear()) >= 0; ) {
+      for (int slices = 0; slices < DRAIN_SLICES && qemu.read(room(buffer)) >= 0; ) {
         if (!givenUp) {
           pass(buffer.flip());
         } else if (System.nanoTime() - sliceEndNanos > 0) {
@@ -117,12 +111,17 @@ final class Relay {
     }
   }
 
+  private ByteBuffer room(ByteBuffer buffer) {
+    return buffer.clear().limit(passesScraps && !givenUp ? Scraps.MOST_BYTES : STRETCH_BYTES);
+  }
+
+  /** A socket full of scraps would take a small lease many seconds to free, so it is made small. */
   private void pass(ByteBuffer bytes) {
     beginWrite();
     try {
-      if (passesScraps != (bytes.remaining() < SCRAPS_BYTES)) {
+      if (passesScraps != Scraps.end(bytes)) {
         passesScraps = !passesScraps;
-        agent.setOption(SO_SNDBUF, passesScraps ? SCRAPS_BYTES / 4 : STRETCH_BYTES / 2);
+        agent.setOption(SO_SNDBUF, passesScraps ? Scraps.MOST_BYTES / 4 : STRETCH_BYTES / 2);
       }
       while (bytes.hasRemaining()) {
         agent.write(bytes);
@@ -180,7 +179,7 @@ final class Relay {
     writing = false;
     waitedNanos += System.nanoTime() - writeBeganNanos;
     passedBytes += bytes;
-    if (passedBytes >= STRETCH_BYTES || bytes < SCRAPS_BYTES) {
+    if (passedBytes >= STRETCH_BYTES || passesScraps) {
       passedBytes = 0;
       waitedNanos = 0;
     }
