@@ -9,7 +9,12 @@ anew a filter whose options QEMU does not tell.
 **Fix.** The repair covers devices on `qcow2`, `throttle`, `copy-on-read` and `compress` nodes. A guest with any other qcow2
 image is listed with the reason, and not moved live.
 
-**Test.** `QemuHazardsIT.anImageThatCouldNotBeMendedIsAnObstacle`.
+At first the bare driver looked only at its listings. Those are 20 s apart, and the leader heeds none during a move, so an
+image that was opened since the last one got through. Now it looks again at the handshake, and a block node that comes or
+goes after that fails the attempt.
+
+**Tests.** `QemuHazardsIT.anImageThatCouldNotBeMendedIsAnObstacle` and
+`anImageWithNoDeviceThatIsOpenedAfterTheListingKeepsTheGuestFromItsStop`.
 
 **Cost.** A listing reads the block graph. It reads the images only when that has changed, since QEMU holds the guest up
 while it waits for their storage.

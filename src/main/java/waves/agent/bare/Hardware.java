@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.QemuCommands;
 
 /**
@@ -16,8 +17,9 @@ import waves.agent.qemu.QemuCommands;
  * unplugging.
  *
  * @param images by disk, from its top image down
+ * @param nodes its block nodes. One that no device uses is given up with the rest, and can be lost
  */
-record Hardware(Map<String, List<String>> images, Set<String> devices) {
+record Hardware(Map<String, List<String>> images, Set<String> devices, Set<String> nodes) {
   /** Where QEMU keeps the devices that it was given, with an id and without. */
   static final List<String> DEVICES = List.of("/machine/peripheral", "/machine/peripheral-anon");
 
@@ -32,7 +34,7 @@ record Hardware(Map<String, List<String>> images, Set<String> devices) {
     for (String path : DEVICES) {
       devices.addAll(qmp.call("qom-list", Map.of("path", path)).findValuesAsText("name"));
     }
-    return new Hardware(images, devices);
+    return new Hardware(images, devices, DiskLatches.otherNodes(qmp));
   }
 
   /** A job does not travel, and one that runs while the disks are given up can skip its writes. */

@@ -235,6 +235,13 @@ final class QemuGuest implements DrivenGuest {
     return OpenDisks.read(requireRunning(), volumes);
   }
 
+  /** The listing on which the leader chose the guest may be older than its disks. */
+  void requireMendableDisks() throws IOException {
+    if (risks.obstacle(requireRunning()).orElse(null) instanceof String why) {
+      throw new IOException(vm + " cannot move: " + why);
+    }
+  }
+
   void expectDisks(OpenDisks source) {
     expectedDisks = source;
   }

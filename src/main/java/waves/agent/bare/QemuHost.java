@@ -181,7 +181,9 @@ final class QemuHost extends DrivenHost implements Handshake, Storage {
   }
 
   @Override
-  public void accept(String vm, byte[] answer) {}
+  public void accept(String vm, byte[] answer) throws IOException {
+    of(vm).requireMendableDisks();
+  }
 
   @Override
   public void expectThrottle(String vm) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a QEMU's block nodes rest on each other. It can be read even after one has been dropped. */
@@ -38,6 +39,13 @@ public final class BlockGraph {
 
   Collection<String> childrenOf(String parent) {
     return children.getOrDefault(parent, Map.of()).values();
+  }
+
+  /** The nodes above one, and then itself. Each comes after all that rest on it, and may recur. */
+  Stream<String> downTo(String node) {
+    return Stream.concat(
+        nodes.stream().filter(above -> childrenOf(above).contains(node)).flatMap(this::downTo),
+        Stream.of(node));
   }
 
   /**

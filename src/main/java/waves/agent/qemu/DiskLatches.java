@@ -5,8 +5,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps others from changing a guest's disks in its switchover. The destination would know nothing
@@ -16,8 +18,9 @@ import java.util.Map;
  * eject a node that backs another. It refuses any other job once the disk is inactive.
  *
  * @param disks the top node of each
+ * @param graph as it was before the latches
  */
-public record DiskLatches(QemuCommands qmp, List<String> disks) {
+public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph) {
   private static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
 
@@ -36,6 +39,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks) {
             .map(disk -> disk.at("/inserted/node-name").asText())
             .distinct()
             .toList();
+    var graph = new BlockGraph(qmp);
     Files.write(image, emptyImage());
     try {
       Files.setPosixFilePermissions(image, PosixFilePermissions.fromString("rw-r--r--"));
@@ -60,16 +64,17 @@ public record DiskLatches(QemuCommands qmp, List<String> disks) {
     } finally {
       Files.delete(image);
     }
-    return new DiskLatches(qmp, disks);
+    return new DiskLatches(qmp, disks, graph);
   }
 
   /**
    * Gives the stopped guest's disks up. QEMU refuses that for a disk on which a job has just put
-   * its filter, whereas a migration would give it up under the job.
+   * its filter, whereas a migration would give it up under the job. The nodes that already lay
+   * above a disk, such as another disk that it backs, go before it.
    */
   public void deactivateDisks() throws IOException {
-    for (String disk : disks) {
-      qmp.call("blockdev-set-active", Map.of("node-name", disk, "active", false));
+    for (String node : disks.stream().flatMap(graph::downTo).distinct().toList()) {
+      qmp.call("blockdev-set-active", Map.of("node-name", node, "active", false));
     }
   }
 
@@ -80,6 +85,19 @@ public record DiskLatches(QemuCommands qmp, List<String> disks) {
         qmp.call("blockdev-del", Map.of("node-name", node));
       }
     }
+  }
+
+  /** Returns the block nodes that are neither a latch nor the file of one. */
+  public static Set<String> otherNodes(QemuCommands qmp) throws IOException {
+    var graph = new BlockGraph(qmp);
+    Set<String> others = new HashSet<>(graph.nodes);
+    for (String node : graph.nodes) {
+      if (isLatch(node)) {
+        others.remove(node);
+        others.removeAll(graph.filesOf(node).values());
+      }
+    }
+    return others;
   }
 
   static boolean isLatch(String node) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.Capable.changeCheck;
+import static waves.agent.hypervisor.Capable.handshake;
 import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -441,6 +442,47 @@ final class QemuHazardsIT extends OrdinaryQemus {
     boot(PC, 64 * MIB);
     assertThat(source.guests().getFirst().obstacle())
         .matches(listed ? "its image .*/disk has no device, or lies under .*" : "");
+  }
+
+  /** The leader's last listing can be older than the image, and it heeds none during a move. */
+  @Test
+  void anImageWithNoDeviceThatIsOpenedAfterTheListingKeepsTheGuestFromItsStop() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/late", "1M");
+    boot(PLAIN, 64 * MIB);
+    handshake(source).accept(VM, new byte[0]);
+    var _ = discard(source.startSending(VM, 1));
+    var file = Map.of("driver", "file", "filename", root + "/late");
+    monitor("blockdev-add", Map.of("driver", "qcow2", "node-name", "late", "file", file));
+    assertThatIOException()
+        .isThrownBy(() -> source.stopAndFinish(VM))
+        .withMessageContaining("were changed");
+    assertThat(runState("a")).isEqualTo("running");
+    source.cancel(VM);
+    source.settle(VM, 1, Ending.STAYED);
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).accept(VM, new byte[0]))
+        .withMessageContaining("has no device");
+  }
+
+  /** QEMU gives a node up only after all that rest on it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-blockdev qcow2,node-name=t,file.driver=file,file.filename=ROOT/top,backing=b -device"
+            + " virtio-blk,drive=t",
+        "-blockdev raw,node-name=unused,file=b,read-only=on"
+      })
+  void aGuestWithADiskBeneathAnotherNodeMoves(String above) throws IOException {
+    run("qemu-img", "create", "-fraw", root + "/base", "1M");
+    run("qemu-img", "create", "-fqcow2", "-Fraw", "-b" + root + "/base", root + "/top");
+    String options =
+        "-blockdev file,node-name=b,filename=ROOT/base,read-only=on -device virtio-blk,drive=b ";
+    Files.writeString(root.resolve("a.late"), (options + above).replace("ROOT", "" + root));
+    Files.writeString(root.resolve("b.late"), Files.readString(root.resolve("a.late")));
+    boot(PC, 64 * MIB);
+    copy(64 * MIB);
+    destination.resume(VM, 1);
+    assertThat(runState("b")).isEqualTo("running");
   }
 
   /**
