@@ -2,6 +2,7 @@ package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,13 @@ public final class Disks {
     for (JsonNode node : nodes) {
       String name = node.path("node-name").asText();
       if (isAtRisk(node) && !name.equals(PROBE)) {
-        probe(qmp, new BlockGraph(qmp).filesOf(name), node.path("file").asText());
+        Map<String, String> files = new BlockGraph(qmp).filesOf(name);
+        String image = node.path("file").asText();
+        if (qmp.call("query-iothreads").isEmpty()) {
+          probe(qmp, files, image);
+        } else {
+          probeHeaders(qmp, files.values(), image);
+        }
       }
     }
   }
@@ -116,22 +123,33 @@ public final class Disks {
     }
   }
 
+  /**
+   * QEMU 10 can hang for good if it opens a qcow2 image on a node that an I/O thread serves. So
+   * each file is opened as another format, which reads its header in the main thread and rejects
+   * it.
+   */
+  private static void probeHeaders(QemuCommands qmp, Collection<String> files, String image)
+      throws IOException {
+    for (String file : files) {
+      try {
+        openOnce(qmp, asFormat("vpc", file));
+      } catch (QemuCommands.Refusal refusal) {
+        if (!refusal.reason().contains("invalid VPC image")) {
+          throw storageIsAway(image, refusal);
+        }
+      }
+    }
+  }
+
+  private static Map<String, ?> asFormat(String driver, String file) {
+    return Map.of(
+        "driver", driver, "node-name", PROBE, "file", file, "read-only", true, "active", false);
+  }
+
   /** Even the size of such an image cannot be read. */
   static boolean isDropped(QemuCommands qmp, String node) throws IOException {
     try {
-      openOnce(
-          qmp,
-          Map.of(
-              "driver",
-              "raw",
-              "node-name",
-              PROBE,
-              "file",
-              node,
-              "read-only",
-              true,
-              "active",
-              false));
+      openOnce(qmp, asFormat("raw", node));
       return false;
     } catch (QemuCommands.Refusal refusal) {
       return refusal.reason().contains("Could not get image size");

@@ -92,6 +92,43 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertRunsWithItsDisk();
   }
 
+  /** QEMU hangs if its main thread, once woken, takes the core from the disk's own thread. */
+  @Test
+  void aDiskInAThreadOfItsOwnIsProbedWithoutHangingQemu() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    Process storage = serveDisk();
+    Files.writeString(
+        root.resolve("a.late"),
+        "-object iothread,id=i -device virtio-scsi,iothread=i -device scsi-hd,drive=d"
+            + " -drive if=none,id=d,format=qcow2,file=nbd:unix:%s/nbd".formatted(root));
+    Process qemu = boot(PC, 64 * MIB);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
+    await().until(() -> runState("a").equals("postmigrate"));
+    String core =
+        Files.readString(Path.of("/proc/self/stat")).replaceFirst(".*\\) ", "").split(" ")[36];
+    run("taskset", "-apc", core, "" + qemu.pid());
+    for (int i = 0; i < 50; i++) {
+      Disks.requireUsable(commands());
+    }
+    storage.destroyForcibly().onExit().join();
+    assertRefusesToResume(source, "cannot be opened");
+    var _ = serveDisk();
+    await().atMost(LIMIT).ignoreExceptions().untilAsserted(() -> source.resume(VM, 1));
+    assertRunsWithItsDisk();
+  }
+
+  private Process serveDisk() throws IOException {
+    Path socket = root.resolve("nbd");
+    Files.deleteIfExists(socket);
+    Process server =
+        new ProcessBuilder("qemu-nbd", "-tfraw", "-k" + socket, root + "/disk").start();
+    agents.add(server);
+    await().until(() -> Files.exists(socket));
+    return server;
+  }
+
   /** A copy that may be throttled gives its disks up as soon as the guest stops. */
   @Test
   void aFinalCopyThatIsGivenUpWhileTheStorageIsAwayCostsNoDisk() throws IOException {
