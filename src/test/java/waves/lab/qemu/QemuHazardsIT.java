@@ -789,7 +789,10 @@ final class QemuHazardsIT extends OrdinaryQemus {
             assertThat(Files.readAllLines(root.resolve("a.log")))
                 .filteredOn(line -> line.contains("savevm_state_setup"))
                 .hasSize(2));
-    assertThat(runState("a")).isEqualTo("running");
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(LIMIT)
+        .until(() -> runState("a").equals("running"));
   }
 
   /** QEMU then waits on the stream under its global lock, and answers no monitor. */
