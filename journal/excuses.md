@@ -133,6 +133,7 @@ true, and the audit of d6cb82d excused any guest for 30 s after its boot. That e
 | 325583 of d55baae7 | A boot in the place of a committed copy made a split that was found, though it lands the move. | It may count as a move. | `aMemberThatIsBootedInPlace…` |
 | 1436, 332113 of e76281d1 | An old move that ended while a `return` was on its way counted in the new evacuation. | The new one begins at the answer, or with its first move. | `aMoveMayEndWhileAReturn…` |
 | 349655 of b8cc76ee | A read of safe racks was held against a guest that its tenant later booted there, when it turned back to that host. | That guest may turn back to that host. Later reads bind. | `aSplitGroupMayTurnBackToWhere…` |
+| 356668 of 0c3abcf1 | A command had to bind a dead mate that the files had dropped with its host, and that came back in no group. | It need not bind that one. | `aCommandMayMissADeadMate…` |
 | 311727, 312473 of 0670738f | The operator never tended a guest in doubt whose copy was whole. | It follows the runbook. | |
 
 `windows` changed with its promise: a member of a split group may cross late. So a closed window no longer bears out such a group's block.

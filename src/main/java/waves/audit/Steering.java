@@ -101,7 +101,11 @@ final class Steering {
             for (String mate : groups.possibleUnit(name, own.sentS(), own.atS())) {
               touched.merge(
                   mate,
-                  sure.contains(mate) && !(unknownHost && sure.size() > 1) ? own : inDoubt(own),
+                  sure.contains(mate)
+                          && !(unknownHost && sure.size() > 1)
+                          && (mate.equals(name) || !mayBeForgotten(mate, request))
+                      ? own
+                      : inDoubt(own),
                   BinaryOperator.minBy(STRONGEST));
             }
           });
@@ -156,6 +160,15 @@ final class Steering {
   private boolean mayCountAsAcross(GuestHistory guest, double fromS, double toS) {
     return diedUnheardOn(
         host -> !behind.contains(host) && guest.ranOn(host, toS), guest, fromS, toS);
+  }
+
+  /** Whether it is dead, and files have since left out the host on which it died. */
+  private boolean mayBeForgotten(String vm, Request request) {
+    return guests.get(vm) instanceof GuestHistory guest
+        && guest.wasDead(request.atS(), request.atS())
+        && byName.get(guest.hostAt(request.atS())).stream()
+            .anyMatch(files ->
+                files.action() == Action.LEAVE_OUT && guest.wasDead(files.atS(), files.atS()));
   }
 
   private static Request inDoubt(Request sure) {

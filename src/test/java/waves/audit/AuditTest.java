@@ -524,6 +524,22 @@ class AuditTest {
           .read(100, "solo", "a1", Standing.UNREQUESTED);
     }
 
+    @Test
+    void aCommandMayMissADeadMateOnlyIfFilesHadDroppedItsHost() {
+      assertThat(excludedWhileDbIsDead("a2").failures()).doesNotContainEntry("durable", BROKEN);
+      assertThat(excludedWhileDbIsDead("b2").failures()).containsEntry("durable", BROKEN);
+    }
+
+    private History excludedWhileDbIsDead(String leftOut) {
+      return new History()
+          .add(new Event.Crashed(2, "db", "a2"))
+          .ask(3, Action.LEAVE_OUT, 0, leftOut)
+          .ask(4, Action.EXCLUDE, 0, "web")
+          .ask(5, Action.REGROUP, 0, "", "db")
+          .add(new Event.Running(6, "db", "a1", 0, 0))
+          .move("db", "a1", "b1", 40, 0.05);
+    }
+
     private History dbStays() {
       return new History()
           .move("solo", "a1", "b1", 10, 0.05)
