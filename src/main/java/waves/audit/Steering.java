@@ -164,7 +164,7 @@ final class Steering {
 
   /** Whether it is dead, and files have since left out the host on which it died. */
   private boolean mayBeForgotten(String vm, Request request) {
-    return guests.get(vm) instanceof GuestHistory guest
+    return throughTheRun.get(vm) instanceof GuestHistory guest
         && guest.wasDead(request.atS(), request.atS())
         && byName.get(guest.hostAt(request.atS())).stream()
             .anyMatch(files ->

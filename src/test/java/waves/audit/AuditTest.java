@@ -537,6 +537,9 @@ class AuditTest {
           .ask(4, Action.EXCLUDE, 0, "web")
           .ask(5, Action.REGROUP, 0, "", "db")
           .add(new Event.Running(6, "db", "a1", 0, 0))
+          .ask(7, Action.HALLS, 0, "b", "a")
+          .ask(8, Action.HALLS, 0, "a", "b")
+          .ask(9, Action.EVACUATE, 0)
           .move("db", "a1", "b1", 40, 0.05);
     }
 
