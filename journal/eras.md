@@ -10,7 +10,7 @@ Reading the code showed two more ways. It used attempt numbers again, which are 
 | option | why not, or why |
 | --- | --- |
 | A source asks the destination before every resume after an abort (built in d78faaaa) | It lengthens pauses after ordinary faults, and had to guess when the destination was silent. |
-| The agent notices that its leader knows less (`LogWatch`) | A restarted agent remembers nothing, and a live one may not have heard the lost commit. It stays, for schedulers that come back with their memory. |
+| The agent notices that its leader knows less (`LogWatch`) | A restarted agent remembers nothing, and a live one may not have heard the lost commit. It stays, for schedulers that come back with their memory, and now [begins an era](bugs/unnoticed-restore-runs-guest-twice.md). |
 | The operator declares a restore | One that is not declared still runs a guest twice. |
 | A scheduler that was repaired with no sound peer tells the first leader | That leader can die before it logs it, and the next knows nothing. |
 | **The log holds the disks' generations** | Chosen. The restart rule already renews a generation at each start on an unproven disk. Any leader can compare, however many have died since. |
@@ -34,5 +34,5 @@ so a new cluster is told apart only by `cursor`. Dropping all events at an era w
 
 ## What is left
 
-- A backup from a release that logged no generations begins no era. Nor does a restore of `--runtime` with the data on a machine that has not rebooted.
+- A restore that leaves the marks as they were is noticed [only by the agents](bugs/unnoticed-restore-runs-guest-twice.md).
 - A move that began after the backup, or under an earlier cluster, is unknown. Nothing resumes its stopped copy, and status warns against doing so.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Eras;
 import waves.control.proto.Command;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
@@ -110,6 +111,48 @@ class RestoreTest {
     restore();
     drill.pass(60);
     assertItLandedOnce();
+  }
+
+  /** The disks show nothing, as when the schedulers come back with their memory. */
+  private void restoreUnnoticed() {
+    Map<String, Long> disks = drill.simulation.log.disks;
+    restore();
+    drill.simulation.log.disks = disks;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "CUT", "PAUSE"})
+  void aDestinationThatKnowsMoreThanTheLogKeepsItsSourceFromResuming(Fault.Action lost) {
+    switchOverWhileSourceIs(lost);
+    restoreUnnoticed();
+    drill.pass(60);
+    assertItLandedOnce();
+  }
+
+  /** The destination's new agent has the restored log abort the move before the source is heard. */
+  @Test
+  void aSourceThatHasHeardTheLostCommitHasTheAbortDoubted() {
+    backUpInMidCopy();
+    drill.until(() -> drill.runs(VM).size() == 2);
+    drill.fault(Fault.Action.CUT, SOURCE, 8).fault(Fault.Action.KILL, destination, 2);
+    restoreUnnoticed();
+    drill.pass(60);
+    assertItLandedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReleasesLogBeginsAnEraOnlyOnDisksThatCameIntoQuestionSince(boolean restored) {
+    drill.simulation.log.disks = Map.of();
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    drill.fault(Fault.Action.KILL, destination, 20);
+    long lastEpochMs = drill.ledger().events().after(0, 99).getLast().getEpochMs();
+    restore(drill, restored ? backup : drill.simulation.log.size());
+    drill.simulation.log.disks =
+        Map.of("all", (restored ? lastEpochMs : 1) << Eras.GENERATION_RANDOM_BITS);
+    drill.pass(60);
+    assertItLandedOnce();
+    assertThat(drill.ledger().era().getNumber() > 0).isEqualTo(restored);
   }
 
   @Test

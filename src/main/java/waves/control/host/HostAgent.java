@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
+import waves.control.proto.Ahead;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
@@ -177,7 +178,7 @@ public final class HostAgent {
           new Member(
               welcome.getEra(),
               incarnation,
-              new Reporter(incarnation, sides, effects),
+              new Reporter(welcome.getEra(), incarnation, sides, effects),
               new Census(incarnation, effects, programs, nowS));
       guestsAtJoin = Set.copyOf(welcome.getGuestsList());
       welcome.getProgramsOwedList().forEach(programs::owe);
@@ -230,12 +231,16 @@ public final class HostAgent {
       effects.superseded();
     } else if (GrantCheck.objection(grant) instanceof String why) {
       effects.refusedGrant(scheduler, why);
-    } else if (grant.getIncarnation() < self.incarnation()
-        || log.lacksMoves(grant)
-        || !self.reporter().accept(scheduler, grant, nowS)) {
-      if (log.staysBehind(nowS)) {
-        effects.logWentBack();
-      }
+    } else if (grant.getIncarnation() < self.incarnation() || log.lacksMoves(grant)) {
+      Ahead.Builder known =
+          Ahead.newBuilder()
+              .setEra(self.era())
+              .setIncarnation(self.incarnation())
+              .setProgress(log.progress());
+      effects.send(scheduler, ToScheduler.newBuilder().setAhead(known).build());
+      startOverIfBehind(nowS);
+    } else if (!self.reporter().accept(scheduler, grant, nowS)) {
+      startOverIfBehind(nowS);
     } else {
       log.accepted(grant);
       self.census().granted(grant, nowS);
@@ -265,6 +270,12 @@ public final class HostAgent {
           noteStep(source, before, nowS);
         }
       }
+    }
+  }
+
+  private void startOverIfBehind(double nowS) {
+    if (log.staysBehind(nowS)) {
+      effects.logWentBack();
     }
   }
 

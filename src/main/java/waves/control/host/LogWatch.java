@@ -22,6 +22,10 @@ final class LogWatch {
     return grant.hasProgress() && grant.getProgress() < progress;
   }
 
+  long progress() {
+    return progress;
+  }
+
   void accepted(Grant grant) {
     progress = Math.max(progress, grant.getProgress());
     behindSinceS = Side.NEVER;

@@ -21,6 +21,7 @@ final class Reporter {
   private static final double POLL_GAP_S_A_MOVE = 0.02;
   private static final double MOST_POLL_GAP_S = 0.1;
 
+  private final long era;
   private final long incarnation;
   private final Sides sides;
   private final HostEffects effects;
@@ -34,7 +35,8 @@ final class Reporter {
   private double mayPollAtS = Double.NEGATIVE_INFINITY;
   private double reportAtS = Side.NEVER;
 
-  Reporter(long incarnation, Sides sides, HostEffects effects) {
+  Reporter(long era, long incarnation, Sides sides, HostEffects effects) {
+    this.era = era;
     this.incarnation = incarnation;
     this.sides = sides;
     this.effects = effects;
@@ -99,6 +101,7 @@ final class Reporter {
   private void report(double nowS) {
     Report.Builder report =
         Report.newBuilder()
+            .setEra(era)
             .setIncarnation(incarnation)
             .setSeq(++seq)
             .setSentAtS(nowS)

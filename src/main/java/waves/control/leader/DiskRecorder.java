@@ -12,6 +12,7 @@ final class DiskRecorder {
   private final Outbox outbox;
   private final SchedulerEffects effects;
   private Map<String, Long> recorded;
+  private boolean beginning;
 
   /** It must be the first to submit in its term, so that a new era precedes every decision. */
   DiskRecorder(Ledger ledger, Outbox outbox, SchedulerEffects effects) {
@@ -19,20 +20,29 @@ final class DiskRecorder {
     this.effects = effects;
     recorded = ledger.era().getGenerationsMap();
     Map<String, Long> found = effects.diskGenerations();
-    record(found, !Eras.goesOn(ledger.era(), found));
+    if (!Eras.goesOn(ledger.era(), found) || Eras.mayBeReleasesBackup(ledger, found)) {
+      beginEra();
+    }
+    tick();
   }
 
   /** A leader that has led throughout knows that its log is whole, whatever disks have changed. */
   void tick() {
-    record(effects.diskGenerations(), false);
+    if (!effects.diskGenerations().equals(recorded)) {
+      record(false, Outbox.Then.NOTHING);
+    }
   }
 
-  private void record(Map<String, Long> generations, boolean beginsEra) {
-    if (!generations.equals(recorded)) {
-      recorded = generations;
-      Disks.Builder disks =
-          Disks.newBuilder().putAllGenerations(generations).setBeginsEra(beginsEra);
-      outbox.submit(Entry.newBuilder().setDisks(disks), Outbox.Then.NOTHING);
+  void beginEra() {
+    if (!beginning) {
+      beginning = true;
+      record(true, (_, _) -> beginning = false);
     }
+  }
+
+  private void record(boolean beginsEra, Outbox.Then then) {
+    recorded = effects.diskGenerations();
+    Disks.Builder disks = Disks.newBuilder().putAllGenerations(recorded).setBeginsEra(beginsEra);
+    outbox.submit(Entry.newBuilder().setDisks(disks), then);
   }
 }

@@ -46,7 +46,7 @@ final class Granter {
             .setTerm(term)
             .setSeq(++seq)
             .setIncarnation(session.incarnation)
-            .setProgress(progress(session.host))
+            .setProgress(progress(ledger, session.host))
             .setRelist(session.asked)
             .setListingSeq(session.listing == null ? 0 : session.listing.getSeq());
     if (nowS >= leases.opensAtS() && session.proved.arrivedAtS() > Session.LONG_AGO) {
@@ -80,7 +80,7 @@ final class Granter {
     effects.send(session.host, envelope.setGrant(grant.build()).build());
   }
 
-  private long progress(String host) {
+  static long progress(Ledger ledger, String host) {
     return 2 * ledger.agent(host).getSettled() + ledger.attempts().awaiting(host).size();
   }
 

@@ -79,6 +79,7 @@ public final class Leader {
   private final RackCheck rackCheck;
   private final Flights flights;
   private final Prover prover;
+  private final LossWatch losses;
   private final LoweredBudgets budgets;
   private final Granter granter;
   private final StopGate gate;
@@ -121,6 +122,7 @@ public final class Leader {
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
+    losses = new LossWatch(ledger, prover, disks);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, budgets, effects);
     gate = flights.gate();
@@ -262,12 +264,14 @@ public final class Leader {
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case BELONGS -> prover.read(_ -> registry.answer(host, message.getBelongs()), nowS);
       case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
+      case AHEAD -> losses.hear(host, message.getAhead(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
       case BODY_NOT_SET -> {}
     }
   }
 
   private void reported(Session session, Report report, double nowS) {
+    losses.hear(session.host, report, nowS);
     if (report.getIncarnation() != session.incarnation) {
       toGrant.add(session);
     } else if (session.hear(report, nowS)) {

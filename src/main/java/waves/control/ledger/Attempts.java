@@ -84,6 +84,13 @@ public final class Attempts {
     lastId = id;
   }
 
+  /** Whether an attempt that has had the first outcome can have the second, in the same era. */
+  public static boolean leadsTo(Outcome earlier, Outcome later) {
+    return earlier == later
+        || earlier == Outcome.UNDECIDED
+        || (earlier == Outcome.COMMITTED && (later == Outcome.LANDED || later == Outcome.REVERTED));
+  }
+
   void put(Attempt attempt) {
     long id = attempt.getId();
     boolean open = !attempt.getSourceSettled() || !attempt.getDestinationSettled();

@@ -11,6 +11,9 @@ import waves.control.proto.Era;
  * may have used.
  */
 public final class Eras {
+  /** Above these bits, a disk's generation has the time at which the disk came into question. */
+  public static final int GENERATION_RANDOM_BITS = 16;
+
   /** No cluster makes attempts or events this quickly, and JSON readers keep such numbers exact. */
   private static final long NUMBERS_A_MS = 1_000;
 
@@ -29,7 +32,24 @@ public final class Eras {
     return 2 * kept >= logged.size();
   }
 
+  /**
+   * Whether a log with open moves, from a release that logged no disks, may have been restored. It
+   * may if most disks have come into question since its last event.
+   */
+  public static boolean mayBeReleasesBackup(Ledger ledger, Map<String, Long> generations) {
+    if (ledger.era().getGenerationsCount() > 0 || ledger.attempts().all().isEmpty()) {
+      return false;
+    }
+    long lastEpochMs = ledger.events().lastEpochMs();
+    long renewed =
+        generations.values().stream()
+            .filter(generation -> generation >> GENERATION_RANDOM_BITS > lastEpochMs)
+            .count();
+    return 2 * renewed > generations.size();
+  }
+
   static void apply(Ledger ledger, Disks disks, MoveRecords moves, long epochMs) {
+    boolean foundLate = goesOn(ledger.era(), disks.getGenerationsMap());
     Era.Builder era =
         ledger.era().toBuilder().clearGenerations().putAllGenerations(disks.getGenerationsMap());
     if (era.getFoundedEpochMs() == 0) {
@@ -40,7 +60,7 @@ public final class Eras {
       era.setNumber(Math.max(used + LEAST_STEP, epochMs * NUMBERS_A_MS));
       ledger.attempts().setLastId(era.getNumber());
       ledger.events().skipTo(era.getNumber());
-      List.copyOf(ledger.attempts().all()).forEach(moves::doubt);
+      List.copyOf(ledger.attempts().all()).forEach(attempt -> moves.doubt(attempt, foundLate));
     }
     ledger.setEra(era.build());
   }

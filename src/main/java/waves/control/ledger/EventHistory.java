@@ -40,6 +40,10 @@ public final class EventHistory {
     return indexOf(count);
   }
 
+  long lastEpochMs() {
+    return events.isEmpty() ? 0 : events.getLast().getEpochMs();
+  }
+
   /**
    * At most so many of the events that follow this index, each with its own. It is null if the next
    * is no longer kept, or the index is one that an era has skipped.

@@ -157,12 +157,20 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     told.ofMove(Kind.SWITCHOVER, attempt, "");
   }
 
-  /** At the start of an era. Only an outcome that could still change can have been lost. */
-  void doubt(Attempt attempt) {
+  /**
+   * At the start of an era. Only an outcome that could still change can have been lost.
+   *
+   * @param foundLate the disks did not show the loss, so an abort may have been logged since
+   */
+  void doubt(Attempt attempt, boolean foundLate) {
     if (undecided(attempt)) {
       abort(attempt.toBuilder().setUncharged(true).setDoubted(true), MAY_BE_RESTORED);
     } else if (attempt.getOutcome() == Outcome.COMMITTED) {
       put(attempt.toBuilder().setDoubted(true));
+    } else if (foundLate
+        && attempt.getOutcome() == Outcome.ABORTED
+        && !attempt.getSourceSettled()) {
+      put(attempt.toBuilder().setDoubted(true).clearDestinationSettled());
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import waves.control.ledger.Eras;
 import waves.scheduler.raft.wire.Lineage;
 
 /**
@@ -15,7 +16,7 @@ import waves.scheduler.raft.wire.Lineage;
  */
 final class DiskIdentity {
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int RANDOM_BITS = 16;
+  private static final int RANDOM_BITS = Eras.GENERATION_RANDOM_BITS;
 
   private final String self;
   private final StoredMessage<Lineage> file;

@@ -1,0 +1,30 @@
+# A restore that the disks did not show still ran a guest twice
+
+**Found by** a model-run test of [eras](../eras.md), with three schedulers and stand-in guests.
+
+**How it showed.** A group of two was in mid-copy at the backup, which took the `--runtime` folders too. One source's agent was killed
+at the resume, and both folders were restored with no reboot. That guest then ran on both hosts. With the agent frozen instead, its
+attempt was never cleared away, and its rack stayed occupied. A reader of events got 200 in the other history both times.
+
+**Cause.** Only the disks' generations began an era, and a restored mark vouched for its restored disk. The destination's agent knew more
+than the leader, but only started over after 10 s, and that join aborted the move. A log of f16facc3 has no generations to compare.
+
+**Fix.**
+
+- A mark names its own file's inode and birth time, so a copy of it proves nothing. This needs no agent.
+- An agent that is ahead of the log, by its incarnation, its settled moves or an outcome, has the leader begin an era (`LossWatch`). The leader
+  compares only after a later entry has committed, so neither a deposed leader nor a quicker follower sets it off. Such an era also doubts
+  the aborts that a source has yet to carry out, since the restored log may have made them.
+- A release's log with open moves begins an era if most generations are younger than its last event.
+
+| also considered | why not |
+| --- | --- |
+| An era at every restart of most schedulers | It needs no proof, but a crash would then keep a `READY` guest stopped for as long as its destination is silent. |
+| An era at every upgrade with open moves | The schedulers are upgraded first, and older agents cannot answer a doubt. |
+| A new leader holds a source's join until it has heard the destination | It closes the race below, but lengthens pauses after ordinary faults by up to the roll call's 5 s. |
+
+**What is left.** If the marks are overwritten in place, or come back with a machine's memory, only the agents can tell. A source that
+hears the restored log's abort before an agent that knows more has spoken still resumes, and events up to then reuse indexes.
+Agents of f16facc3 know no eras.
+
+**Tests.** `MarkFileTest`, and in `RestoreTest` the cases of a destination that knows more, of a source that has heard the commit, and of a release's log.

@@ -1,0 +1,76 @@
+package waves.control.leader;
+
+import java.util.function.BooleanSupplier;
+import waves.control.ledger.Attempts;
+import waves.control.ledger.Ledger;
+import waves.control.proto.AgentState;
+import waves.control.proto.Ahead;
+import waves.control.proto.Attempt;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Outcome;
+import waves.control.proto.Report;
+
+/**
+ * Begins an era when an agent knows more than the log, as after a restore that the disks did not
+ * show. An agent hears only what has been committed, so it is wrong to be ahead of a later entry.
+ */
+final class LossWatch {
+  private final Ledger ledger;
+  private final Prover prover;
+  private final DiskRecorder disks;
+
+  LossWatch(Ledger ledger, Prover prover, DiskRecorder disks) {
+    this.ledger = ledger;
+    this.prover = prover;
+    this.disks = disks;
+  }
+
+  void hear(String host, Ahead claim, double nowS) {
+    confirm(host, claim.getEra(), () -> isAhead(host, claim), nowS);
+  }
+
+  void hear(String host, Report report, double nowS) {
+    for (int i = 0; i < report.getAttemptsCount(); i++) {
+      AttemptReport part = report.getAttempts(i);
+      if (isAhead(part)) {
+        confirm(host, report.getEra(), () -> isAhead(part), nowS);
+      }
+    }
+  }
+
+  private void confirm(String host, long era, BooleanSupplier isAhead, double nowS) {
+    BooleanSupplier isLost =
+        () -> {
+          AgentState agent = ledger.agent(host);
+          return era == ledger.era().getNumber()
+              && agent.getIncarnation() > 0
+              && !agent.getOff()
+              && isAhead.getAsBoolean();
+        };
+    if (isLost.getAsBoolean()) {
+      prover.read(
+          _ -> {
+            if (isLost.getAsBoolean()) {
+              disks.beginEra();
+            }
+          },
+          nowS);
+    }
+  }
+
+  private boolean isAhead(String host, Ahead claim) {
+    long logged = ledger.agent(host).getIncarnation();
+    return claim.getIncarnation() > logged
+        || (claim.getIncarnation() == logged
+            && claim.getProgress() > Granter.progress(ledger, host));
+  }
+
+  private boolean isAhead(AttemptReport part) {
+    Outcome heard = part.getOutcome();
+    Attempt attempt = ledger.attempts().find(part.getAttempt());
+    if (attempt == null) {
+      return part.getAttempt() > ledger.attempts().lastId();
+    }
+    return !attempt.getDoubted() && !Attempts.leadsTo(heard, attempt.getOutcome());
+  }
+}
