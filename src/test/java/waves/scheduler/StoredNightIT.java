@@ -34,6 +34,7 @@ import waves.scheduler.api.Cursor;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.raft.Marks;
 import waves.scheduler.scale.Crowd;
 import waves.site.Host;
 import waves.site.Json;
@@ -59,6 +60,7 @@ class StoredNightIT {
   @MethodSource("storedNights")
   void opensWhole(Path stored) throws Exception {
     Night then = unpack(stored);
+    Marks.leave("scheduler-0", folder.resolve("scheduler-0"), folder.resolve("scheduler-0-run"));
 
     try (var cluster = new LocalCluster(folder, "scheduler-", 1);
         ApiClient client =
@@ -101,6 +103,7 @@ class StoredNightIT {
 
   /**
    * The hosts are stand-ins whose agents have restarted, with each guest where the night had it.
+   * The folder has no mark, so it is taken for a restored one.
    */
   @ParameterizedTest
   @CsvSource({"2427b3e, 3", "d6cb82d, 1", "f16facc3, 1"})
