@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -146,7 +147,7 @@ class RestoreTest {
     drill.simulation.log.disks = Map.of();
     switchOverWhileSourceIs(Fault.Action.KILL);
     drill.fault(Fault.Action.KILL, destination, 20);
-    long lastEpochMs = drill.ledger().events().after(0, 99).getLast().getEpochMs();
+    long lastEpochMs = requireNonNull(drill.ledger().events().after(0, 99)).getLast().getEpochMs();
     restore(drill, restored ? backup : drill.simulation.log.size());
     drill.simulation.log.disks =
         Map.of("all", (restored ? lastEpochMs : 1) << Eras.GENERATION_RANDOM_BITS);
