@@ -34,6 +34,7 @@ final class Hypervisor {
     GuestState condition = GuestState.INCOMING;
     State state = new State(0, 0);
     boolean ranHere;
+    boolean refusedToResume;
 
     /** The last that sent it or received it, or 0. */
     long attempt;
@@ -128,6 +129,10 @@ final class Hypervisor {
     return own(attempt) instanceof Copy copy && !copy.ranHere;
   }
 
+  boolean refusedToResume(Attempt attempt) {
+    return own(attempt) instanceof Copy copy && copy.refusedToResume;
+  }
+
   private @Nullable Copy own(Attempt attempt) {
     Copy copy = copies.get(attempt.getVm());
     return copy != null && copy.attempt == attempt.getId() ? copy : null;
@@ -168,6 +173,7 @@ final class Hypervisor {
     } else if (copy == null || copy.condition == GuestState.INCOMING) {
       return new Answer(Answer.Kind.UNSURE, "there is no whole copy");
     } else if (copy.held && (storageCuts > 0 || scene.has(NO_RESUME, host.name()))) {
+      copy.refusedToResume = true;
       return new Answer(Answer.Kind.REFUSED, NO_RESUME.words);
     } else if (copy.held) {
       resume(attempt.getVm());

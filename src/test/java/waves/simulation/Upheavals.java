@@ -39,6 +39,9 @@ final class Upheavals {
   /** Their guests ran at the destination, and died there before the log knew of it. */
   private final List<Attempt> diedUnheard = new ArrayList<>();
 
+  /** For each attempt, the life of its destination's agent at the switchover's first step. */
+  private final Map<Long, Integer> firstLives = new HashMap<>();
+
   private boolean cutsAtResume;
   private boolean over;
 
@@ -76,6 +79,7 @@ final class Upheavals {
   }
 
   private void reached(Fault.Step step, Attempt attempt) {
+    firstLives.putIfAbsent(attempt.getId(), destinationLife(attempt));
     if (step == Fault.Step.RESUME && cutsAtResume) {
       cutsAtResume = false;
       simulation.scene.agenda.after(
@@ -157,7 +161,9 @@ final class Upheavals {
   private void tendRefusedCopies(LeaderView view) {
     for (LeaderView.Unsettled move : view.unsettled()) {
       Attempt attempt = move.attempt();
-      if (move.destination() != Step.IN_DOUBT || !waitsAtDestination(attempt)) {
+      if (move.destination() != Step.IN_DOUBT
+          || !waitsAtDestination(attempt)
+          || !needsOperator(attempt)) {
         continue;
       }
       if (isHeldAtSource(attempt)) {
@@ -166,6 +172,17 @@ final class Upheavals {
         hypervisor(attempt.getDestination()).resume(attempt);
       }
     }
+  }
+
+  /** The promises ask for an operator only if an earlier agent's order may have run the guest. */
+  private boolean needsOperator(Attempt attempt) {
+    int life = destinationLife(attempt);
+    return hypervisor(attempt.getDestination()).refusedToResume(attempt)
+        && firstLives.getOrDefault(attempt.getId(), life) != life;
+  }
+
+  private int destinationLife(Attempt attempt) {
+    return simulation.halls.host(attempt.getDestination()).node.life();
   }
 
   private boolean waitsAtDestination(Attempt attempt) {
