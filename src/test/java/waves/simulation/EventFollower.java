@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,8 +92,8 @@ final class EventFollower {
 
   /** Where it differs from the hypervisors and from status, once the night is over. */
   List<String> errors() {
-    StatusSnapshot now = steadyStatus();
-    simulation.log.replicas.forEach(_ -> poll());
+    Set<String> before = safeRacks(status());
+    StatusSnapshot now = statusOnceAnnounced();
     Map<String, String> truth = new HashMap<>();
     simulation.halls.hosts.forEach((name, host) ->
         host.hypervisor.guests().stream()
@@ -103,27 +104,33 @@ final class EventFollower {
         "blocks",
         blocked,
         new TreeSet<>(now.vms(VmStatus.State.BLOCKED).stream().map(VmStatus::vm).toList()));
-    String hall = now.status().fromHall();
-    compare(
-        "safe racks",
-        safe,
-        new TreeSet<>(
-            now.status().racks().safe().stream().map(rack -> hall + "/" + rack).toList()));
+    compareSafeRacks(before, safeRacks(now));
     return wrong;
   }
 
   /**
-   * A status whose safe racks have had time to be announced. The wait for a lost member may end
-   * after the night has, and make a rack safe at any moment.
+   * The wait for a lost member may end after the night has, and make a rack safe at any moment.
+   * Only such a rack is given more time.
    */
-  private StatusSnapshot steadyStatus() {
-    StatusSnapshot before;
+  private void compareSafeRacks(Set<String> before, Set<String> now) {
+    if (now.size() > before.size()) {
+      compare("safe racks", Sets.intersection(safe, before), Sets.intersection(now, before));
+      compareSafeRacks(now, safeRacks(statusOnceAnnounced()));
+    } else {
+      compare("safe racks", safe, now);
+    }
+  }
+
+  private static Set<String> safeRacks(StatusSnapshot snapshot) {
+    String hall = snapshot.status().fromHall();
+    return new TreeSet<>(
+        snapshot.status().racks().safe().stream().map(rack -> hall + "/" + rack).toList());
+  }
+
+  private StatusSnapshot statusOnceAnnounced() {
+    simulation.pass(ANNOUNCED_WITHIN_S);
     StatusSnapshot now = status();
-    do {
-      before = now;
-      simulation.pass(ANNOUNCED_WITHIN_S);
-      now = status();
-    } while (now.status().racks().safe().size() > before.status().racks().safe().size());
+    simulation.log.replicas.forEach(_ -> poll());
     return now;
   }
 
