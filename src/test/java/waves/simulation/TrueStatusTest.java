@@ -156,6 +156,7 @@ class TrueStatusTest {
   @Test
   void aSlowMoveFromAnotherRackDoesNotMakeARackLate() {
     Status status = rackBeside(vm -> vm.withRules(vm.rules().withWindow(Moment.after(7200), null)));
+    assertThat(status.vms().moving()).isOne();
     assertThat(status.late()).as("the rack is late").isFalse();
   }
 
