@@ -9,10 +9,13 @@ where real agents carried 3 to 9.6. All guests here were emulated.
 **A stream that fell short opened more connections.** Late answers widen the margin, and a lane had a connection for each
 2.5 MiB of allowance. Successive moves had 7, 24 and 24 connections, and 8.4, 4.4 and 5.0 Gbps. The count now follows the
 rate and the lane's quickest answer. The usual round trip would not do, since a standing queue raises it within
-seconds. So a path that becomes longer in mid-stream gets no more connections until the next move.
+seconds. So a path that becomes longer in mid-stream gets no more connections until the next move. Three moves on four busy cores
+then had 3 connections each, and 3.9, 5.3 and 7.6 Gbps, beside multifd's 9.6. Under a lease of 200 Gbps they still had 6 to 32,
+so no more than 32 Gbps of a lease now counts.
 
 **A lease far above the real rate stopped a guest too soon.** A stream was measured only while 0.1 s of its *lease* was left.
 In the simulator, with hosts at 1% to 5% of their streams, four small halls had 14 to 157 aborts each, and now have none.
+With real agents and a lease of 200 Gbps, five of eight attempts had been aborted. Now none of four was, with pauses of 26 to 57 ms.
 
 | option | outcome |
 | --- | --- |

@@ -21,7 +21,8 @@ the first rows, and compared all memory before the resume. The guest writes rand
 | the same, throttled, held 2.5 s longer | looks all the time; or all the time after the first pass | 0 of 64 each |
 | real agents, by the guest's own check, 300 writes a second | the old | 0 of 88 |
 | the same, 60 writes a second | the old | 2 of 72 |
-| `MovedMemoryIT`, whose guest never flushes its TLB | the old | all four hot pages, at the first try |
+| the same | **whole rounds** | 0 of 332 |
+| `MovedMemoryIT`, whose guest never flushes its TLB | the old | all four hot pages, at the first try; none in one try of a copy that could be throttled |
 
 Two guesses were wrong. More load was thought to show it sooner, but the agents stop a guest some tenths of a second later
 than the script does, and a busy page heals meanwhile. The zeros of the throttled rows say little for the same reason.

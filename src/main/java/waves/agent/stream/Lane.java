@@ -19,6 +19,10 @@ final class Lane {
 
   private static final int MOST_BUSY_CONNECTIONS = 4;
 
+  /** No lane carries more, so a lease above this puts no more on the path. */
+  private static final double MOST_BYTES_PER_S =
+      2 * MOST_BUSY_CONNECTIONS * BYTES_PER_S_A_CONNECTION;
+
   /** Linux's default limit on a socket's buffer leaves about 2.8 MiB in flight. */
   private static final double BYTES_IN_FLIGHT_A_CONNECTION = 2.5 * (1 << 20);
 
@@ -75,7 +79,7 @@ final class Lane {
    * behind, and more connections would put them further behind.
    */
   private void openStrands() {
-    double bytesPerS = pacer.bytesPerS() / cost.scale();
+    double bytesPerS = Math.min(pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
     double forCores = Math.min(bytesPerS / BYTES_PER_S_A_CONNECTION, MOST_BUSY_CONNECTIONS);
     double pathS = answers < TELLING_ANSWERS ? 0 : quickestAnswerS;
     double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;

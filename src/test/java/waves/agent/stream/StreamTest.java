@@ -190,6 +190,16 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void aLeaseThatNoLaneCouldFillOpensNoMoreConnections() {
+    one.delay(Duration.ofNanos(250_000));
+    outgoing.lease(
+        Map.of(one.route("one", 0), new Lease(200e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
+    outgoing.start(source, ZstdCodec::new);
+    awaitWholeStream();
+    holds(() -> one.connections.get() < 32);
+  }
+
+  @Test
   void aLongPathGetsConnectionsForWhatItHolds() {
     one.delay(Duration.ofMillis(20));
     double bytesPerS = 0.4e9 * SCALE;
