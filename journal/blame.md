@@ -18,7 +18,19 @@ Before, a guest was given up after three destinations, even if a fourth had its 
 | Sort libvirt's error codes | A port in use and a missing `/dev/kvm` are both "internal error: process exited". |
 | **Start an empty guest** | Chosen. It is a second Prepare with the guest's name and machine and no device, cancelled at once. So it is under the same note and mark, and dies with its connection. |
 
-Under bare QEMU the operator's program starts the guest, and nothing can be asked of it beforehand. There only a wrong volume is told from a failing host.
+Under bare QEMU the operator's program starts the guest, and nothing can be asked of it beforehand.
+
+**So the leader weighs the evidence.** Three guests that failed to start or load used to close a sound host for a minute, and sound guests waited. Now that only puts the host in doubt: those guests are
+kept off it for 10 s, and while it receives others. One landing clears it. Six different guests in a row close it. If no other guest comes, it is closed only if it holds none that it took, and some of its
+guests have not failed on a host that does. Losses after a commit close it as early as before.
+
+| option | why not |
+| --- | --- |
+| Call every failed load the guest's | A host with other option ROMs fails every load, and each costs a pause. |
+| Try every guest before closing | On a large hall that is thousands of pauses. |
+| Count only guests that then move elsewhere | An only destination, or a hall whose storage is down, would never be named. |
+
+Two cases cannot be told from a failing host, and are still called one: six faulty guests in a row, and a hall with only faulty guests. A host that breaks with under six guests left is not named, and they are blocked with its words.
 
 **Consoles.** Falling back to 127.0.0.1 would move every guest, and lose its console in silence. The same subnet alone fails where each hall has its own. So it is the same subnet, or else the
 interface of the same name, or else a refusal that `survey` reports.
@@ -28,4 +40,4 @@ A permission error was taken for a local path. A local disk drew advice for `lib
 
 **A trap.** libvirt holds back the live definition of an arriving domain for 30 s. My first count of virtio-mem asked for it in every listing, and so made a receiving host silent.
 
-**Tests.** `LibvirtFitIT`, `RefusingHostsTest`, `MisfitsTest`, `FitCheckTest`.
+**Tests.** `LibvirtFitIT`, `ImmovableGuestsTest`, `PlacesTest`, `RefusingHostsTest`, `MisfitsTest`, `FitCheckTest`.

@@ -8,9 +8,12 @@ import static waves.world.Defects.Kind.MISMATCHED;
 import static waves.world.Defects.Kind.NO_START;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -221,6 +224,20 @@ class ImmovableGuestsTest {
     assertThat(drill.finish().moved()).isEqualTo(3);
     assertThat(status(drill).coldMoves()).hasSize(5);
     assertThat(drill.events(Event.Stopped.class)).hasSizeLessThanOrEqualTo(3 + 5 * 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, vm0 vm1 vm2", "1, vm5 vm6 vm7", "3, vm0 vm1 vm2", "3, vm5 vm6 vm7"})
+  void threeFaultyGuestsNeverMakeASoundHostFailing(int destinations, String faulty) {
+    World world = withDestinations(Drill.hall(8), destinations);
+    List<String> vms = Splitter.on(' ').splitToList(faulty);
+    var drill = new Drill(with(world, MISMATCHED, POSITIVE_INFINITY, vms.toArray(String[]::new)));
+    drill.evacuate();
+    for (int second = 0; second < 200; second++) {
+      assertThat(status(drill.pass(1)).hosts().failing()).as("at %d s", second).isEmpty();
+    }
+    assertThat(status(drill).coldMoves()).extracting(VmStatus::vm).containsExactlyElementsOf(vms);
+    assertThat(drill.finish().moved()).isEqualTo(5);
   }
 
   @Test

@@ -67,7 +67,8 @@ final class FailingGuests {
       return;
     }
     boolean diverted = divert(vm, streak, nowS);
-    List<String> own = streak.destinations.stream().filter(host -> !hosts.isClosed(host)).toList();
+    List<String> own =
+        streak.destinations.stream().filter(host -> !hosts.takesTheBlame(host)).toList();
     if (streak.probation.onTrial()
         || own.size() == MOST_FAILURES
         || Set.copyOf(own).size() >= MOST_DESTINATIONS

@@ -1,6 +1,9 @@
 package waves.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -9,35 +12,59 @@ import waves.planner.Obstacle;
 import waves.site.Shell;
 
 /**
- * Destinations that have failed since they last took a guest. One failure may be the guest's fault,
- * so a host is closed only once several guests have failed there, one of them has moved elsewhere,
- * or it has never started any.
+ * Destinations that have failed since they last took a guest. A few failures may be the guests'
+ * fault, so they only put a host in doubt: it is offered other guests, and is closed if many fail
+ * too. If no other comes, it is closed only if it has never taken a guest.
  */
 final class FailingHosts {
-  private static final int MOST_GUESTS = 3;
+  private static final int GUESTS_TO_DOUBT = 3;
+  private static final int GUESTS_TO_CLOSE = 6;
   private static final int MOST_FAILURES = 2;
   private static final int MOST_FAILED_STARTS = 3;
 
   /** Or a few faulty guests would end each trial before a sound one had been tried. */
   private static final double HEAD_START_S = 10;
 
+  /** How far a failed attempt had come. */
+  enum Failure {
+    START,
+    LOAD,
+    /** The guest was lost after its commit, which is too dear to try on many. */
+    RESUME
+  }
+
+  /** What the log says of a host. */
+  interface Records {
+    boolean hasTakenAGuest(String host);
+
+    boolean isReceiving(String host);
+  }
+
   private static final class Streak {
     final Set<String> vms = new HashSet<>();
     final Probation probation = new Probation();
     int failures;
+    boolean lostAGuest;
+    boolean doubted;
     double headStartEndsAtS = Double.NEGATIVE_INFINITY;
     String reason = "";
+
+    boolean isConclusive() {
+      return lostAGuest || vms.size() >= GUESTS_TO_CLOSE;
+    }
   }
 
   private final Map<String, Streak> streaks = new TreeMap<>();
 
-  /** The hosts that have taken a guest in this term. */
-  private final Set<String> proven = new HashSet<>();
+  /** The guests that have failed on a host which takes others, since they last moved. */
+  private final Set<String> faulty = new HashSet<>();
 
+  private final Records records;
   private final Runnable onChange;
   private double tickedAtS = Double.NEGATIVE_INFINITY;
 
-  FailingHosts(Runnable onChange) {
+  FailingHosts(Records records, Runnable onChange) {
+    this.records = records;
     this.onChange = onChange;
   }
 
@@ -48,28 +75,54 @@ final class FailingHosts {
    * @param receivesOthers the host has started another guest, which is still on its way
    */
   void failed(
-      String host, String vm, String reason, boolean started, boolean receivesOthers, double nowS) {
+      String host, String vm, String reason, Failure failure, boolean receivesOthers, double nowS) {
     Streak streak = streaks.computeIfAbsent(host, _ -> new Streak());
     streak.failures++;
     streak.reason = reason;
-    boolean enough = streak.vms.add(vm) && streak.vms.size() >= MOST_GUESTS;
-    boolean neverWorked = streak.failures >= MOST_FAILED_STARTS && !proven.contains(host);
-    if ((enough || (!started && (streak.probation.onTrial() || neverWorked))) && !receivesOthers) {
-      close(host, streak, nowS);
+    streak.lostAGuest |= failure == Failure.RESUME;
+    boolean proven = records.hasTakenAGuest(host);
+    if (proven) {
+      faulty.add(vm);
+    }
+    boolean enough = streak.vms.add(vm) && streak.vms.size() >= GUESTS_TO_DOUBT;
+    boolean neverWorked =
+        streak.failures >= MOST_FAILED_STARTS && !proven && !faulty.containsAll(streak.vms);
+    if ((enough || (failure != Failure.LOAD && (streak.probation.onTrial() || neverWorked)))
+        && !receivesOthers) {
+      doubt(host, streak, nowS);
     }
   }
 
   void landed(String vm, String destination, double nowS) {
-    proven.add(destination);
+    if (streaks.get(destination) instanceof Streak own) {
+      faulty.addAll(own.vms);
+    }
+    faulty.remove(vm);
     forget(destination);
     streaks.forEach((host, streak) -> {
       if (streak.vms.contains(vm) && streak.failures >= MOST_FAILURES) {
-        close(host, streak, nowS);
+        doubt(host, streak, nowS);
       }
     });
   }
 
+  private void doubt(String host, Streak streak, double nowS) {
+    if (streak.isConclusive() || streak.probation.impediment() != null) {
+      close(host, streak, nowS);
+    } else if (!streak.doubted) {
+      streak.doubted = true;
+      streak.headStartEndsAtS = nowS + HEAD_START_S;
+    }
+  }
+
+  /** Whether only its guests are known to be at fault. */
+  private boolean isExcused(String host, Streak streak) {
+    return !streak.isConclusive()
+        && (records.hasTakenAGuest(host) || faulty.containsAll(streak.vms));
+  }
+
   private void close(String host, Streak streak, double nowS) {
+    streak.doubted = false;
     if (!streak.probation.inForce()) {
       String reason =
           "%s has failed to take a guest %d times running; the last time, %s; mend it, and reopen it"
@@ -80,10 +133,21 @@ final class FailingHosts {
     }
   }
 
-  /** Whether a trial has just begun, in which guests that have not failed there go first. */
+  /**
+   * Whether the host is in doubt or newly on trial, when guests that have not failed there go
+   * first.
+   */
   boolean prefersOthersTo(String vm, String host) {
     Streak streak = streaks.get(host);
-    return streak != null && tickedAtS < streak.headStartEndsAtS && streak.vms.contains(vm);
+    return streak != null
+        && (streak.doubted || tickedAtS < streak.headStartEndsAtS)
+        && streak.vms.contains(vm);
+  }
+
+  /** Whether failures there are not held against their guests. */
+  boolean takesTheBlame(String host) {
+    return streaks.get(host) instanceof Streak streak
+        && (streak.doubted || streak.probation.inForce());
   }
 
   boolean isClosed(String host) {
@@ -104,8 +168,16 @@ final class FailingHosts {
 
   void tick(double nowS) {
     tickedAtS = nowS;
-    for (Streak streak : streaks.values()) {
-      if (streak.probation.isTrialDue(nowS) && streak.probation.beginTrial()) {
+    for (String host : List.copyOf(streaks.keySet())) {
+      Streak streak = requireNonNull(streaks.get(host));
+      if (streak.doubted && nowS >= streak.headStartEndsAtS && !records.isReceiving(host)) {
+        streak.doubted = false;
+        if (!isExcused(host, streak)) {
+          close(host, streak, nowS);
+        }
+      } else if (streak.probation.impediment() != null && isExcused(host, streak)) {
+        forget(host);
+      } else if (streak.probation.isTrialDue(nowS) && streak.probation.beginTrial()) {
         streak.headStartEndsAtS = nowS + HEAD_START_S;
         onChange.run();
       }

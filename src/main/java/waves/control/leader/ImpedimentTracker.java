@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
+import waves.control.leader.FailingHosts.Failure;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Census;
@@ -34,7 +35,7 @@ import waves.planner.Obstacle;
  * the hypervisors' listings and from the attempts that fail. Nothing here is logged: a new leader
  * reads the listings again, and tries the others afresh.
  */
-final class ImpedimentTracker {
+final class ImpedimentTracker implements FailingHosts.Records {
   /**
    * An attempt that is given up while its destination has been starting for this long has failed.
    */
@@ -45,7 +46,7 @@ final class ImpedimentTracker {
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
-  private final FailingHosts hosts = new FailingHosts(this::changed);
+  private final FailingHosts hosts = new FailingHosts(this, this::changed);
   private final FailingGuests guests =
       new FailingGuests(hosts, this::hasAlternative, this::changed);
   private @Nullable Impediments snapshot = Impediments.NONE;
@@ -87,6 +88,20 @@ final class ImpedimentTracker {
   private void refitted(String vm) {
     guests.forget(vm);
     changed();
+  }
+
+  @Override
+  public boolean hasTakenAGuest(String host) {
+    Fleet fleet = ledger.fleet();
+    return fleet.residents(host).stream()
+        .anyMatch(vm -> fleet.get(vm).journey().getSwitchedEpochMs() != 0);
+  }
+
+  @Override
+  public boolean isReceiving(String host) {
+    return ledger.attempts().awaiting(host).stream()
+        .anyMatch(attempt ->
+            attempt.getDestination().equals(host) && attempt.getOutcome() != Outcome.ABORTED);
   }
 
   boolean mayGoTo(String vm, String host) {
@@ -161,7 +176,8 @@ final class ImpedimentTracker {
                 .anyMatch(other ->
                     other.receiver.host.equals(to)
                         && other.reports.destinationStep() == Step.PREPARED);
-        hosts.failed(to, vm, reason, flight.round() > 0, receivesOthers, nowS);
+        Failure failure = flight.round() > 0 ? Failure.LOAD : Failure.START;
+        hosts.failed(to, vm, reason, failure, receivesOthers, nowS);
       }
       if (flight.reports.destination().getRefusedGuest()) {
         misfits.review();
@@ -189,7 +205,7 @@ final class ImpedimentTracker {
       String failure = flight.reports.destination().getFailure();
       String reason = failure.isEmpty() ? "the guest was lost before it could run" : failure;
       if (!guests.isSuspect(vm)) {
-        hosts.failed(to, vm, reason, false, false, nowS);
+        hosts.failed(to, vm, reason, Failure.RESUME, false, nowS);
       }
       guests.failed(vm, to, reason, true, nowS);
     }
