@@ -41,3 +41,6 @@ A permission error was taken for a local path. A local disk drew advice for `lib
 **A trap.** libvirt holds back the live definition of an arriving domain for 30 s. My first count of virtio-mem asked for it in every listing, and so made a receiving host silent.
 
 **Tests.** `LibvirtFitIT`, `ImmovableGuestsTest`, `PlacesTest`, `RefusingHostsTest`, `MisfitsTest`, `FitCheckTest`.
+
+**The way back.** A `move --back` now calls for a check too, of the guests that are asked back against the hall that is being emptied. A `return` swaps the halls, so its check is an evacuation's.
+Neither waits for the answers, which would delay every start by the slowest host. On libvirt 11.3 each of two guests made one or two attempts that were refused before any copy. Then one went to the host that had its bridge, and the other was blocked with the reason.

@@ -1,10 +1,12 @@
 package waves.scheduler;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.leader.Misfit;
+import waves.control.ledger.Fleet;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Listing;
@@ -39,7 +44,7 @@ final class FitCheck {
   private final Questions<CpuAnswer> questions;
   private final Executor loop;
   private final DoubleSupplier clockS;
-  private @Nullable CompletableFuture<Findings> running;
+  private @Nullable CompletableFuture<Ways> running;
 
   FitCheck(BiConsumer<String, ToAgent> send, Executor loop, DoubleSupplier clockS) {
     this.clockS = clockS;
@@ -52,26 +57,49 @@ final class FitCheck {
       return CompletableFuture.completedFuture(new Cpus(0, List.of(), List.of()));
     }
     if (running == null || running.isDone()) {
-      Evacuation halls = view.ledger().fleet().site().evacuation();
-      running =
-          check(
-              Questions.connected(view, halls.from()),
-              Questions.connected(view, halls.to()),
-              immovable(view, halls.from()));
+      running = checkBothWays(view);
     }
     return running.thenApplyAsync(
         found -> {
           view.foundMisfits(
-              found.misfits, found.answering(), found.unanswered.isEmpty(), clockS.getAsDouble());
-          return found.toCpus();
+              found.misfits(), found::destinationsOf, found.isWhole(), clockS.getAsDouble());
+          return found.out.toCpus();
         },
         loop);
   }
 
+  /** Every guest of the hall that is being emptied, and those that have been asked back into it. */
+  private CompletableFuture<Ways> checkBothWays(LeaderView view) {
+    Fleet fleet = view.ledger().fleet();
+    Evacuation halls = fleet.site().evacuation();
+    List<String> from = Questions.connected(view, halls.from());
+    List<String> to = Questions.connected(view, halls.to());
+    Set<String> stuck = immovable(view, Iterables.concat(from, to));
+    Map<String, String> returning = new HashMap<>();
+    for (String host : to) {
+      fleet.residents(host).stream()
+          .filter(vm -> fleet.get(vm).goalHall().equals(halls.from()) && !stuck.contains(vm))
+          .forEach(vm -> returning.put(vm, host));
+    }
+    return checkBothWays(from, to, stuck, returning);
+  }
+
+  /** {@code returning} gives each such VM's host. */
+  CompletableFuture<Ways> checkBothWays(
+      List<String> from, List<String> to, Set<String> leftOut, Map<String, String> returning) {
+    List<String> holders = to.stream().filter(Set.copyOf(returning.values())::contains).toList();
+    return check(from, to, vm -> !leftOut.contains(vm))
+        .thenComposeAsync(
+            out ->
+                check(holders, from, returning::containsKey)
+                    .thenApply(back -> new Ways(out, back, returning.keySet())),
+            loop);
+  }
+
   /** Their own hypervisors give the true reason, and no destination could mend it. */
-  private static Set<String> immovable(LeaderView view, String hall) {
+  private static Set<String> immovable(LeaderView view, Iterable<String> hosts) {
     Set<String> vms = new HashSet<>();
-    for (String host : Questions.connected(view, hall)) {
+    for (String host : hosts) {
       if (view.listing(host) instanceof Listing listing) {
         listing.getGuestsList().stream()
             .filter(guest -> !guest.getObstacle().isEmpty())
@@ -85,12 +113,12 @@ final class FitCheck {
     questions.answered(host, answer.getId(), answer);
   }
 
-  CompletableFuture<Findings> check(
-      List<String> sources, List<String> destinations, Set<String> leftOut) {
+  private CompletableFuture<Findings> check(
+      List<String> sources, List<String> destinations, Predicate<String> vms) {
     var findings = new Findings(destinations);
     return ask(sources, List.of())
         .thenCompose(needs -> {
-          findings.takeNeeds(sources, needs, leftOut);
+          findings.takeNeeds(sources, needs, vms);
           CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
           for (List<String> cpus :
               Lists.partition(List.copyOf(findings.needs.keySet()), MOST_A_QUESTION)) {
@@ -111,31 +139,46 @@ final class FitCheck {
                 .setCpuQuestion(CpuQuestion.newBuilder().setId(id).addAllCpus(cpus)));
   }
 
+  /** What a check has found of the evacuation's way, and of the way back. */
+  record Ways(Findings out, Findings back, Set<String> returning) {
+    List<Misfit> misfits() {
+      return Stream.concat(out.misfits.stream(), back.misfits.stream()).toList();
+    }
+
+    Set<String> destinationsOf(String vm) {
+      return (returning.contains(vm) ? back : out).answering();
+    }
+
+    boolean isWhole() {
+      return out.unanswered.isEmpty() && back.unanswered.isEmpty();
+    }
+  }
+
   /** What one check has heard so far. */
   static final class Findings {
     /** {@code sources} gives each VM's host. */
     private record Need(String words, Map<String, String> sources) {}
 
-    private final List<String> destinations;
+    private final Set<String> answering;
     private final Map<String, Need> needs = new TreeMap<>();
     private final Set<String> unanswered = new TreeSet<>();
     private final List<Misfit> misfits = new ArrayList<>();
 
     private Findings(List<String> destinations) {
-      this.destinations = destinations;
+      answering = new TreeSet<>(destinations);
     }
 
     /** One that has missed a question is asked no more, or each would wait for it. */
     private Set<String> answering() {
-      return Sets.difference(new TreeSet<>(destinations), unanswered).immutableCopy();
+      return answering;
     }
 
     private void takeNeeds(
-        List<String> sources, Map<String, CpuAnswer> answers, Set<String> leftOut) {
+        List<String> sources, Map<String, CpuAnswer> answers, Predicate<String> vms) {
       sources.stream().filter(host -> !answers.containsKey(host)).forEach(unanswered::add);
       answers.forEach((host, answer) -> {
         for (CpuAnswer.Need need : answer.getNeedsList()) {
-          for (String vm : Sets.difference(Set.copyOf(need.getVmsList()), leftOut)) {
+          for (String vm : need.getVmsList().stream().filter(vms).toList()) {
             needs
                 .computeIfAbsent(need.getCpu(), _ -> new Need(need.getWords(), new TreeMap<>()))
                 .sources()
@@ -148,7 +191,8 @@ final class FitCheck {
     private void takeVerdicts(List<String> asked, Map<String, CpuAnswer> answers) {
       Map<String, CpuAnswer> whole =
           Maps.filterValues(answers, answer -> answer.getObjectionsCount() == asked.size());
-      destinations.stream().filter(host -> !whole.containsKey(host)).forEach(unanswered::add);
+      unanswered.addAll(Sets.difference(answering, whole.keySet()));
+      answering.retainAll(whole.keySet());
       for (int i = 0; i < asked.size(); i++) {
         SortedMap<String, String> objections = new TreeMap<>();
         for (var answer : whole.entrySet()) {
@@ -168,7 +212,6 @@ final class FitCheck {
               .flatMap(need -> need.sources().keySet().stream())
               .distinct()
               .count();
-      Set<String> answering = answering();
       return new Cpus(
           (int) checked,
           misfits.stream()

@@ -3,12 +3,14 @@ package waves.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.control.leader.Misfit;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.ToAgent;
@@ -24,14 +26,35 @@ class FitCheckTest {
       Cpus found =
           CompletableFuture.supplyAsync(
                   () ->
-                      check.check(
-                          List.of("a", "b"), List.of("new", "old", "garbled"), Set.of("a-98")),
+                      check.checkBothWays(
+                          List.of("a", "b"),
+                          List.of("new", "old", "garbled"),
+                          Set.of("a-98"),
+                          Map.of()),
                   loop)
               .thenCompose(started -> started)
               .join()
+              .out()
               .toCpus();
       var misfit = new Cpus.Misfit(List.of("a-99", "b-99"), List.of("old"), "no AVX", 1);
       assertThat(found).isEqualTo(new Cpus(199, List.of(misfit), List.of("garbled")));
+    }
+  }
+
+  @Test
+  void theHallThatIsBeingEmptiedIsAskedAboutGuestsThatAreAskedBack() {
+    try (loop) {
+      FitCheck.Ways found =
+          CompletableFuture.supplyAsync(
+                  () ->
+                      check.checkBothWays(
+                          List.of("old"), List.of("a", "b"), Set.of(), Map.of("a-99", "a")),
+                  loop)
+              .thenCompose(started -> started)
+              .join();
+      assertThat(found.misfits()).extracting(Misfit::sources).containsExactly(Map.of("a-99", "a"));
+      assertThat(found.destinationsOf("a-99")).containsExactly("old");
+      assertThat(found.destinationsOf("old-99")).containsExactly("a", "b");
     }
   }
 

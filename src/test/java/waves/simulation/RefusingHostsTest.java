@@ -75,7 +75,7 @@ class RefusingHostsTest {
         .read(
             view ->
                 view.orElseThrow()
-                    .foundMisfits(List.of(misfit), DESTINATIONS, true, leader.node.nowS()),
+                    .foundMisfits(List.of(misfit), _ -> DESTINATIONS, true, leader.node.nowS()),
             leader.node.nowS());
     drill.pass(1);
   }

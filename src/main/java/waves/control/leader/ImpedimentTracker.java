@@ -248,6 +248,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
     Command command = entry.getCommand();
     if (entry.hasJoined()
         || command.hasEvacuate()
+        || command.getMove().getBack()
         || command.getMove().getVmsList().stream().anyMatch(misfits::concerns)) {
       misfits.review();
     }

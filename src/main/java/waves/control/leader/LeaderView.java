@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
@@ -201,11 +202,11 @@ public final class LeaderView {
    * Takes what a check of the guests' needs has found. Unlike the rest, it may be called after the
    * read, on the core's thread.
    *
-   * @param destinations those that answered
+   * @param destinations by VM, those of its way that answered
    * @param whole every host that was asked has answered
    */
   public void foundMisfits(
-      List<Misfit> misfits, Set<String> destinations, boolean whole, double atS) {
+      List<Misfit> misfits, Function<String, Set<String>> destinations, boolean whole, double atS) {
     registry.impediments.misfits.found(misfits, destinations, whole, atS);
     registry.impediments.followLedger();
   }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import waves.planner.Impediments.Refusal;
 import waves.planner.Obstacle;
 import waves.site.Shell;
@@ -92,10 +93,14 @@ final class Misfits {
   /**
    * Takes what a check has found, in place of all that was known.
    *
-   * @param destinations those that answered
+   * @param destinations by VM, those of its way that answered
    * @param whole every host that was asked has answered
    */
-  void found(List<Misfit> misfits, Set<String> destinations, boolean whole, double nowS) {
+  void found(
+      List<Misfit> misfits,
+      Function<String, Set<String>> destinations,
+      boolean whole,
+      double nowS) {
     boolean own = mayAskAtS == askedAtS + LONGEST_S;
     mayAskAtS = nowS + Math.max(LEAST_GAP_S, own ? REST * (nowS - askedAtS) : 0);
     againAtS = whole && misfits.isEmpty() ? Double.POSITIVE_INFINITY : nowS + AGAIN_S;
@@ -115,7 +120,8 @@ final class Misfits {
     }
     Map<String, Obstacle> without = new TreeMap<>();
     widest.forEach((vm, misfit) -> {
-      if (next.get(vm) instanceof Refusal refusal && refusal.hosts().containsAll(destinations)) {
+      if (next.get(vm) instanceof Refusal refusal
+          && refusal.hosts().containsAll(destinations.apply(vm))) {
         without.put(vm, obstacle(vm, misfit));
       }
     });

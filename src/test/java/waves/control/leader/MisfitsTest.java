@@ -19,21 +19,22 @@ final class MisfitsTest {
     assertThat(misfits.takeTurn(0)).isTrue();
     misfits.review();
     assertThat(misfits.takeTurn(1)).as("while a check runs").isFalse();
-    misfits.found(List.of(), Set.of("b"), true, 2);
+    misfits.found(List.of(), _ -> Set.of("b"), true, 2);
     assertThat(misfits.takeTurn(9)).as("while the agents rest").isFalse();
     assertThat(misfits.takeTurn(10)).isTrue();
 
-    misfits.found(List.of(lack("bridge", "b")), Set.of("b"), true, 10);
+    misfits.found(List.of(lack("bridge", "b")), _ -> Set.of("b"), true, 10);
     assertThat(misfits.takeTurn(39)).isFalse();
     assertThat(misfits.takeTurn(40)).isTrue();
-    misfits.found(List.of(), Set.of("b"), true, 40);
+    misfits.found(List.of(), _ -> Set.of("b"), true, 40);
     misfits.heard("a");
     assertThat(misfits.takeTurn(1e6)).isFalse();
   }
 
   @Test
   void aGuestHasNoDestinationIfEachLacksADifferentThing() {
-    misfits.found(List.of(lack("bridge", "b"), lack("secret", "c")), Set.of("b", "c"), true, 0);
+    misfits.found(
+        List.of(lack("bridge", "b"), lack("secret", "c")), _ -> Set.of("b", "c"), true, 0);
     assertThat(misfits.homeless()).containsOnlyKeys("web");
     misfits.keepOnly((_, host) -> !host.equals("a"));
     assertThat(misfits.homeless()).isEmpty();
