@@ -85,6 +85,15 @@ class ImmovableGuestsTest {
   }
 
   @Test
+  void theAdviceForAGuestThatIsAskedBackKeepsItsWay() {
+    var drill = new Drill(Drill.hall(1)).evacuate().pass(20);
+    hypervisor(drill, vm(drill, "vm0").host()).stop("vm0");
+    drill.pass(25);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(vm(drill.pass(15), "vm0").fix()).isEqualTo("waves move --back vm0");
+  }
+
+  @Test
   void aGuestThatIsLargerThanListedIsBlockedAndASmallerOneIsStartedAtItsTrueSize() {
     World world = Drill.hall(2);
     Site listed =

@@ -29,6 +29,7 @@ import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
 import waves.planner.Obstacle;
+import waves.site.Shell;
 
 /**
  * Finds the guests that cannot move live and the destinations that take none, from the inventory,
@@ -69,9 +70,22 @@ final class ImpedimentTracker implements FailingHosts.Records {
               vm,
               new Impediment(obstacle, false),
               (shown, said) -> shown.onTrial() ? said : shown));
+      byVm.replaceAll(this::keepingItsWay);
       snapshot = new Impediments(byVm, hosts.impediments(), misfits.refusals());
     }
     return snapshot;
+  }
+
+  /** A plain {@code move} would call off the move back that the advice is meant to try again. */
+  private Impediment keepingItsWay(String vm, Impediment found) {
+    Fleet fleet = ledger.fleet();
+    return Shell.command("waves move", vm).equals(found.obstacle().fix())
+            && fleet.find(vm) instanceof Tracked tracked
+            && tracked.goalHall().equals(fleet.site().evacuation().from())
+        ? new Impediment(
+            new Obstacle(found.obstacle().reason(), Shell.command("waves move --back", vm)),
+            found.onTrial())
+        : found;
   }
 
   /** Rises whenever {@link #current} changes. */
@@ -261,6 +275,9 @@ final class ImpedimentTracker implements FailingHosts.Records {
       hosts.forget(command.getCordon().getHost());
       guests.retryThoseOf(command.getCordon().getHost(), nowS);
     } else if (command.hasMove()) {
+      if (command.getMove().getVmsList().stream().anyMatch(current().guests()::containsKey)) {
+        changed();
+      }
       guests.retry(Set.copyOf(command.getMove().getVmsList())::contains, nowS);
     } else if (command.hasEvacuate()) {
       guests.retry(_ -> true, nowS);
