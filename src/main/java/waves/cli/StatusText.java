@@ -290,7 +290,9 @@ final class StatusText {
           "Shut off, and so left behind: " + Notice.names(racks.shutOff(), racks.shutOffCount()));
     }
     if (!racks.unknown().isEmpty()) {
-      out.println("Racks UNKNOWN, for a silent host or an unknown VM: " + names(racks.unknown()));
+      out.println(
+          "Racks UNKNOWN, for a silent host, an unknown VM or an untraced disk: "
+              + names(racks.unknown()));
     }
     if (!racks.reserved().isEmpty()) {
       out.printf(
