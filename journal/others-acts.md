@@ -31,6 +31,22 @@ It runs after the destination's confirmation. To run it at the stream's end woul
 would miss all that happens while a destination is slow. libvirt's driver checks at both points, since the first decides
 whether autostart goes off.
 
+## What it adds to a pause
+
+Emulated guests of 16 or 32 MiB moved one by one between two real agents, on four cores of a busy machine. Each build ran twice, in the order
+old, new, new, old. A run's first move is left out. The figures are the report's pauses in ms: the median, and the range.
+
+| driver | qcow2 disks | moves of each | f16facc3 | 44349162 |
+| --- | --- | --- | --- | --- |
+| bare | 1 | 10 | 50 (28 to 62) | 58 (39 to 137) |
+| bare | 8 | 6 | 69 (51 to 73) | 77 (68 to 109) |
+| libvirt | 1 | 10 | 69 (59 to 93) | 79 (69 to 85) |
+| libvirt | 8 | 6 | 89 (86 to 107) | 91 (83 to 106) |
+
+So the pause is up to about 10 ms longer, though the bare driver's two runs differ by as much. That includes the sweep that emulated guests
+[have lost](bugs/emulation-loses-writes.md), and the two were not timed apart. The `twins` lab was cut short after a few moves of each build. It gave
+22 to 29 ms before and 35 and 53 after, and under libvirt 58 to 70 before and 85 and 95 after. The newer lab also compares each move's memory.
+
 ## What is left
 
 After `READY` the source cannot abort, so a resume, a reset or a change of device there is not undone. An edit of the stored
