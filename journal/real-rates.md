@@ -40,12 +40,15 @@ since the links idle where before they ran ahead. **It does not cure a machine t
 | --- | --- | --- |
 | before these four changes | 93, 75 | 29, 11 |
 | with them | 46, 64 | 8, 16 |
+| a later base, with all but this rule | 74 | 20 |
+| that base, with it | 72, 73 | 25, 21 |
 | also, moves far back in the queue report 4 times a second and not 20 | 98, 97 | 35, 29 |
 
-The last row was built ("Let moves far back at a shut gate report only for their leases") and removed. It was also on a later base, so it is not sure that it did
-the harm. In every run about 50 moves were open before the first could stop, and nothing landed for 15 to 35 s. Meanwhile
-the links carried a tenth of their leases and the cores were full: half a core for the leader, and a quarter for each source.
-Two of the six runs had one pause past its limit.
+So the rule by itself gained nothing here, and the second row may be luck. The last row was built ("Let moves far back at
+a shut gate report only for their leases") and removed. In every run about 50 moves were open before the first could stop,
+and next to nothing landed for 20 to 45 s. Meanwhile the links carried a tenth of their leases and the cores were full: half a core
+for the leader, and a quarter for each source. Three of the six runs with the rule had one pause past its limit, of 304 to 357 ms,
+and none of the three without it.
 
 ## For the redesign
 
@@ -67,6 +70,6 @@ And these were found on the way:
   does not help, as a cut now is.
 - Admission is held only once moves wait. To prevent the first burst, the number of open moves would have to start small
   and grow with commits, as the gate's window does.
-- While admission is held the dispatcher still takes units off its queue, and status counts them as moving.
+- While admission is held the dispatcher still takes units off its queue, and a lab's progress line counted all 99 as moving.
 - A QEMU that has caught up looks for dirty pages without rest, which under KVM holds its global lock. A threshold of 0
   between polls would stop the looks, though not the spin. It was not tried.
