@@ -41,7 +41,7 @@ needs the agent back and its listing late. In 70609 a lucky sample of the writes
 
 ## Not mended
 
-Each of these came about once in 20,000 to 50,000 seeds.
+Each of these came once or twice in some 80,000 seeds.
 
 - **Faults that waste one copy after another** (72244; 326334 of d55baae7). Three or four destinations in a row died at the switchover of one 16 GiB member
   of a group that was found split. Each copy took 57 s, of a limit of 150. A failed node excuses its own time, but not the copy that it wasted. Taking the
@@ -54,6 +54,21 @@ Each of these came about once in 20,000 to 50,000 seeds.
   0.46 s ended, 28 MB over the room in a quarter of a second. The budget held. The audit allows 20 ms, and a lane that knew of the hold could pay it back.
 - **A staged group with no way on or back** (900236 of b8cc76ee). Two members converged only compressed, behind one slow port. One crossed and the other could not.
   The first could not be compressed fast enough on its way back to that host, and may enter no other. No group should be staged unless each member could return.
+- **A mate in doubt** (367820 of 4e95343a). A member died at its destination just after its commit, and stayed in doubt. The ledger went on counting it as across,
+  so its mate crossed before a later start time. The audit takes that death as known once the host is heard. It is not settled which of them should change.
+- **A regrouping beside an unheard death** (362365 of 4e95343a). This is the checker's. Files that were not yet answered put a VM in a group whose mate had died on a
+  silent host, so it began to copy in a pause. The audit allows for each of the two, but not for both at once.
+
+| commit | seeds | failed |
+| --- | --- | ---: |
+| f8281eb3 | 300,001 to 310,000 | 6 |
+| 0670738f | 310,001 to 320,000 | 11 |
+| e76281d1 | 330,001 to 340,000 | 3 |
+| b8cc76ee | 340,001 to 350,000 | 2 |
+| 0c3abcf1 | 350,001 to 360,000 | 1 |
+| 4e95343a | 360,001 to 370,000 | 2 |
+
+No search of 10,000 has yet passed whole.
 
 # First readings
 
