@@ -25,6 +25,8 @@ final class ImpedimentTrackerTest {
           AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(refused).build());
       tracker.decided(flight, List.of(), 0);
     }
+    assertThat(tracker.current().hosts()).as("while it is offered other guests").isEmpty();
+    tracker.tick(10);
     assertThat(tracker.current().hosts().containsKey("b0")).isEqualTo(!refused);
   }
 }
