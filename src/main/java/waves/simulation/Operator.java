@@ -23,7 +23,7 @@ import waves.control.SchedulerCore;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
 import waves.planner.Dispatcher;
@@ -182,7 +182,7 @@ final class Operator {
     Supplier<Waits> waits = Suppliers.memoize(() -> dispatcher.waits(view.nowS()));
     List<Event.StatusRead> reads = new ArrayList<>();
     for (String vm : vms) {
-      Tracked tracked = ledger.fleet().find(vm);
+      VmState tracked = ledger.fleet().find(vm);
       if (tracked == null) {
         reads.add(
             new Event.StatusRead(sentS, scene.nowS(), vm, "", Standing.UNREQUESTED, "not known"));
@@ -201,7 +201,7 @@ final class Operator {
           switch (standing) {
             case BLOCKED -> requireNonNull(blocked.get(vm)).words();
             case WAITING ->
-                tracked.heldBy() instanceof Tracked.Absentee mate
+                tracked.heldBy() instanceof VmState.Absentee mate
                     ? mate.obstacle().words()
                     : waits.get().of(vm);
             default -> "";

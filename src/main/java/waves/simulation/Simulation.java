@@ -9,7 +9,7 @@ import waves.audit.evidence.EvidenceFiles;
 import waves.control.SchedulerCore;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -214,7 +214,7 @@ public final class Simulation {
         || scene.world.defects().mendsAfter(scene.nightS() - FRUITLESS_S)
         || (ledger != null
             && ledger.fleet().all().stream()
-                .filter(Tracked::due)
+                .filter(VmState::due)
                 .anyMatch(vm -> Double.isFinite(scene.world.guest(vm.name()).nextChange(sinceS))));
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Journey;
 
 /** Holds the pauses and throttles in the log against what the hypervisors saw. */
@@ -36,7 +36,7 @@ final class LoggedCosts {
     for (GuestHistory guest : night.guests()) {
       String vm = guest.vm().name();
       Journey logged =
-          ledger.fleet().find(vm) instanceof Tracked known
+          ledger.fleet().find(vm) instanceof VmState known
               ? known.journey()
               : Journey.getDefaultInstance();
       double pauseS =

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -68,7 +68,7 @@ final class Meddler {
   private void vouchForDeletedMembers() {
     for (Vm vm : site.vms()) {
       if (simulation.ledger() instanceof Ledger ledger
-          && ledger.fleet().find(vm.name()) instanceof Tracked known
+          && ledger.fleet().find(vm.name()) instanceof VmState known
           && known.missing()
           && !known.group().isEmpty()
           && !files.anyCopyOf(vm)) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import waves.control.ledger.Inventories;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -115,7 +115,7 @@ class PreviewAgreementTest {
   private static Set<String> due(Drill drill) {
     return drill.ledger().fleet().all().stream()
         .filter(vm -> vm.due() && vm.host().hall().equals("a"))
-        .map(Tracked::name)
+        .map(VmState::name)
         .collect(toCollection(TreeSet::new));
   }
 

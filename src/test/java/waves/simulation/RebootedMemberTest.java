@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.SplitState;
@@ -41,7 +41,7 @@ class RebootedMemberTest {
     stopTheLastMember();
     List<String> left =
         drill.ledger().fleet().all().stream()
-            .filter(Tracked::present)
+            .filter(VmState::present)
             .map(vm -> drill.ledger().fleet().host(vm.cameFrom()).rack())
             .toList();
 
@@ -52,8 +52,8 @@ class RebootedMemberTest {
   @Test
   void aMateThatIsBootedAcrossTurnsBackWithTheRest() {
     drill.evacuate().until(() -> behind().size() == 4);
-    Tracked stuck = behind().getLast();
-    Tracked rebooted = behind().get(2);
+    VmState stuck = behind().getLast();
+    VmState rebooted = behind().get(2);
     var tooBrief = SetVmLimits.newBuilder().setVm(stuck.name()).setMaxDowntimeS(0.005);
     drill.ask(Command.newBuilder().setSetVmLimits(tooBrief));
     drill.simulation.halls.host(rebooted.host().name()).shutDown(rebooted.name());
@@ -62,23 +62,23 @@ class RebootedMemberTest {
     assertThat(drill.pass(600).ledger().fleet().splits()).as("groups that are split").isEmpty();
   }
 
-  private Tracked stopTheLastMember() {
+  private VmState stopTheLastMember() {
     drill.evacuate().until(() -> behind().size() == 1);
-    Tracked last = behind().getFirst();
+    VmState last = behind().getFirst();
     drill.simulation.halls.host(last.host().name()).shutDown(last.name());
     drill.until(() -> !drill.ledger().fleet().get(last.name()).present());
     return last;
   }
 
   private void rebootTheLastMember(double afterS) {
-    Tracked last = stopTheLastMember();
+    VmState last = stopTheLastMember();
     var tooBrief = SetVmLimits.newBuilder().setVm(last.name()).setMaxDowntimeS(0.005);
     drill.pass(afterS).ask(Command.newBuilder().setSetVmLimits(tooBrief));
     drill.simulation.halls.host(last.host().name()).hypervisor.boot(last.listed());
     drill.pass(700);
   }
 
-  private List<Tracked> behind() {
-    return drill.ledger().fleet().all().stream().filter(Tracked::due).toList();
+  private List<VmState> behind() {
+    return drill.ledger().fleet().all().stream().filter(VmState::due).toList();
   }
 }

@@ -15,7 +15,7 @@ import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -170,7 +170,7 @@ class StagedGroupsTest {
     String last = drill.events(Event.Sending.class).getLast().host();
     drill.fault(Fault.Action.KILL, last, 900).pass(20);
     Site site = drill.simulation.scene.world.site();
-    Site now = site.withVms(drill.ledger().fleet().all().stream().map(Tracked::vm).toList());
+    Site now = site.withVms(drill.ledger().fleet().all().stream().map(VmState::vm).toList());
     for (Vm vm : site.vms()) {
       assertThat(cordon(drill, vm.host(), true).getMessage()).contains("group group is split");
     }

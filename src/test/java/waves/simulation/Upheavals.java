@@ -12,7 +12,7 @@ import waves.control.SchedulerCore;
 import waves.control.host.Holding;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.GuestState;
@@ -253,7 +253,7 @@ final class Upheavals {
   }
 
   private static String knownHost(Ledger ledger, Vm vm) {
-    Tracked known = ledger.fleet().find(vm.name());
+    VmState known = ledger.fleet().find(vm.name());
     return known == null ? "" : known.host().name();
   }
 

@@ -14,7 +14,7 @@ import waves.control.flows.FlowSummaries;
 import waves.control.ledger.Belonging;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Belongs;
@@ -273,7 +273,7 @@ final class AgentRegistry {
       relistAll();
     }
     for (String vm : entry.getCommand().getMove().getVmsList()) {
-      Tracked tracked = ledger.fleet().find(vm);
+      VmState tracked = ledger.fleet().find(vm);
       if (tracked != null && impediments.current().guests().containsKey(vm)) {
         relist(session(tracked.host().name()), nextRequest());
       }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SiteIndex;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
 import waves.site.Host;
@@ -123,7 +123,7 @@ final class DiskDependents {
   }
 
   private boolean hasNoStore(String vm) {
-    return !(ledger.fleet().find(vm) instanceof Tracked known) || known.vm().store().isEmpty();
+    return !(ledger.fleet().find(vm) instanceof VmState known) || known.vm().store().isEmpty();
   }
 
   private void index(Fleet fleet) {
@@ -136,7 +136,7 @@ final class DiskDependents {
     listed
         .rowMap()
         .forEach((address, row) -> row.values().forEach(vms -> logged.putAll(address, vms)));
-    for (Tracked vm : fleet.all()) {
+    for (VmState vm : fleet.all()) {
       vm.diskServers().forEach(address -> logged.put(address, vm.name()));
       if (!vm.vm().store().isEmpty()) {
         vmsByStore.put(vm.vm().store(), vm.name());
@@ -155,7 +155,7 @@ final class DiskDependents {
 
   /** One that has only just stopped, or was never seen, may be using its disks. */
   private boolean mayRun(String vm) {
-    return ledger.fleet().find(vm) instanceof Tracked known
+    return ledger.fleet().find(vm) instanceof VmState known
         && (known.present() || known.keepsPlace());
   }
 

@@ -13,7 +13,7 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Abort;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -386,7 +386,7 @@ final class Flights {
     if (resumed && part.getFoundRunning()) {
       cost.setPauseUnknown(true);
     } else if (resumed) {
-      Tracked moved = ledger.fleet().find(flight.vm.name());
+      VmState moved = ledger.fleet().find(flight.vm.name());
       double plannedCopyS = moved == null ? 0 : moved.journey().getFinalCopyS();
       Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, nowS);
       cost.setPauseS(pause.seconds()).setPauseUnknown(!pause.timed());

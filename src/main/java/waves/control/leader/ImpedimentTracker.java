@@ -17,7 +17,7 @@ import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SiteIndex;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Guest;
@@ -80,7 +80,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   private Impediment keepingItsWay(String vm, Impediment found) {
     Fleet fleet = ledger.fleet();
     return Shell.command("waves move", vm).equals(found.obstacle().fix())
-            && fleet.find(vm) instanceof Tracked tracked
+            && fleet.find(vm) instanceof VmState tracked
             && tracked.goalHall().equals(fleet.site().evacuation().from())
         ? new Impediment(
             new Obstacle(found.obstacle().reason(), Shell.command("waves move --back", vm)),
@@ -126,7 +126,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   }
 
   /** The VM that holds this one back: itself, or one of its declared group that must go with it. */
-  @Nullable String holder(Tracked tracked) {
+  @Nullable String holder(VmState tracked) {
     Impediments now = current();
     if (now.guests().isEmpty()) {
       return null;
@@ -150,14 +150,14 @@ final class ImpedimentTracker implements FailingHosts.Records {
       misfits.heard(host);
     }
     for (Guest guest : listing.getGuestsList()) {
-      Tracked tracked = ledger.fleet().find(guest.getVm());
+      VmState tracked = ledger.fleet().find(guest.getVm());
       if (tracked != null && tracked.present() && tracked.host().name().equals(host)) {
         check(tracked, guest, host);
       }
     }
   }
 
-  private void check(Tracked tracked, Guest guest, String host) {
+  private void check(VmState tracked, Guest guest, String host) {
     String vm = tracked.name();
     Obstacle obstacle = GuestCheck.obstacle(tracked.vm(), guest);
     // A hypervisor that hangs keeps its aborted attempt from ever being cleared away.
@@ -246,7 +246,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   private boolean hasAlternative(String vm, Predicate<String> untried) {
     Fleet fleet = ledger.fleet();
-    Tracked tracked = fleet.find(vm);
+    VmState tracked = fleet.find(vm);
     Goal goal = tracked == null ? null : tracked.goal();
     return tracked != null
         && goal != null
@@ -297,7 +297,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
     }
     Predicate<String> gone =
         vm -> {
-          Tracked tracked = fleet.find(vm);
+          VmState tracked = fleet.find(vm);
           return tracked == null || !tracked.present();
         };
     if (listed.keySet().removeIf(gone)) {

@@ -19,7 +19,7 @@ import waves.control.Tuning;
 import waves.control.Veto;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.CompressionSampled;
@@ -300,7 +300,7 @@ public final class Leader {
   }
 
   private boolean owns(String host, String vm) {
-    Tracked tracked = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
+    VmState tracked = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
     return tracked != null && tracked.present() && tracked.host().name().equals(host);
   }
 

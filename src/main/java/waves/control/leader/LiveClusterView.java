@@ -12,7 +12,7 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
@@ -73,7 +73,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public Iterator<String> names() {
-    return Iterators.transform(ledger.fleet().copyOfAll().iterator(), Tracked::name);
+    return Iterators.transform(ledger.fleet().copyOfAll().iterator(), VmState::name);
   }
 
   @Override
@@ -99,7 +99,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public @Nullable Vm vm(String name) {
-    Tracked tracked = ledger.fleet().find(name);
+    VmState tracked = ledger.fleet().find(name);
     return tracked != null && tracked.present() ? tracked.vm() : null;
   }
 
@@ -115,7 +115,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public @Nullable Goal goal(String vm) {
-    Tracked tracked = ledger.fleet().find(vm);
+    VmState tracked = ledger.fleet().find(vm);
     return tracked == null ? null : tracked.goal();
   }
 
@@ -145,7 +145,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public boolean mayStart(String vm) {
-    Tracked tracked = ledger.fleet().find(vm);
+    VmState tracked = ledger.fleet().find(vm);
     return tracked != null
         && reachable(tracked.host().name())
         && Admissions.mayStart(ledger, tracked)
@@ -164,7 +164,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public boolean fits(String vm, String host) {
-    Tracked tracked = ledger.fleet().find(vm);
+    VmState tracked = ledger.fleet().find(vm);
     Host destination = ledger.fleet().findHost(host);
     return tracked != null
         && destination != null

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
@@ -28,7 +28,7 @@ final class Restrictions {
         }
       }
     } else if (command.hasSetVmLimits()
-        && fleet.find(command.getSetVmLimits().getVm()) instanceof Tracked named) {
+        && fleet.find(command.getSetVmLimits().getVm()) instanceof VmState named) {
       return new Restriction(Map.of(), vm -> limited(vm, named.vm(), command.getSetVmLimits()));
     }
     return null;

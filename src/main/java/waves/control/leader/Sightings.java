@@ -6,7 +6,7 @@ import java.util.List;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
@@ -30,7 +30,7 @@ final class Sightings {
     hostsByVm.values().removeIf(host::equals);
     for (Guest guest : Census.unexplained(ledger, host, listing)) {
       if (guest.getState() == GuestState.RUNNING
-          && ledger.fleet().find(guest.getVm()) instanceof Tracked known
+          && ledger.fleet().find(guest.getVm()) instanceof VmState known
           && !known.vm().spreadGroup().isEmpty()) {
         hostsByVm.put(known.name(), host);
       }
@@ -48,7 +48,7 @@ final class Sightings {
             != null;
   }
 
-  private List<String> hosts(Tracked vm) {
+  private List<String> hosts(VmState vm) {
     return hostsByVm.get(vm.name()).stream().filter(host -> !ledger.agent(host).getOff()).toList();
   }
 }

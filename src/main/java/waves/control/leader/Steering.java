@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Entry;
@@ -129,7 +129,7 @@ final class Steering {
     }
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
-      Tracked tracked = ledger.fleet().find(admission.vm());
+      VmState tracked = ledger.fleet().find(admission.vm());
       if (tracked == null || ledger.holds(tracked, effects.epochMs())) {
         continue;
       }
@@ -153,7 +153,7 @@ final class Steering {
   }
 
   private void sample(Directives.Sampling sampling) {
-    Tracked tracked = ledger.fleet().find(sampling.vm());
+    VmState tracked = ledger.fleet().find(sampling.vm());
     if (tracked != null) {
       Sample.Builder sample =
           Sample.newBuilder().setVm(sampling.vm()).setWindowS(sampling.windowS());
@@ -162,7 +162,7 @@ final class Steering {
   }
 
   private void sampleCompression(String vm) {
-    Tracked tracked = ledger.fleet().find(vm);
+    VmState tracked = ledger.fleet().find(vm);
     if (tracked != null && ledger.fleet().site().mayCompress(tracked.vm())) {
       SampleCompression.Builder sample = SampleCompression.newBuilder().setVm(vm);
       effects.send(

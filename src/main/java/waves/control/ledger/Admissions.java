@@ -22,12 +22,12 @@ public final class Admissions {
   private Admissions() {}
 
   /** A VM's next attempt waits until its owner has settled every earlier one. */
-  public static boolean mayStart(Ledger ledger, Tracked tracked) {
+  public static boolean mayStart(Ledger ledger, VmState tracked) {
     return tracked.goal() != null && isClear(ledger, tracked, tracked.host().name());
   }
 
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
-  public static boolean fits(Ledger ledger, Tracked tracked, Host host) {
+  public static boolean fits(Ledger ledger, VmState tracked, Host host) {
     return !ledger.controls().cordoned().contains(host.name())
         && isClear(ledger, tracked, host.name())
         && Inbound.mayEnter(ledger, tracked, host)
@@ -38,7 +38,7 @@ public final class Admissions {
   /**
    * Whether the host has memory and cores for the VM, whose own copy there is not counted twice.
    */
-  static boolean hasRoom(Ledger ledger, Tracked tracked, Host host) {
+  static boolean hasRoom(Ledger ledger, VmState tracked, Host host) {
     Fleet fleet = ledger.fleet();
     List<Vm> others = new ArrayList<>(fleet.listedOn(host.name()));
     Set<String> coming = new HashSet<>();
@@ -51,7 +51,7 @@ public final class Admissions {
     }
     Stream.concat(
             fleet.groups().awayFrom(host.name()),
-            fleet.absentFrom(host.name()).stream().filter(Tracked::keepsPlace))
+            fleet.absentFrom(host.name()).stream().filter(VmState::keepsPlace))
         .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
         .forEach(away -> others.add(away.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
@@ -73,19 +73,19 @@ public final class Admissions {
    * The constraint that keeps the VM off the host, if any does. None keeps a member of a split
    * group from the host that it has just left.
    */
-  static @Nullable Constraint broken(Ledger ledger, Tracked tracked, Host host) {
+  static @Nullable Constraint broken(Ledger ledger, VmState tracked, Host host) {
     return broken(ledger, tracked, host, mate -> places(ledger, mate));
   }
 
   /** The same, with the VMs of its spread group on the given hosts. */
   public static @Nullable Constraint broken(
-      Ledger ledger, Tracked tracked, Host host, Function<Tracked, List<String>> places) {
+      Ledger ledger, VmState tracked, Host host, Function<VmState, List<String>> places) {
     Fleet fleet = ledger.fleet();
     if (fleet.groups().isAway(tracked) && tracked.leftHost().equals(host.name())) {
       return null;
     }
     List<Placed> mates = new ArrayList<>();
-    for (Tracked mate : fleet.get(fleet.index().spreadMembers.get(tracked.vm().spreadGroup()))) {
+    for (VmState mate : fleet.get(fleet.index().spreadMembers.get(tracked.vm().spreadGroup()))) {
       for (String place : places.apply(mate)) {
         if (fleet.findHost(place) instanceof Host known) {
           mates.add(new Placed(mate.vm(), known));
@@ -96,7 +96,7 @@ public final class Admissions {
   }
 
   /** The hosts that hold a copy of the VM, or keep room for one. */
-  private static List<String> places(Ledger ledger, Tracked vm) {
+  private static List<String> places(Ledger ledger, VmState vm) {
     List<String> hosts = new ArrayList<>(2);
     if (vm.present() || vm.keepsPlace()) {
       hosts.add(vm.host().name());
@@ -126,7 +126,7 @@ public final class Admissions {
         vm.affinityGroup().isEmpty() ? List.of(vm.name()) : fleet.members(vm.affinityGroup());
     SwitchWindow window =
         SwitchWindow.of(
-            unit.stream().map(fleet::get).filter(Tracked::present).map(Tracked::vm).toList(),
+            unit.stream().map(fleet::get).filter(VmState::present).map(VmState::vm).toList(),
             ledger.settings().getAcknowledgedEpochMs());
     if (fleet.isSplit(vm.affinityGroup())) {
       return window.forRejoining();
@@ -134,7 +134,7 @@ public final class Admissions {
     return staged ? window.forSplitting(fleet.site().limits()) : window;
   }
 
-  private static boolean isClear(Ledger ledger, Tracked tracked, String host) {
+  private static boolean isClear(Ledger ledger, VmState tracked, String host) {
     AgentState agent = ledger.agent(host);
     return agent.getIncarnation() > 0
         && !agent.getOff()
@@ -142,7 +142,7 @@ public final class Admissions {
   }
 
   /** Whether the operator's requests, rules and settings still call for this move. */
-  static boolean isWanted(Ledger ledger, Tracked tracked, Host destination, boolean staged) {
+  static boolean isWanted(Ledger ledger, VmState tracked, Host destination, boolean staged) {
     return tracked.goal() instanceof Goal goal
         && goal.hall().equals(destination.hall())
         && !ledger.controls().cordoned().contains(destination.name())

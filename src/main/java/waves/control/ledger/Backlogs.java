@@ -19,7 +19,7 @@ final class Backlogs {
 
   /** Copies what it needs now, and leaves the rest to any thread. */
   static Supplier<Backlog> of(Ledger ledger, long epochMs) {
-    List<Tracked> all = ledger.fleet().copyOfAll();
+    List<VmState> all = ledger.fleet().copyOfAll();
     Site site = asAgentsHaveIt(ledger);
     Controls controls = ledger.controls();
     Scope emptying = ledger.emptying();
@@ -29,7 +29,7 @@ final class Backlogs {
       Set<String> named = Set.copyOf(emptying.getWholeHall() ? List.of() : emptying.getHostsList());
       List<Vm> vms = new ArrayList<>();
       Map<String, Goal> goals = new LinkedHashMap<>();
-      for (Tracked vm : all) {
+      for (VmState vm : all) {
         if (vm.present() || vm.keepsPlace()) {
           vms.add(toPlace(vm));
         }
@@ -46,7 +46,7 @@ final class Backlogs {
     };
   }
 
-  private static Vm toPlace(Tracked vm) {
+  private static Vm toPlace(VmState vm) {
     if (!vm.present()) {
       return vm.vm().withoutGroup();
     }

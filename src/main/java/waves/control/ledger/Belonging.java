@@ -28,7 +28,7 @@ public enum Belonging {
    *     log still had it on a silent host
    */
   public static Belonging of(Ledger ledger, String vm, String host, Map<String, Listing> listings) {
-    Tracked tracked = ledger.fleet().find(vm);
+    VmState tracked = ledger.fleet().find(vm);
     if (tracked == null || !tracked.host().name().equals(host)) {
       return ELSEWHERE;
     }

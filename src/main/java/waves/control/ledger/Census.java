@@ -54,7 +54,7 @@ public final class Census {
     }
     for (String vm : ledger.fleet().residents(host)) {
       boolean listed = unexplained.remove(vm);
-      Tracked known = ledger.fleet().get(vm);
+      VmState known = ledger.fleet().get(vm);
       if (listed && (!known.confirmed() || known.unwatched())) {
         record.addSeen(vm);
       } else if (!listed && isAtRest(ledger, vm, host)) {
@@ -93,7 +93,7 @@ public final class Census {
   public static List<String> shutOff(Ledger ledger, String host, Listing listing) {
     return listing.getShutOffList().stream()
         .filter(vm ->
-            !(ledger.fleet().find(vm) instanceof Tracked known
+            !(ledger.fleet().find(vm) instanceof VmState known
                 && known.present()
                 && !known.host().name().equals(host)))
         .toList();
@@ -108,7 +108,7 @@ public final class Census {
     Set<String> coming = found.stream().map(Guest::getVm).collect(toSet());
     long bytes = 0;
     for (Guest guest : listing.getGuestsList()) {
-      Tracked known = ledger.fleet().find(guest.getVm());
+      VmState known = ledger.fleet().find(guest.getVm());
       if (guest.getState() == GuestState.ABSENT) {
         continue;
       } else if (coming.contains(guest.getVm())
@@ -207,7 +207,7 @@ public final class Census {
    * run could be a leftover copy, so it is taken only for a VM that was last on the same host.
    */
   static boolean isStray(Ledger ledger, Guest guest, String host) {
-    Tracked known = ledger.fleet().find(guest.getVm());
+    VmState known = ledger.fleet().find(guest.getVm());
     boolean back =
         known != null
             && known.host().name().equals(host)

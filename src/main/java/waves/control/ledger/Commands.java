@@ -259,7 +259,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   }
 
   private void limit(SetVmLimits change) throws Refusal {
-    Tracked named = requests().lookUp(change.getVm());
+    VmState named = requests().lookUp(change.getVm());
     boolean all = change.getWithGroup() && !named.group().isEmpty();
     double downtimeS = change.getMaxDowntimeS();
     if (change.hasMaxDowntimeS() && !(downtimeS > 0 && Double.isFinite(downtimeS))) {

@@ -44,7 +44,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else {
       empties.addAllRacks(new TreeSet<>(request.getRacksList())).addAllHosts(scope);
     }
-    List<Tracked> leaving = requests.onOrBoundFor(scope);
+    List<VmState> leaving = requests.onOrBoundFor(scope);
     Reply.Builder reply = send(leaving, Drain.newBuilder().setEmpties(empties)).setMessage(note);
     requests.liftCancels(scope);
     follow(request.getLikeList());
@@ -53,13 +53,13 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     return reply;
   }
 
-  private Reply.Builder send(List<Tracked> leaving, Drain.Builder drain) {
-    List<Tracked> asked = requests.ask(leaving, drain.addToHalls(ledger.fleet().files().toHall()));
-    return Reply.newBuilder().setVms((int) asked.stream().filter(Tracked::due).count());
+  private Reply.Builder send(List<VmState> leaving, Drain.Builder drain) {
+    List<VmState> asked = requests.ask(leaving, drain.addToHalls(ledger.fleet().files().toHall()));
+    return Reply.newBuilder().setVms((int) asked.stream().filter(VmState::due).count());
   }
 
   /** Windows in seconds go on counting as before for the VMs that the command does not ask for. */
-  private void setClock(List<Tracked> asked, @Nullable Long start, boolean adds, boolean idle) {
+  private void setClock(List<VmState> asked, @Nullable Long start, boolean adds, boolean idle) {
     Fleet fleet = ledger.fleet();
     Evacuation site = fleet.site().evacuation();
     EvacuationClock before = ledger.clock();
@@ -68,8 +68,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     if (fromMs == 0 || fromMs == ledger.clock().acknowledgedEpochMs()) {
       return;
     }
-    Set<String> afresh = fleet.withMates(asked).stream().map(Tracked::name).collect(toSet());
-    for (Tracked vm : fleet.copyOfAll()) {
+    Set<String> afresh = fleet.withMates(asked).stream().map(VmState::name).collect(toSet());
+    for (VmState vm : fleet.copyOfAll()) {
       boolean pinned = vm.assignment().getWindowsFromEpochMs() != 0;
       if (afresh.contains(vm.name()) && pinned) {
         fleet.assign(vm.name(), Assignment.Builder::clearWindowsFromEpochMs);
@@ -110,7 +110,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.assignment().getOriginalHost()))
-            .map(Tracked::name)
+            .map(VmState::name)
             .toList();
     return displaced.isEmpty()
         ? reply
@@ -130,7 +130,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
     stock.apply(hosts);
     Fleet back = ledger.fleet();
-    for (Tracked vm : back.copyOfAll()) {
+    for (VmState vm : back.copyOfAll()) {
       // The way back has opened the windows of the inventory's rows, and this VM has none there.
       VmRules rules = vm.listed().rules();
       if (!vm.inFiles() && rules.closedBefore(epochMs)) {
@@ -143,7 +143,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
   }
 
-  private List<Tracked> returning() {
+  private List<VmState> returning() {
     return ledger.fleet().all().stream().filter(vm -> vm.assignment().hasOriginalHost()).toList();
   }
 

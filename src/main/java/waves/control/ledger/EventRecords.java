@@ -24,7 +24,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
   public record Sum(long index, Iterable<EventRecord> events) {}
 
   public static Sum sum(Ledger ledger, long epochMs) {
-    List<Tracked> vms = ledger.fleet().copyOfAll();
+    List<VmState> vms = ledger.fleet().copyOfAll();
     List<EventRecord> standing =
         ledger.events().standing().stream()
             .map(event ->
@@ -55,7 +55,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
   }
 
   /** Tells of a VM if new files have changed its owner. Either is null if the ledger lacks it. */
-  void ofFiles(@Nullable Tracked old, @Nullable Tracked vm) {
+  void ofFiles(@Nullable VmState old, @Nullable VmState vm) {
     if (vm != null && (old == null || !owner(old).equals(owner(vm)))) {
       add(located(vm));
     } else if (vm == null && old != null && old.present()) {
@@ -128,14 +128,14 @@ public record EventRecords(Ledger ledger, long epochMs) {
     return event.setHost(owner(ledger.fleet().find(event.getVm())));
   }
 
-  private static EventRecord.Builder located(Tracked vm) {
+  private static EventRecord.Builder located(VmState vm) {
     return EventRecord.newBuilder()
         .setKind(vm.present() ? Kind.LISTED : Kind.GONE)
         .setVm(vm.name())
         .setHost(owner(vm));
   }
 
-  private static String owner(@Nullable Tracked vm) {
+  private static String owner(@Nullable VmState vm) {
     return vm != null && vm.present() ? vm.host().name() : "";
   }
 

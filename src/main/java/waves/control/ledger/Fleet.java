@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Absentee;
+import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
@@ -31,7 +31,7 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /**
- * The VMs' rows in the three tables, each joined into a {@link Tracked}. There is one way to change
+ * The VMs' rows in the three tables, each joined into a {@link VmState}. There is one way to change
  * a row of each table: {@link #declare}, {@link #observe} and {@link #request}. Each derives that
  * VM's state again, and no other's.
  */
@@ -39,10 +39,10 @@ public final class Fleet {
   private final Drains drains = new Drains();
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
-  private final Map<String, Tracked> byName = new HashMap<>();
+  private final Map<String, VmState> byName = new HashMap<>();
 
   /** In the order of their ids. */
-  private final List<Tracked> vms = new ArrayList<>();
+  private final List<VmState> vms = new ArrayList<>();
 
   private SiteIndex files = SiteIndex.NONE;
   private long lastId;
@@ -80,24 +80,24 @@ public final class Fleet {
     return findHost(host) instanceof Host known ? known.migrationCores() : 0;
   }
 
-  public @Nullable Tracked find(String vm) {
+  public @Nullable VmState find(String vm) {
     return byName.get(vm);
   }
 
-  public Tracked get(String vm) {
+  public VmState get(String vm) {
     return requireNonNull(find(vm), vm);
   }
 
-  List<Tracked> get(Collection<String> names) {
+  List<VmState> get(Collection<String> names) {
     return names.stream().map(this::get).toList();
   }
 
-  public Collection<Tracked> all() {
+  public Collection<VmState> all() {
     return Collections.unmodifiableCollection(vms);
   }
 
   /** Every VM as it is now, for any thread. It costs one copy of an array. */
-  public List<Tracked> copyOfAll() {
+  public List<VmState> copyOfAll() {
     return new ArrayList<>(vms);
   }
 
@@ -112,12 +112,12 @@ public final class Fleet {
   }
 
   /** The VMs that were last on the host, and are not seen to run. */
-  List<Tracked> absentFrom(String host) {
+  List<VmState> absentFrom(String host) {
     return get(index.absent.get(host));
   }
 
   /** The host's VMs, whether they run or not. */
-  List<Tracked> allOn(String host) {
+  List<VmState> allOn(String host) {
     return Stream.concat(get(residents(host)).stream(), absentFrom(host).stream()).toList();
   }
 
@@ -126,9 +126,9 @@ public final class Fleet {
   }
 
   /** These VMs and the other members of their groups; none may be given twice. */
-  List<Tracked> withMates(Collection<Tracked> some) {
-    Stream<Tracked> mates =
-        some.stream().map(Tracked::group).distinct().flatMap(group -> get(members(group)).stream());
+  List<VmState> withMates(Collection<VmState> some) {
+    Stream<VmState> mates =
+        some.stream().map(VmState::group).distinct().flatMap(group -> get(members(group)).stream());
     return Stream.concat(some.stream().filter(vm -> vm.group().isEmpty()), mates).toList();
   }
 
@@ -165,7 +165,7 @@ public final class Fleet {
   /** By VM, the unknown member of its group that blocks it. No plan has such a VM. */
   public Map<String, Obstacle> blockedByMates() {
     Map<String, Obstacle> blocked = new TreeMap<>();
-    for (Tracked vm : withMates(get(index.missing))) {
+    for (VmState vm : withMates(get(index.missing))) {
       if (vm.heldBy() instanceof Absentee mate && mate.unknown()) {
         blocked.put(vm.name(), mate.obstacle());
       }
@@ -184,7 +184,7 @@ public final class Fleet {
   }
 
   /** The VMs for which the resume program last failed, by name. */
-  public List<Tracked> programsFailed() {
+  public List<VmState> programsFailed() {
     return get(index.owingPrograms).stream()
         .filter(vm -> !vm.observed().getProgramFailure().isEmpty())
         .toList();
@@ -200,7 +200,7 @@ public final class Fleet {
 
   /** Whether the VM has a move ahead of it, now or once its group has turned back. */
   public boolean isToMove(String vm) {
-    return find(vm) instanceof Tracked known && (known.due() || known.goal() != null);
+    return find(vm) instanceof VmState known && (known.due() || known.goal() != null);
   }
 
   long lastId() {
@@ -214,7 +214,7 @@ public final class Fleet {
 
   /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
   void declare(Vm row, Source source) {
-    if (find(row.name()) instanceof Tracked old) {
+    if (find(row.name()) instanceof VmState old) {
       declare(old.id(), row, source, old.observed(), old.request());
     } else {
       declare(
@@ -237,7 +237,7 @@ public final class Fleet {
 
   /** After a change of owner or presence, have {@link Splits} review the VM's group. */
   void observe(String vm, Consumer<ObservedVm.Builder> change) {
-    Tracked old = get(vm);
+    VmState old = get(vm);
     ObservedVm.Builder row = old.observed().toBuilder().setId(old.id());
     change.accept(row);
     replace(derive(old.declared(), old.listed(), row.build(), old.request()));
@@ -248,7 +248,7 @@ public final class Fleet {
   }
 
   void request(String vm, Consumer<RequestedVm.Builder> change) {
-    Tracked old = get(vm);
+    VmState old = get(vm);
     RequestedVm.Builder row = old.request().toBuilder().setId(old.id());
     change.accept(row);
     replace(derive(old.declared(), old.listed(), old.observed(), row.build()));
@@ -259,8 +259,8 @@ public final class Fleet {
   }
 
   /** Derives the VM's state again, after a change of its group's state or of the drains. */
-  Tracked refresh(Tracked vm) {
-    Tracked next = derive(vm.declared(), vm.listed(), vm.observed(), vm.request());
+  VmState refresh(VmState vm) {
+    VmState next = derive(vm.declared(), vm.listed(), vm.observed(), vm.request());
     if (!next.equals(vm)) {
       replace(next);
     }
@@ -272,13 +272,13 @@ public final class Fleet {
     get(index.askedBack).forEach(this::refresh);
   }
 
-  Tracked derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
+  VmState derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
     GroupState group = splits.of(listed.affinityGroup());
     return VmStates.derive(declared, listed, observed, request, files, drains, group);
   }
 
-  private void replace(Tracked next) {
-    Tracked old = byName.put(next.name(), next);
+  private void replace(VmState next) {
+    VmState old = byName.put(next.name(), next);
     if (old == null) {
       vms.add(next);
     } else {
@@ -289,22 +289,22 @@ public final class Fleet {
   }
 
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
-  void remove(List<Tracked> leaving) {
+  void remove(List<VmState> leaving) {
     int first = leaving.stream().mapToInt(this::place).min().orElse(vms.size());
-    for (Tracked vm : leaving) {
-      Tracked old = requireNonNull(byName.remove(vm.name()));
+    for (VmState vm : leaving) {
+      VmState old = requireNonNull(byName.remove(vm.name()));
       index.follow(old, null, files.fromHall());
       drains.reassigned(old.assignment().getDrain(), 0);
     }
-    Set<Long> ids = leaving.stream().map(Tracked::id).collect(toSet());
+    Set<Long> ids = leaving.stream().map(VmState::id).collect(toSet());
     vms.subList(first, vms.size()).removeIf(vm -> ids.contains(vm.id()));
   }
 
-  private int place(Tracked vm) {
+  private int place(VmState vm) {
     // Until a VM is removed, each has the place that its id suggests.
     int likely = (int) Math.min(vm.id() - 1, vms.size() - 1);
     return vms.get(likely).id() == vm.id()
         ? likely
-        : Collections.binarySearch(vms, vm, comparingLong(Tracked::id));
+        : Collections.binarySearch(vms, vm, comparingLong(VmState::id));
   }
 }

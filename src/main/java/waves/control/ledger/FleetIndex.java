@@ -57,9 +57,9 @@ final class FleetIndex {
   }
 
   /** Follows one VM from a record to the next. Either is null if the ledger lacks the VM. */
-  void follow(@Nullable Tracked old, @Nullable Tracked next, String fromHall) {
+  void follow(@Nullable VmState old, @Nullable VmState next, String fromHall) {
     String name = requireNonNull(old != null ? old : next).name();
-    regroup(members, name, old, next, Tracked::group);
+    regroup(members, name, old, next, VmState::group);
     regroup(spreadMembers, name, old, next, vm -> vm.listed().spreadGroup());
     boolean stays =
         old != null
@@ -78,20 +78,20 @@ final class FleetIndex {
     list(offRow, name, next != null && isOffRow(next));
   }
 
-  private static long dueBytes(@Nullable Tracked vm) {
+  private static long dueBytes(@Nullable VmState vm) {
     return vm != null && vm.due() ? vm.vm().memoryBytes() : 0;
   }
 
-  private static boolean isOffRow(Tracked vm) {
+  private static boolean isOffRow(VmState vm) {
     return !vm.inFiles() || !(vm.seen() || vm.vm().host().equals(vm.listed().host()));
   }
 
   private void regroup(
       ListMultimap<String, String> groups,
       String name,
-      @Nullable Tracked old,
-      @Nullable Tracked next,
-      Function<Tracked, String> group) {
+      @Nullable VmState old,
+      @Nullable VmState next,
+      Function<VmState, String> group) {
     String from = old == null ? "" : group.apply(old);
     String to = next == null ? "" : group.apply(next);
     if (!from.equals(to)) {
@@ -104,7 +104,7 @@ final class FleetIndex {
   }
 
   /** Puts the VM in each index that its observed row calls for, or takes it out of them. */
-  private void place(Tracked vm, boolean in) {
+  private void place(VmState vm, boolean in) {
     String name = vm.name();
     String host = vm.host().name();
     if (vm.present()) {

@@ -2,7 +2,7 @@ package waves.control.ledger;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Absentee;
+import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.SplitState;
 
 /**

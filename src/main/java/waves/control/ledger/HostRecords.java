@@ -59,7 +59,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
         inDoubt.add(attempt.getVm());
       }
     }
-    for (Tracked vm : ledger.fleet().allOn(host)) {
+    for (VmState vm : ledger.fleet().allOn(host)) {
       if (!inDoubt.contains(vm.name())) {
         presences.poweredOff(vm);
       }
@@ -168,7 +168,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   void takeIn(List<String> vms) {
     Newcomers.takeIn(ledger.fleet(), vms);
     Set<String> groups =
-        ledger.fleet().get(vms).stream().filter(Tracked::due).map(Tracked::group).collect(toSet());
+        ledger.fleet().get(vms).stream().filter(VmState::due).map(VmState::group).collect(toSet());
     for (Attempt attempt : ledger.attempts().undecided()) {
       String group = ledger.fleet().get(attempt.getVm()).group();
       if (!attempt.getStaged() && !group.isEmpty() && groups.contains(group)) {

@@ -17,14 +17,14 @@ import waves.site.Host;
  * @param returning the first of the VMs that were asked back and may yet need a host, if any
  * @param groupByHost the hosts that are kept for a group's way back
  */
-public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHost) {
+public record Inbound(@Nullable VmState returning, Map<String, String> groupByHost) {
   public static final Inbound NONE = new Inbound(null, Map.of());
 
   /** A commit may yet be reverted, which renews its VM's request and splits its group. */
   public static Inbound of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.files().fromHall();
-    Tracked returning =
+    VmState returning =
         fleet.index().askedBack.stream()
             .map(fleet::get)
             .filter(vm -> isAskedInto(fleet, vm, hall))
@@ -34,7 +34,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
     fleet.groups().open().forEach(split -> groups.add(split.getGroup()));
     for (Attempt attempt : ledger.attempts().all()) {
       if (attempt.getOutcome() == Outcome.COMMITTED) {
-        Tracked vm = fleet.get(attempt.getVm());
+        VmState vm = fleet.get(attempt.getVm());
         groups.add(vm.group());
         returning = returning == null && isAskedInto(fleet, vm, hall) ? vm : returning;
       }
@@ -52,7 +52,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
    * Whether a request for it to be in the hall stands, or would if it or a member of its group were
    * found to run.
    */
-  private static boolean isAskedInto(Fleet fleet, Tracked vm, String hall) {
+  private static boolean isAskedInto(Fleet fleet, VmState vm, String hall) {
     return vm.askedHall().equals(hall)
         && !vm.excluded()
         && (!vm.cancelled() || fleet.isCrossing(vm.group()));
@@ -62,7 +62,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
    * A VM that nobody asked back may return only to the host that it left, or to one that has been
    * in use all along.
    */
-  public static boolean mayEnter(Ledger ledger, Tracked vm, Host host) {
+  public static boolean mayEnter(Ledger ledger, VmState vm, Host host) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.files().fromHall();
     return !host.hall().equals(hall)
@@ -71,7 +71,7 @@ public record Inbound(@Nullable Tracked returning, Map<String, String> groupByHo
         || fleet.residents(host.name()).stream().anyMatch(other -> neverLeft(fleet.get(other)));
   }
 
-  private static boolean neverLeft(Tracked vm) {
+  private static boolean neverLeft(VmState vm) {
     return !vm.journey().getTurnedUp() && vm.journey().getSwitchedEpochMs() == 0;
   }
 }

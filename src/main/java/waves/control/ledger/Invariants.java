@@ -50,7 +50,7 @@ public final class Invariants {
     if (unknown != null || !Attempts.isLive(attempt)) {
       return unknown;
     }
-    Tracked vm = ledger.fleet().get(attempt.getVm());
+    VmState vm = ledger.fleet().get(attempt.getVm());
     boolean undecided = MoveRecords.undecided(attempt);
     String owner = undecided ? attempt.getSource() : attempt.getDestination();
     if (!vm.host().name().equals(owner)) {
@@ -77,7 +77,7 @@ public final class Invariants {
 
   private static void checkCounts(Fleet fleet, Collection<String> breaches) {
     int due = 0;
-    for (Tracked vm : fleet.all()) {
+    for (VmState vm : fleet.all()) {
       due += vm.due() ? 1 : 0;
       if (!vm.equals(fleet.derive(vm.declared(), vm.listed(), vm.observed(), vm.request()))) {
         breaches.add("the state of %s does not follow from its rows".formatted(vm.name()));

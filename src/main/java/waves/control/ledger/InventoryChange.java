@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Intake.Difference;
-import waves.control.ledger.Tracked.Standing;
+import waves.control.ledger.VmState.Standing;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm;
@@ -54,7 +54,7 @@ final class InventoryChange {
     }
     String note = AddedHosts.cordon(ledger, change);
     change.hosts().forEach(host -> hosts.noteDropped(host, change));
-    SequencedMap<String, Optional<Tracked>> before = affected();
+    SequencedMap<String, Optional<VmState>> before = affected();
     if (!change.keepsHalls()) {
       closeEvacuation();
     }
@@ -63,7 +63,7 @@ final class InventoryChange {
     Set<String> groups = new TreeSet<>();
     before.forEach((name, old) -> {
       old.ifPresent(vm -> groups.add(vm.group()));
-      if (fleet.find(name) instanceof Tracked vm) {
+      if (fleet.find(name) instanceof VmState vm) {
         groups.add(vm.group());
         if (change.keepsHalls() && settleIn(old.orElse(null), vm)) {
           newcomers.add(name);
@@ -83,14 +83,14 @@ final class InventoryChange {
   }
 
   /** By name, the VMs that the files may change, as the ledger has them until then. */
-  private SequencedMap<String, Optional<Tracked>> affected() {
-    SequencedMap<String, Optional<Tracked>> vms = new LinkedHashMap<>();
+  private SequencedMap<String, Optional<VmState>> affected() {
+    SequencedMap<String, Optional<VmState>> vms = new LinkedHashMap<>();
     Stream.of(
             change.rows().stream(),
             fleet.index().offRow.stream(),
             change.keepsHalls()
-                ? change.hosts().stream().flatMap(h -> fleet.allOn(h).stream()).map(Tracked::name)
-                : fleet.all().stream().map(Tracked::name))
+                ? change.hosts().stream().flatMap(h -> fleet.allOn(h).stream()).map(VmState::name)
+                : fleet.all().stream().map(VmState::name))
         .flatMap(names -> names)
         .forEach(name -> vms.putIfAbsent(name, Optional.ofNullable(fleet.find(name))));
     return vms;
@@ -107,10 +107,10 @@ final class InventoryChange {
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));
   }
 
-  private void declare(Map<String, Optional<Tracked>> before) {
+  private void declare(Map<String, Optional<VmState>> before) {
     var leftOut = new LeftOut(ledger, next);
     Map<String, Vm> rows = new LinkedHashMap<>();
-    List<Tracked> leaving = new ArrayList<>();
+    List<VmState> leaving = new ArrayList<>();
     before.forEach((name, old) -> {
       if (next.row(name) instanceof Vm row) {
         rows.put(name, row);
@@ -124,7 +124,7 @@ final class InventoryChange {
     leftOut.forget(leaving);
     ledger.setFiles(next);
     rows.forEach((name, row) -> {
-      if (fleet.find(name) instanceof Tracked known) {
+      if (fleet.find(name) instanceof VmState known) {
         redeclare(known, row);
       } else {
         ledger.withdrawn().take(name);
@@ -133,7 +133,7 @@ final class InventoryChange {
     });
   }
 
-  private void redeclare(Tracked known, Vm row) {
+  private void redeclare(VmState known, Vm row) {
     Source source = known.inFiles() ? Source.EARLIER_FILES : known.declared().getSource();
     ObservedVm.Builder observed = known.observed().toBuilder().setId(known.id());
     RequestedVm.Builder request = known.request().toBuilder().setId(known.id());
@@ -170,7 +170,7 @@ final class InventoryChange {
    * gone elsewhere, the agents will say so. And a row that goes on naming a host that its VM has
    * left says nothing.
    */
-  private boolean filesKnowBetter(Tracked known, Vm row) {
+  private boolean filesKnowBetter(VmState known, Vm row) {
     String owner = known.host().name();
     boolean isNews = !row.host().equals(known.listed().host());
     boolean dropped = next.findHost(owner) == null || change.old().findHost(owner) == null;
@@ -182,7 +182,7 @@ final class InventoryChange {
   }
 
   /** A VM that a return has not yet taken home still belongs there, if the halls turn again. */
-  private Journey nextJourney(Tracked known, String owner) {
+  private Journey nextJourney(VmState known, String owner) {
     String original = known.assignment().getOriginalHost();
     boolean dropped =
         !original.isEmpty()
@@ -197,7 +197,7 @@ final class InventoryChange {
    * A VM that the files put on another host or in another group has no way back. Returns whether it
    * may now belong to another drain.
    */
-  private boolean settleIn(@Nullable Tracked old, Tracked vm) {
+  private boolean settleIn(@Nullable VmState old, VmState vm) {
     boolean turnsUp =
         old == null || old.present() != vm.present() || !old.vm().host().equals(vm.vm().host());
     boolean regrouped = old != null && !old.group().equals(vm.group());

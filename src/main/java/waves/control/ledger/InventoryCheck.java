@@ -92,26 +92,26 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
   private void requireGroupsAgreed() throws Refusal {
     Fleet fleet = ledger.fleet();
     SiteIndex next = change.next();
-    ListMultimap<String, Tracked> joining = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<String, VmState> joining = MultimapBuilder.treeKeys().arrayListValues().build();
     for (String vm : change.rows()) {
       if (next.row(vm) instanceof Vm row
           && !row.affinityGroup().isEmpty()
-          && fleet.find(vm) instanceof Tracked known
+          && fleet.find(vm) instanceof VmState known
           && !known.group().equals(row.affinityGroup())) {
         joining.put(row.affinityGroup(), known);
       }
     }
     for (String group : joining.keySet()) {
-      List<Tracked> members = new ArrayList<>(fleet.get(fleet.members(group)));
+      List<VmState> members = new ArrayList<>(fleet.get(fleet.members(group)));
       members.removeIf(
           vm -> next.row(vm.name()) instanceof Vm row && !row.affinityGroup().equals(group));
       members.addAll(joining.get(group));
       requireNoneHeldBack(group, members);
       // One that is due has more to conflict with than one that is excluded or gone.
-      Optional<Tracked> asked =
-          members.stream().filter(Tracked::pending).min(comparing(Tracked::excluded));
+      Optional<VmState> asked =
+          members.stream().filter(VmState::pending).min(comparing(VmState::excluded));
       if (asked.isPresent()) {
-        for (Tracked mate : members) {
+        for (VmState mate : members) {
           requireAlike(group, asked.get(), mate);
         }
       }
@@ -119,9 +119,9 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
   }
 
   /** The group would be excluded as one, and so stay split if the switchover were reverted. */
-  private void requireNoneHeldBack(String group, List<Tracked> members) throws Refusal {
-    Optional<Tracked> excluded = members.stream().filter(Tracked::excluded).findFirst();
-    for (Tracked vm : members) {
+  private void requireNoneHeldBack(String group, List<VmState> members) throws Refusal {
+    Optional<VmState> excluded = members.stream().filter(VmState::excluded).findFirst();
+    for (VmState vm : members) {
       if (excluded.isPresent() && !vm.excluded() && ledger.attempts().mayRevert(vm.name())) {
         throw new Refusal(
             "the files put %s, which is switching over, in group %s with %s, which is excluded; give them again once it runs"
@@ -130,7 +130,7 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
     }
   }
 
-  private static void requireAlike(String group, Tracked asked, Tracked mate) throws Refusal {
+  private static void requireAlike(String group, VmState asked, VmState mate) throws Refusal {
     String hall = asked.goalHall();
     String conflict = null;
     String wayOn = "`waves cancel` the first or `waves move` the second";

@@ -274,7 +274,7 @@ public final class Ledger {
    * group that is seen to be split, and nothing holds one that moves have split. While a split is
    * suspended it is held, and goes on by itself if its member runs again.
    */
-  public boolean holds(Tracked vm, long epochMs) {
+  public boolean holds(VmState vm, long epochMs) {
     Drain drain = fleet.drains().get(vm.assignment().getDrain());
     long startMs = drain.getId() == 0 ? settings.getStartEpochMs() : drain.getStartEpochMs();
     return !fleet.groups().of(vm.group()).mustGoOn()

@@ -15,7 +15,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   /** Or a series of inventories, each within the limits, could fill any memory. */
   void requireBounded() throws Refusal {
     int listed = files.site().vms().size();
-    Collection<Tracked> known = ledger.fleet().all();
+    Collection<VmState> known = ledger.fleet().all();
     if (known.size() <= listed + SPARE_VMS) {
       return;
     }
@@ -28,11 +28,11 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   }
 
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
-  static boolean matters(Tracked vm) {
+  static boolean matters(VmState vm) {
     return vm.due() || vm.observed().getTried() || isSingledOut(vm);
   }
 
-  private static boolean isSingledOut(Tracked vm) {
+  private static boolean isSingledOut(VmState vm) {
     return vm.excluded()
         || vm.assignment().getCancelled()
         || vm.request().hasMaxDowntimeS()
@@ -40,7 +40,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   }
 
   /** Whether it runs or may, a command has named it, or this evacuation's record needs it. */
-  boolean keeps(Tracked vm) {
+  boolean keeps(VmState vm) {
     SiteIndex now = ledger.fleet().files();
     boolean goesOn = now.fromHall().equals(files.fromHall()) && now.toHall().equals(files.toHall());
     boolean hasHost = files.findHost(vm.host().name()) != null;
@@ -51,9 +51,9 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   }
 
   /** Takes VMs out of the ledger. A row with rules counts again if a guest of its name is found. */
-  void forget(List<Tracked> vms) {
+  void forget(List<VmState> vms) {
     ledger.fleet().remove(vms);
-    for (Tracked vm : vms) {
+    for (VmState vm : vms) {
       if (hasOwnRules(row(vm))) {
         ledger.withdrawn().add(Inventories.encode(row(vm)));
       }
@@ -61,7 +61,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   }
 
   /** Its last row, which follows the site's limits as far as it had none of its own. */
-  Vm row(Tracked vm) {
+  Vm row(VmState vm) {
     Limits now = files.site().limits();
     return vm.declared().getSource() == Source.AGENT
         ? vm.listed().withLimits(now.maxDowntimeS(), now.maxThrottle())

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Absentee;
+import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.Abort;
 import waves.control.proto.Admitted;
 import waves.control.proto.AgentState;
@@ -38,7 +38,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
 
   void admit(Admitted move) {
     Fleet fleet = ledger.fleet();
-    Tracked tracked = fleet.find(move.getVm());
+    VmState tracked = fleet.find(move.getVm());
     Host destination = fleet.findHost(move.getDestination());
     long id = move.getAttempt() == 0 ? ledger.attempts().lastId() + 1 : move.getAttempt();
     if (tracked == null || destination == null || id <= ledger.attempts().lastId()) {
@@ -132,7 +132,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
   /** Gives the VM to the attempt's destination. */
   private void switchOver(Attempt attempt, Commit commit) {
     Fleet fleet = ledger.fleet();
-    Tracked vm = fleet.get(attempt.getVm());
+    VmState vm = fleet.get(attempt.getVm());
     boolean leaves =
         fleet.files().isBeingEmptied(attempt.getSource())
             && fleet.groups().of(vm.group()).retreatsTo() == null;
@@ -219,7 +219,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       }
       String hall = fleet.host(attempt.getDestination()).hall();
       for (String name : fleet.members(group)) {
-        Tracked mate = fleet.get(name);
+        VmState mate = fleet.get(name);
         if (mate.inPlay() && !crossing.contains(name) && !mate.host().hall().equals(hall)) {
           return false;
         }
@@ -267,7 +267,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
   void abortUnwanted(String reason) {
     Fleet fleet = ledger.fleet();
     for (Attempt attempt : ledger.attempts().undecided()) {
-      Tracked vm = fleet.get(attempt.getVm());
+      VmState vm = fleet.get(attempt.getVm());
       Host destination = fleet.host(attempt.getDestination());
       if (vm.heldBy() instanceof Absentee mate) {
         abort(attempt, "%s, of its group, is not seen to run".formatted(mate.vm()));
@@ -280,7 +280,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
   }
 
   /** A copy has the size that its guest had when it began, whatever later files say. */
-  private boolean hasRoom(Attempt attempt, Tracked vm, Host destination) {
+  private boolean hasRoom(Attempt attempt, VmState vm, Host destination) {
     long beyondRow = Math.max(0, attempt.getMemoryBytes() - vm.vm().memoryBytes());
     return Admissions.hasRoom(
         ledger, vm, destination.withMemory(destination.memoryBytes() - beyondRow));

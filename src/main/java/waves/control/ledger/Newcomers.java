@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Standing;
+import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Assignment;
 import waves.control.proto.Journey;
 import waves.site.Host;
@@ -23,8 +23,8 @@ record Newcomers(Fleet fleet, Set<String> names) {
    *
    * @param before as the ledger had it until now, if it did
    */
-  static void turnUp(Fleet fleet, String name, @Nullable Tracked before) {
-    Tracked vm = fleet.get(name);
+  static void turnUp(Fleet fleet, String name, @Nullable VmState before) {
+    VmState vm = fleet.get(name);
     Host host = vm.host();
     boolean isNewHome =
         fleet.files().isBeingEmptied(host.name())
@@ -53,7 +53,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
    * A move back that is over does not fetch its VM again. It shelters the VM only from the drain
    * that it overruled by landing where it did.
    */
-  private static boolean endsMoveBack(Fleet fleet, Tracked before, Host host) {
+  private static boolean endsMoveBack(Fleet fleet, VmState before, Host host) {
     String hall = fleet.files().fromHall();
     return before.standing() == Standing.MET
         && before.askedHall().equals(hall)
@@ -66,9 +66,9 @@ record Newcomers(Fleet fleet, Set<String> names) {
     vms.forEach(vm -> newcomers.takeIn(fleet.get(vm)));
   }
 
-  private void takeIn(Tracked vm) {
-    List<Tracked> all = fleet.withMates(List.of(vm));
-    if (all.stream().anyMatch(Tracked::excluded)) {
+  private void takeIn(VmState vm) {
+    List<VmState> all = fleet.withMates(List.of(vm));
+    if (all.stream().anyMatch(VmState::excluded)) {
       all.stream()
           .filter(one -> !one.excluded())
           .forEach(one -> fleet.request(one.name(), row -> row.setExcluded(true)));
@@ -91,23 +91,23 @@ record Newcomers(Fleet fleet, Set<String> names) {
     }
   }
 
-  private boolean hasLeft(Tracked mate) {
+  private boolean hasLeft(VmState mate) {
     return mate.present()
         && !names.contains(mate.name())
         && mate.goalHall().equals(fleet.files().toHall());
   }
 
-  private boolean staysInHall(Tracked mate) {
+  private boolean staysInHall(VmState mate) {
     return mate.goalHall().equals(fleet.files().fromHall());
   }
 
-  private static long latestDrain(List<Tracked> vms, Predicate<Tracked> test) {
+  private static long latestDrain(List<VmState> vms, Predicate<VmState> test) {
     return vms.stream().filter(test).mapToLong(vm -> vm.assignment().getDrain()).max().orElse(0);
   }
 
   /** A cancel of any of them is one of all. */
-  private void ask(List<Tracked> vms, long drain, boolean cancelled) {
-    for (Tracked vm : vms) {
+  private void ask(List<VmState> vms, long drain, boolean cancelled) {
+    for (VmState vm : vms) {
       Assignment now = vm.assignment();
       if (Requests.isMovable(vm) && (now.getDrain() != drain || now.getCancelled() != cancelled)) {
         fleet.assign(vm.name(), next -> next.setDrain(drain).setCancelled(cancelled));

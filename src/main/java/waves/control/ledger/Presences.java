@@ -25,7 +25,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   void agentRestarted(String host) {
     Fleet fleet = ledger.fleet();
     fleet.get(fleet.residents(host)).stream()
-        .filter(Tracked::seen)
+        .filter(VmState::seen)
         .forEach(vm -> fleet.observe(vm.name(), row -> row.setUnwatched(true)));
   }
 
@@ -38,7 +38,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   }
 
   /** Its host does not list it. */
-  void vanished(Tracked vm) {
+  void vanished(VmState vm) {
     long switchedMs = vm.journey().getSwitchedEpochMs();
     boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
     boolean lost = justMoved || vm.unwatched();
@@ -48,7 +48,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   }
 
   /** The operator says that its host is off. */
-  void poweredOff(Tracked vm) {
+  void poweredOff(VmState vm) {
     lose(vm, vm.present() || vm.missing() ? Presence.LOST : vm.observed().getPresence(), false);
     if (vm.present()) {
       told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " was declared off");
@@ -57,7 +57,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   }
 
   /** A crossing group counts the VM where it last ran for the rest of {@code max_split_s}, too. */
-  void lose(Tracked vm, Presence presence, boolean mayReboot) {
+  void lose(VmState vm, Presence presence, boolean mayReboot) {
     long untilEpochMs = mayReboot ? epochMs + REBOOT_MS : 0;
     Splits groups = ledger.fleet().groups();
     GroupState group = groups.of(vm.group());
@@ -78,7 +78,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   }
 
   /** Takes the operator's word that a VM which is not seen to run does not. */
-  void confirmGone(Tracked vm) throws Refusal {
+  void confirmGone(VmState vm) throws Refusal {
     if (vm.present()) {
       throw new Refusal(
           "%s is not unknown; if it has ended, the agent of %s will say so"
@@ -95,7 +95,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     while (fleet.hasSpentWait(epochMs)) {
       String name = fleet.index().awaited.values().iterator().next();
       fleet.observe(name, ObservedVm.Builder::clearAwaitedUntilEpochMs);
-      Tracked vm = fleet.get(name);
+      VmState vm = fleet.get(name);
       var leftOut = new LeftOut(ledger, fleet.files());
       if (vm.deleted() && !vm.inFiles() && !leftOut.keeps(vm)) {
         leftOut.forget(List.of(vm));
@@ -108,7 +108,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   /** A host runs a guest that the ledger has nowhere. */
   void found(Guest guest, Host host) {
     Fleet fleet = ledger.fleet();
-    Tracked before = fleet.find(guest.getVm());
+    VmState before = fleet.find(guest.getVm());
     if (before == null) {
       discover(guest, host);
     }
@@ -135,7 +135,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   }
 
   /** The VM is present again on the host that the ledger has for it. */
-  void restore(String vm, @Nullable Tracked before) {
+  void restore(String vm, @Nullable VmState before) {
     Fleet fleet = ledger.fleet();
     fleet.observe(vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs());
     told.ofVm(Kind.FOUND, vm, "");

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import waves.control.ledger.Tracked.Standing;
+import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Cancel;
 import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
@@ -19,32 +19,32 @@ record Requests(Ledger ledger, Fleet fleet) {
   private static final int MOST_NAMED = 1_000;
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
-  static boolean isMovable(Tracked vm) {
+  static boolean isMovable(VmState vm) {
     return vm.inPlay() || !vm.present();
   }
 
   /** The VMs to ask for, if these hosts are to be empty. */
-  List<Tracked> onOrBoundFor(Set<String> hosts) {
+  List<VmState> onOrBoundFor(Set<String> hosts) {
     // A move back that was asked for earlier would fill those hosts again.
-    Stream<Tracked> bound =
+    Stream<VmState> bound =
         fleet.get(fleet.index().askedBack).stream()
             .filter(vm -> !hosts.contains(vm.host().name()))
             .filter(vm -> isFrom(hosts, vm) || isCopiedTo(hosts, vm))
             .filter(vm -> vm.pending() || fleet.isCrossing(vm.group()));
     // For much of the fleet, one pass in its own order is several times quicker.
-    Stream<Tracked> on =
+    Stream<VmState> on =
         hosts.size() == fleet.racksToEmpty().size()
             ? fleet.all().stream().filter(vm -> hosts.contains(vm.host().name()))
             : hosts.stream().flatMap(host -> fleet.allOn(host).stream());
     return Stream.concat(on, bound).toList();
   }
 
-  private boolean isCopiedTo(Set<String> hosts, Tracked vm) {
+  private boolean isCopiedTo(Set<String> hosts, VmState vm) {
     return ledger.attempts().ofVm(vm.name()).stream()
         .anyMatch(one -> MoveRecords.undecided(one) && hosts.contains(one.getDestination()));
   }
 
-  private boolean isFrom(Set<String> hosts, Tracked vm) {
+  private boolean isFrom(Set<String> hosts, VmState vm) {
     return hosts.size() == fleet.racksToEmpty().size() || hosts.contains(vm.home());
   }
 
@@ -53,11 +53,11 @@ record Requests(Ledger ledger, Fleet fleet) {
    * whatever was cancelled before. A group's cancel stands while it holds a member in the hall.
    */
   void liftCancels(Set<String> hosts) {
-    for (Tracked vm : fleet.copyOfAll()) {
+    for (VmState vm : fleet.copyOfAll()) {
       if (!vm.assignment().getCancelled()) {
         continue;
       }
-      List<Tracked> group = fleet.withMates(List.of(vm));
+      List<VmState> group = fleet.withMates(List.of(vm));
       if (group.stream().anyMatch(one -> hasLeft(hosts, one))
           && group.stream().noneMatch(this::isCancelledInHall)) {
         long drain = vm.cancelled() ? 0 : vm.assignment().getDrain();
@@ -66,11 +66,11 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
   }
 
-  private boolean isCancelledInHall(Tracked vm) {
+  private boolean isCancelledInHall(VmState vm) {
     return vm.assignment().getCancelled() && vm.host().hall().equals(fleet.files().fromHall());
   }
 
-  private boolean hasLeft(Set<String> hosts, Tracked vm) {
+  private boolean hasLeft(Set<String> hosts, VmState vm) {
     return isFrom(hosts, vm)
         || ledger.attempts().ofVm(vm.name()).stream()
             .anyMatch(attempt ->
@@ -81,12 +81,12 @@ record Requests(Ledger ledger, Fleet fleet) {
    * Opens a drain, and assigns these VMs and their groups to it. The request of an excluded one
    * waits until it is included. Returns them as they then are.
    */
-  List<Tracked> ask(List<Tracked> vms, Drain.Builder asked) {
+  List<VmState> ask(List<VmState> vms, Drain.Builder asked) {
     EvacuationClock clock = ledger.clock();
     asked.setStartEpochMs(clock.startEpochMs()).setDeadlineEpochMs(clock.deadlineEpochMs());
     Drain drain = fleet.drains().open(asked);
     List<String> assigned = new ArrayList<>();
-    for (Tracked vm : fleet.withMates(vms)) {
+    for (VmState vm : fleet.withMates(vms)) {
       if (!isMovable(vm)) {
         fleet.assign(vm.name(), next -> next.clearDrain().clearCancelled());
         continue;
@@ -106,15 +106,15 @@ record Requests(Ledger ledger, Fleet fleet) {
   }
 
   /** A VM that was put first on its way out stays first. */
-  private boolean isAhead(Tracked vm, Drain drain) {
+  private boolean isAhead(VmState vm, Drain drain) {
     return !vm.assignment().getCancelled()
         && vm.askedHall().equals(fleet.files().toHall())
         && fleet.drains().get(vm.assignment().getDrain()).getPriority() > drain.getPriority();
   }
 
   Reply.Builder move(MoveVms request) throws Refusal {
-    List<Tracked> named = lookUp(request.getVmsList());
-    for (Tracked vm : named) {
+    List<VmState> named = lookUp(request.getVmsList());
+    for (VmState vm : named) {
       if (vm.excluded()) {
         throw new Refusal(vm.name() + " is excluded; include it again first");
       } else if (!vm.inPlay()) {
@@ -132,13 +132,13 @@ record Requests(Ledger ledger, Fleet fleet) {
 
   /** It marks the VMs. {@link VmStates} says when that holds them, and when they must go on. */
   Reply.Builder cancel(Cancel request) throws Refusal {
-    List<Tracked> named =
+    List<VmState> named =
         request.getEverything()
             ? fleet.all().stream().filter(vm -> vm.standing() != Standing.UNASKED).toList()
             : fleet.withMates(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
     boolean stopsAny = false;
-    for (Tracked vm : named) {
+    for (VmState vm : named) {
       if (!fleet.groups().of(vm.group()).mustGoOn()) {
         stopsAny |= vm.pending();
         reply.setVms(reply.getVms() + (vm.due() ? 1 : 0));
@@ -159,7 +159,7 @@ record Requests(Ledger ledger, Fleet fleet) {
       fleet.drains().stopEmptying();
     }
     named.forEach(vm -> fleet.assign(vm.name(), next -> next.setCancelled(true)));
-    named.stream().map(Tracked::group).distinct().forEach(fleet.groups()::followCancel);
+    named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followCancel);
     return reply;
   }
 
@@ -180,8 +180,8 @@ record Requests(Ledger ledger, Fleet fleet) {
   }
 
   Reply.Builder exclude(Exclude request) throws Refusal {
-    List<Tracked> named = fleet.withMates(lookUp(request.getVmsList()));
-    for (Tracked vm : request.getExcluded() ? named : List.<Tracked>of()) {
+    List<VmState> named = fleet.withMates(lookUp(request.getVmsList()));
+    for (VmState vm : request.getExcluded() ? named : List.<VmState>of()) {
       if (fleet.isCrossing(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
@@ -193,12 +193,12 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
     named.forEach(vm -> fleet.request(vm.name(), row -> row.setExcluded(request.getExcluded())));
     if (!request.getExcluded()) {
-      Newcomers.takeIn(fleet, named.stream().map(Tracked::name).toList());
+      Newcomers.takeIn(fleet, named.stream().map(VmState::name).toList());
     }
     return Reply.newBuilder().setVms(named.size());
   }
 
-  List<Tracked> lookUp(List<String> names) throws Refusal {
+  List<VmState> lookUp(List<String> names) throws Refusal {
     if (names.isEmpty()) {
       throw new Refusal("no VM was named");
     }
@@ -208,7 +208,7 @@ record Requests(Ledger ledger, Fleet fleet) {
     return fleet.get(new LinkedHashSet<>(names));
   }
 
-  Tracked lookUp(String name) throws Refusal {
+  VmState lookUp(String name) throws Refusal {
     return Optional.ofNullable(fleet.find(name))
         .orElseThrow(() -> new Refusal("the inventory has no VM " + name));
   }

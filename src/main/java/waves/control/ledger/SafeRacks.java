@@ -41,7 +41,7 @@ public final class SafeRacks {
         hosts.isEmpty() ? new Verdict(State.UNKNOWN, "the inventory no longer has it") : null;
     for (Host host : hosts) {
       String name = host.name();
-      int unseen = (int) fleet.absentFrom(name).stream().filter(Tracked::missing).count();
+      int unseen = (int) fleet.absentFrom(name).stream().filter(VmState::missing).count();
       Verdict verdict =
           rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen)
               .unlessServing(served.get(name));

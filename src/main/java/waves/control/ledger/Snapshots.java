@@ -38,7 +38,7 @@ public final class Snapshots {
             .addAllDrains(fleet.drains().all())
             .setLastDrainId(fleet.drains().lastId())
             .setSettings(ledger.settings());
-    for (Tracked vm : fleet.all()) {
+    for (VmState vm : fleet.all()) {
       declared.addVms(vm.declared());
       if (vm.observed().getId() != 0) {
         observed.addVms(vm.observed());

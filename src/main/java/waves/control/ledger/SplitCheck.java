@@ -24,7 +24,7 @@ import waves.site.Vm;
 record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
 
   /** A member that has crossed needs a pause in which to turn back. */
-  static void requireKeepable(Fleet fleet, Tracked vm, double pauseS) throws Refusal {
+  static void requireKeepable(Fleet fleet, VmState vm, double pauseS) throws Refusal {
     if (!PauseBudget.canKeep(pauseS) && hasCrossed(fleet, vm)) {
       throw refusal(vm.group(), vm.name() + " could not turn back within so short a pause");
     }
@@ -50,7 +50,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
     }
   }
 
-  private static boolean hasCrossed(Fleet fleet, Tracked vm) {
+  private static boolean hasCrossed(Fleet fleet, VmState vm) {
     return Splits.takesPart(vm) && fleet.groups().isAway(vm) && vm.hasLeftAHost();
   }
 
@@ -107,7 +107,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
       return "the rate of a stream or a rack";
     }
     for (String name : old.members(group)) {
-      Tracked member = old.get(name);
+      VmState member = old.get(name);
       Vm vm = row(member);
       if ((vm.maxThrottle() < member.listed().maxThrottle() && !member.request().hasMaxThrottle())
           || (vm.maxDowntimeS() < member.listed().maxDowntimeS()
@@ -131,7 +131,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
    */
   private @Nullable String takenAway(String group) {
     for (String name : old.members(group)) {
-      Tracked member = old.get(name);
+      VmState member = old.get(name);
       boolean compressed = old.site().mayCompress(member.vm());
       if (compressed && next.row(name) == null && Splits.takesPart(member)) {
         return "leave out %s, which would then not be compressed".formatted(name);
@@ -160,7 +160,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** A host that loses cores, and that the member is on or could cross to, either way. */
-  private @Nullable String withFewerCores(Tracked member) {
+  private @Nullable String withFewerCores(VmState member) {
     Host own = member.host();
     for (Host before : old.site().hosts()) {
       if ((before.name().equals(own.name()) || !before.hall().equals(own.hall()))
@@ -182,11 +182,11 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** The VM as the files would have it. */
-  private Vm row(Tracked known) {
+  private Vm row(VmState known) {
     return next.row(known.name()) instanceof Vm row ? row : new LeftOut(ledger, next).row(known);
   }
 
-  private void check(SplitState split, Tracked member) throws Refusal {
+  private void check(SplitState split, VmState member) throws Refusal {
     String group = split.getGroup();
     Vm was = member.listed();
     Vm vm = row(member);
@@ -216,11 +216,11 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** The rule of these files, if any, that keeps the member off the host. */
-  private @Nullable Constraint barred(SiteIndex files, Tracked member, String name) {
+  private @Nullable Constraint barred(SiteIndex files, VmState member, String name) {
     Vm vm = requireNonNullElse(files.row(member.name()), member.listed());
     List<Placed> mates = new ArrayList<>();
     for (Vm mate : vm.spreadGroup().isEmpty() ? List.<Vm>of() : files.site().vms()) {
-      Tracked now = old.find(mate.name());
+      VmState now = old.find(mate.name());
       String place =
           now == null ? mate.host() : old.groups().isAway(now) ? now.leftHost() : now.host().name();
       if ((now == null || now.present()) && files.findHost(place) instanceof Host host) {
@@ -234,7 +234,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** Whether the row's window is open from now until the split has to end. */
-  private boolean staysOpen(SplitState split, Tracked member, Vm row) {
+  private boolean staysOpen(SplitState split, VmState member, Vm row) {
     long pinnedMs = member.assignment().getWindowsFromEpochMs();
     var window =
         SwitchWindow.of(

@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Absentee;
+import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
 
@@ -45,28 +45,28 @@ final class Splits {
   }
 
   /** Whether a split must reckon with it: it runs in one of the two halls, or is awaited there. */
-  static boolean takesPart(Tracked vm) {
+  static boolean takesPart(VmState vm) {
     return vm.inEitherHall() && (vm.present() || vm.awaited());
   }
 
-  private Stream<Tracked> takingPart(String group) {
+  private Stream<VmState> takingPart(String group) {
     return fleet.members(group).stream().map(fleet::get).filter(Splits::takesPart);
   }
 
   /** Whether it has crossed, and the rest of its group has not. */
-  boolean isAway(Tracked vm) {
+  boolean isAway(VmState vm) {
     return of(vm.group()).split() instanceof SplitState split
         && !split.getFromHall().equals(vm.host().hall());
   }
 
   /** The VMs that have left this host while their group is split. It keeps their room. */
-  Stream<Tracked> awayFrom(String host) {
+  Stream<VmState> awayFrom(String host) {
     return fleet.get(fleet.index().leavers.get(host)).stream()
         .filter(vm -> takesPart(vm) && isAway(vm));
   }
 
   /** Whether its group has been split ever since it crossed, and so has kept the host it left. */
-  boolean crossedInThisSplit(Tracked vm) {
+  boolean crossedInThisSplit(VmState vm) {
     return isAway(vm)
         && of(vm.group()).split() instanceof SplitState split
         && vm.journey().getSwitchedEpochMs() >= split.getSinceEpochMs();
@@ -129,7 +129,7 @@ final class Splits {
 
   /** Turns a split group back, unless it is on its way nowhere. Says whether it did. */
   boolean retreat(String group) {
-    Optional<Tracked> due = takingPart(group).filter(Tracked::due).findFirst();
+    Optional<VmState> due = takingPart(group).filter(VmState::due).findFirst();
     if (!fleet.mayRetreat(group) || due.isEmpty()) {
       return false;
     }
@@ -156,8 +156,8 @@ final class Splits {
       return;
     }
     states.compute(group, (_, _) -> next.equals(GroupState.WHOLE) ? null : next);
-    for (Tracked member : fleet.get(fleet.members(group))) {
-      Tracked now = fleet.refresh(member);
+    for (VmState member : fleet.get(fleet.members(group))) {
+      VmState now = fleet.refresh(member);
       goalsChanged |= now.due() != member.due() || !Objects.equals(now.goal(), member.goal());
     }
   }
@@ -165,7 +165,7 @@ final class Splits {
   /** The record lapses once the group is whole, or is apart only by a member that no move left. */
   GroupState derive(String group, @Nullable SplitState split) {
     Map<String, Absentee> absentees = new TreeMap<>();
-    for (Tracked vm : fleet.get(fleet.members(group))) {
+    for (VmState vm : fleet.get(fleet.members(group))) {
       if (vm.keepsPlace() && vm.inEitherHall()) {
         absentees.merge(
             vm.host().hall(),
@@ -177,7 +177,7 @@ final class Splits {
     boolean isCrossing =
         split != null
             && spansHalls(takingPart(group))
-            && takingPart(group).anyMatch(Tracked::hasLeftAHost);
+            && takingPart(group).anyMatch(VmState::hasLeftAHost);
     if (split == null || !(isSplit || isCrossing)) {
       return new GroupState(null, false, false, List.copyOf(absentees.values()));
     }
@@ -196,10 +196,10 @@ final class Splits {
   }
 
   boolean runsInBothHalls(String group) {
-    return spansHalls(takingPart(group).filter(Tracked::present));
+    return spansHalls(takingPart(group).filter(VmState::present));
   }
 
-  static boolean spansHalls(Stream<Tracked> vms) {
+  static boolean spansHalls(Stream<VmState> vms) {
     return vms.map(vm -> vm.host().hall()).distinct().limit(2).count() > 1;
   }
 

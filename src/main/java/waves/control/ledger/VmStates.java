@@ -1,8 +1,8 @@
 package waves.control.ledger;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked.Absentee;
-import waves.control.ledger.Tracked.Standing;
+import waves.control.ledger.VmState.Absentee;
+import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
@@ -26,7 +26,7 @@ final class VmStates {
    *
    * @param listed the declared row, decoded
    */
-  static Tracked derive(
+  static VmState derive(
       DeclaredVm declared,
       Vm listed,
       ObservedVm observed,
@@ -57,7 +57,7 @@ final class VmStates {
     }
     boolean inEitherHall = files.isEitherHall(host.hall());
     var known =
-        new Tracked(
+        new VmState(
             declared,
             observed,
             request,
@@ -74,7 +74,7 @@ final class VmStates {
     }
     Absentee heldBy = known.due() ? group.absenteeOutside(hall) : null;
     Goal goal = heldBy == null ? goal(known, drain, group, files) : null;
-    return new Tracked(
+    return new VmState(
         declared, observed, request, listed, vm, host, inEitherHall, standing, hall, goal, heldBy);
   }
 
@@ -106,7 +106,7 @@ final class VmStates {
     return vm.withOwnHosts(observed.getJourney().getHome(), assignment.getOriginalHost());
   }
 
-  private static @Nullable Goal goal(Tracked vm, Drain drain, GroupState group, SiteIndex files) {
+  private static @Nullable Goal goal(VmState vm, Drain drain, GroupState group, SiteIndex files) {
     if (group.retreatsTo() instanceof String hall) {
       return hall.equals(vm.host().hall())
           ? null

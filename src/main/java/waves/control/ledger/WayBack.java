@@ -25,12 +25,12 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    * A VM that began in the other hall, or was first booted there, stays unless its group returns.
    */
   public static WayBack of(
-      Inventory out, Collection<Tracked> vms, Settings settings, long epochMs) {
+      Inventory out, Collection<VmState> vms, Settings settings, long epochMs) {
     Map<String, String> halls = new HashMap<>();
     out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
     Map<String, String> hosts = new LinkedHashMap<>();
     Set<String> groups = new HashSet<>();
-    for (Tracked vm : vms) {
+    for (VmState vm : vms) {
       String began = halls.get(vm.home());
       // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
@@ -51,7 +51,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
     }
     groups.remove("");
     Set<String> moving = new HashSet<>();
-    for (Tracked vm : vms) {
+    for (VmState vm : vms) {
       if (groups.contains(vm.group())) {
         hosts.putIfAbsent(vm.name(), "");
       }
@@ -66,7 +66,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
   }
 
   /** Whether the present evacuation is a way back. */
-  public static boolean hasBegun(Collection<Tracked> vms) {
+  public static boolean hasBegun(Collection<VmState> vms) {
     return vms.stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
   }
 
@@ -75,7 +75,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    * as that had.
    */
   private static Inventory swapped(
-      Inventory out, Collection<Tracked> vms, EvacuationClock clock, long epochMs) {
+      Inventory out, Collection<VmState> vms, EvacuationClock clock, long epochMs) {
     Inventory.Builder back =
         out.toBuilder().setFromHall(out.getToHall()).setToHall(out.getFromHall());
     if (out.hasByEpochMs()) {
@@ -85,7 +85,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
     Set<String> closed =
         vms.stream()
             .filter(vm -> vm.listed().rules().closedBefore(epochMs))
-            .map(Tracked::name)
+            .map(VmState::name)
             .collect(toSet());
     for (int place = 0; place < out.getVmsCount(); place++) {
       VmSpec vm = out.getVms(place);

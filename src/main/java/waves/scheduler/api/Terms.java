@@ -3,7 +3,7 @@ package waves.scheduler.api;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.DeclaredVm.Source;
 import waves.site.CompressionPolicy;
 import waves.site.Limits;
@@ -43,7 +43,7 @@ public record Terms(
     /** No files have listed the VM, so it follows the site's. */
     UNLISTED;
 
-    private static Origin of(boolean commanded, Tracked vm, boolean usual) {
+    private static Origin of(boolean commanded, VmState vm, boolean usual) {
       if (commanded) {
         return COMMAND;
       }
@@ -60,7 +60,7 @@ public record Terms(
   }
 
   /** Null if they are the usual ones. */
-  public static @Nullable Terms of(Tracked tracked, Limits site) {
+  public static @Nullable Terms of(VmState tracked, Limits site) {
     Vm vm = tracked.listed();
     long windowsFromMs = tracked.assignment().getWindowsFromEpochMs();
     var terms =

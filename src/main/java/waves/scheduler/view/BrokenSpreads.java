@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.site.Constraint;
 
 /**
@@ -21,12 +21,12 @@ final class BrokenSpreads {
   private static final Constraint RULE = new Constraint.Spread();
 
   /** By spread group and name, the VMs that run and have no move ahead. */
-  private final Map<String, Map<String, Tracked>> settled = new HashMap<>();
+  private final Map<String, Map<String, VmState>> settled = new HashMap<>();
 
   private final Set<String> changed = new HashSet<>();
   private final Map<String, String> breaches = new TreeMap<>();
 
-  void add(Tracked vm) {
+  void add(VmState vm) {
     String group = vm.vm().spreadGroup();
     if (!group.isEmpty() && vm.present() && !vm.due()) {
       settled.computeIfAbsent(group, _ -> new TreeMap<>()).put(vm.name(), vm);
@@ -34,9 +34,9 @@ final class BrokenSpreads {
     }
   }
 
-  void remove(Tracked vm) {
+  void remove(VmState vm) {
     String group = vm.vm().spreadGroup();
-    if (settled.get(group) instanceof Map<String, Tracked> vms && vms.remove(vm.name(), vm)) {
+    if (settled.get(group) instanceof Map<String, VmState> vms && vms.remove(vm.name(), vm)) {
       changed.add(group);
     }
   }
@@ -52,7 +52,7 @@ final class BrokenSpreads {
     return List.copyOf(breaches.values());
   }
 
-  private static Optional<String> firstBreach(Collection<Tracked> group) {
+  private static Optional<String> firstBreach(Collection<VmState> group) {
     var byRack = group.stream().collect(groupingBy(vm -> vm.host().rack()));
     return group.stream()
         .filter(vm -> vm.journey().getSwitchedEpochMs() != 0)
@@ -63,11 +63,11 @@ final class BrokenSpreads {
         .findFirst();
   }
 
-  private static boolean areTooNear(Tracked vm, Tracked mate) {
+  private static boolean areTooNear(VmState vm, VmState mate) {
     return RULE.parts(vm.vm(), vm.host(), new Constraint.Placed(mate.vm(), mate.host()));
   }
 
-  private static String words(Tracked vm, Tracked mate) {
+  private static String words(VmState vm, VmState mate) {
     String place = vm.host().equals(mate.host()) ? vm.host().name() : vm.host().rack();
     return "%s and %s, of spread group %s, share %s"
         .formatted(vm.name(), mate.name(), vm.vm().spreadGroup(), place);

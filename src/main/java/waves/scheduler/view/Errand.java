@@ -3,7 +3,7 @@ package waves.scheduler.view;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.scheduler.api.Status;
@@ -27,17 +27,17 @@ record Errand(
     boolean blocked,
     boolean unheard) {
   static Errand of(
-      Settings settings, Scope emptying, List<Tracked> vms, VmRows rows, VmCounts tally) {
+      Settings settings, Scope emptying, List<VmState> vms, VmRows rows, VmCounts tally) {
     boolean asked = settings.getAcknowledgedEpochMs() != 0;
     Set<String> hosts = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
     int cold = 0;
     if (asked && settings.getStartEpochMs() <= rows.epochMs()) {
-      for (Tracked vm : tally.cold) {
+      for (VmState vm : tally.cold) {
         cold += vm.due() || emptying.getWholeHall() || hosts.contains(vm.host().name()) ? 1 : 0;
       }
     }
     Status.Counts counts = tally.counts();
-    Predicate<Tracked> own = vm -> isOf(hosts, vm) && !vm.goalHall().equals(rows.fromHall());
+    Predicate<VmState> own = vm -> isOf(hosts, vm) && !vm.goalHall().equals(rows.fromHall());
     boolean all = hosts.isEmpty() && counts.returning() == 0;
     boolean blocked =
         counts.blocked() > 0
@@ -60,7 +60,7 @@ record Errand(
     int left = 0;
     long lastSwitchEpochMs = 0;
     int givenUp = 0;
-    for (Tracked vm : vms) {
+    for (VmState vm : vms) {
       if (isOf(hosts, vm)) {
         State state = rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());
@@ -74,7 +74,7 @@ record Errand(
     return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
   }
 
-  private static boolean isOf(Set<String> hosts, Tracked vm) {
+  private static boolean isOf(Set<String> hosts, VmState vm) {
     return hosts.isEmpty() || hosts.contains(vm.host().name()) || hosts.contains(vm.home());
   }
 }

@@ -7,7 +7,7 @@ import waves.control.flows.SampleQuality;
 import waves.control.flows.Samples;
 import waves.control.flows.TrafficEstimate;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.FlowSummary;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.SampledFlows.BadDatagrams;
@@ -24,13 +24,13 @@ public final class FlowReport {
       return () -> new SampledFlows(none, List.of(), Samples.NONE);
     }
     TrafficEstimate traffic = view.traffic();
-    List<Tracked> vms = view.ledger().fleet().copyOfAll();
+    List<VmState> vms = view.ledger().fleet().copyOfAll();
     return () -> new SampledFlows(coverage(traffic, vms), traffic.likely(), traffic.samples());
   }
 
-  private static Coverage coverage(TrafficEstimate traffic, List<Tracked> all) {
+  private static Coverage coverage(TrafficEstimate traffic, List<VmState> all) {
     Map<String, FlowSummary> summaries = traffic.summaries();
-    List<String> hosts = all.stream().filter(Tracked::present).map(vm -> vm.host().name()).toList();
+    List<String> hosts = all.stream().filter(VmState::present).map(vm -> vm.host().name()).toList();
     List<String> unwatched =
         hosts.stream()
             .filter(host ->

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Scope;
@@ -44,7 +44,7 @@ final class GroundworkReport {
         if (stuck.contains(guest.getVm())
             && guest.getState() == GuestState.RUNNING
             && guest.getObstacle().isEmpty()
-            && view.ledger().fleet().find(guest.getVm()) instanceof Tracked vm
+            && view.ledger().fleet().find(guest.getVm()) instanceof VmState vm
             && vm.host().name().equals(host.host().name())) {
           var found = new Groundwork.Outgrown(vm.name(), guest.getMemoryBytes(), guest.getUuid());
           if (!found.fits(vm.listed())) {

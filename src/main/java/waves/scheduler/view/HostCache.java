@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -209,7 +209,7 @@ final class HostCache {
   }
 
   private static String whyStray(Ledger ledger, Guest guest) {
-    Tracked known = ledger.fleet().find(guest.getVm());
+    VmState known = ledger.fleet().find(guest.getVm());
     String record =
         known == null
             ? "it is in no inventory"

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
@@ -29,7 +29,7 @@ final class SilentHosts {
   SilentHosts(
       Set<String> hosts,
       Map<String, String> destinations,
-      List<Tracked> vms,
+      List<VmState> vms,
       List<HostFacts> facts) {
     sightings = Suppliers.memoize(() -> runningStrays(facts));
     this.hosts = hosts;
@@ -46,18 +46,18 @@ final class SilentHosts {
   }
 
   /** The silent host of another member of its declared group. */
-  @Nullable String ofMate(Tracked vm) {
+  @Nullable String ofMate(VmState vm) {
     return isEmpty() ? null : byGroup.get().get(vm.group());
   }
 
   /** Its silent destination, where no other has room. */
-  @Nullable String ofDestination(Tracked vm) {
+  @Nullable String ofDestination(VmState vm) {
     String host = destinations.get(vm.name());
     return host != null && hosts.contains(host) ? host : null;
   }
 
   /** For a VM whose own host is silent, another that runs a guest of its name. */
-  @Nullable String sighting(Tracked vm) {
+  @Nullable String sighting(VmState vm) {
     return contains(vm.host().name()) ? sightings.get().get(vm.name()) : null;
   }
 
@@ -76,9 +76,9 @@ final class SilentHosts {
     return found;
   }
 
-  private static Map<String, String> heldGroups(Set<String> hosts, List<Tracked> vms) {
+  private static Map<String, String> heldGroups(Set<String> hosts, List<VmState> vms) {
     Map<String, String> held = new HashMap<>();
-    for (Tracked vm : vms) {
+    for (VmState vm : vms) {
       if (!vm.group().isEmpty() && vm.due() && hosts.contains(vm.host().name())) {
         held.putIfAbsent(vm.group(), vm.host().name());
       }

@@ -14,7 +14,7 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
@@ -71,7 +71,7 @@ public final class StatusReader {
   /** {@code closed} if the ledger is that of an evacuation which another has followed. */
   StatusSnapshot snapshot(boolean closed) {
     boolean stocked = ledger.hasInventory();
-    List<Tracked> vms = stocked ? ledger.fleet().copyOfAll() : List.of();
+    List<VmState> vms = stocked ? ledger.fleet().copyOfAll() : List.of();
     return new StatusSnapshot(
         new StatusSnapshot.Facts(
             leader,
@@ -95,13 +95,13 @@ public final class StatusReader {
 
   /** Throws {@link NoSuchElementException} for a VM that the ledger lacks. */
   public VmStatus vm(String name) {
-    Tracked vm = ledger.hasInventory() ? ledger.fleet().find(name) : null;
+    VmState vm = ledger.hasInventory() ? ledger.fleet().find(name) : null;
     if (vm == null) {
       throw new NoSuchElementException("The cluster knows no VM " + name + ".");
     }
 
     Fleet fleet = ledger.fleet();
-    List<Tracked> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
+    List<VmState> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
     return rows(flights(name::equals), group).row(vm);
   }
 
@@ -125,7 +125,7 @@ public final class StatusReader {
               Groundwork.NONE,
               List.of());
     }
-    List<Tracked> vms = ledger.fleet().copyOfAll();
+    List<VmState> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
     Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
     int outdated = dispatcher.outdatedGuests();
@@ -146,7 +146,7 @@ public final class StatusReader {
       Map<String, Compression> compressions = packed.get();
       int wanted = 0;
       List<Measurements.Guest> guests = new ArrayList<>();
-      for (Tracked vm : vms) {
+      for (VmState vm : vms) {
         if (vm.present() && vm.host().hall().equals(hall)) {
           Writes writes = measured.get(vm.name());
           wanted += writes != null || impediments.holding(vm.name()) == null ? 1 : 0;
@@ -186,7 +186,7 @@ public final class StatusReader {
         .toList();
   }
 
-  private VmRows rows(Map<String, OpenAttempt> flights, List<Tracked> vms) {
+  private VmRows rows(Map<String, OpenAttempt> flights, List<VmState> vms) {
     Map<String, SplitState> splits = new LinkedHashMap<>();
     List<String> splitVms = new ArrayList<>();
     String hall = "";
@@ -238,7 +238,7 @@ public final class StatusReader {
     return flight.stopped()
         && !flight.committed()
         && !attempt.getDoubted()
-        && view.ledger().fleet().find(attempt.getVm()) instanceof Tracked vm
+        && view.ledger().fleet().find(attempt.getVm()) instanceof VmState vm
         && !vm.host().name().equals(attempt.getSource());
   }
 
@@ -246,7 +246,7 @@ public final class StatusReader {
     Attempt attempt = one.attempt();
     double stoppedForS = one.stoppedForS();
     if (attempt.getOutcome() == Outcome.COMMITTED) {
-      Tracked vm = ledger.fleet().get(attempt.getVm());
+      VmState vm = ledger.fleet().get(attempt.getVm());
       // A new leader has watched for less time than the log shows.
       stoppedForS = Math.max(stoppedForS, (epochMs - vm.journey().getSwitchedEpochMs()) / 1000.0);
     } else if (stoppedForS > 0 && attempt.getStoppedEpochMs() != 0) {

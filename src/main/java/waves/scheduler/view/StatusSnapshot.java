@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.PowerOff;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
@@ -41,11 +41,11 @@ public final class StatusSnapshot {
       @Nullable Site site,
       Settings settings,
       Scope emptying,
-      List<Tracked> vms,
+      List<VmState> vms,
       VmRows rows,
       List<HostFacts> hosts,
       List<String> unlisted,
-      List<Tracked> programsFailed,
+      List<VmState> programsFailed,
       PowerOff powerOff,
       List<Status.LinkStatus> links,
       Map<String, Double> slowHosts,
@@ -80,21 +80,21 @@ public final class StatusSnapshot {
     if (site != null && WayBack.hasBegun(facts.vms())) {
       return restOfWayBack(site);
     }
-    return site == null || facts.vms().stream().anyMatch(Tracked::due)
+    return site == null || facts.vms().stream().anyMatch(VmState::due)
         ? null
         : WayBack.of(
             Inventories.encode(site), facts.vms(), facts.settings(), facts.rows().epochMs());
   }
 
   private @Nullable WayBack restOfWayBack(Site site) {
-    List<Tracked> away =
+    List<VmState> away =
         facts.vms().stream()
             .filter(vm -> vm.assignment().hasOriginalHost() && vm.present() && !vm.excluded())
             .filter(vm -> vm.host().hall().equals(site.evacuation().from()))
             .toList();
     Map<String, String> homes = new LinkedHashMap<>();
     away.forEach(vm -> homes.put(vm.name(), vm.assignment().getOriginalHost()));
-    return away.stream().allMatch(Tracked::due)
+    return away.stream().allMatch(VmState::due)
         ? null
         : new WayBack(Inventories.encode(site), homes, homes.keySet());
   }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 
@@ -38,7 +38,7 @@ final class VmCounts {
   /** In the hall. */
   int cancelledVms;
 
-  final List<Tracked> cold = new ArrayList<>();
+  final List<VmState> cold = new ArrayList<>();
 
   private final VmRows rows;
   private final List<VmStatus> moving = new ArrayList<>();
@@ -124,7 +124,7 @@ final class VmCounts {
   }
 
   /** Counts a VM that waits for nothing but silent agents and the operator's settings. */
-  void countQueued(Tracked vm, long bytes) {
+  void countQueued(VmState vm, long bytes) {
     Reason unheard = rows.silent().isEmpty() ? null : rows.unheard(vm);
     if (unheard != null) {
       unheardVms++;
@@ -138,7 +138,7 @@ final class VmCounts {
   }
 
   /** Notes a VM whose owner does not answer, beside counting it by its state. */
-  void countOnSilentHost(Tracked vm) {
+  void countOnSilentHost(VmState vm) {
     onSilentHosts++;
     if (bySilentHost.size() < MOST_LISTED || bySilentHost.containsKey(vm.host().name())) {
       bySilentHost.computeIfAbsent(vm.host().name(), _ -> new ArrayList<>()).add(vm.name());
@@ -160,7 +160,7 @@ final class VmCounts {
   }
 
   /** Counts any VM. */
-  void count(Tracked vm) {
+  void count(VmState vm) {
     long bytes = vm.vm().memoryBytes();
     VmStatus.State state = rows.state(vm);
     if (rows.coldMove(vm) != null) {
@@ -204,13 +204,13 @@ final class VmCounts {
     }
   }
 
-  private void list(List<VmStatus> first, Tracked vm) {
+  private void list(List<VmStatus> first, VmState vm) {
     if (first.size() < MOST_LISTED) {
       first.add(rows.row(vm));
     }
   }
 
-  private Queue queue(Reason reason, Tracked first) {
+  private Queue queue(Reason reason, VmState first) {
     return queues.computeIfAbsent(reason, _ -> new Queue(first.name()));
   }
 
@@ -220,7 +220,7 @@ final class VmCounts {
     bytesLeft += bytes;
   }
 
-  private void stopped(Tracked vm) {
+  private void stopped(VmState vm) {
     VmStatus row = rows.row(vm);
     OpenAttempt flight = rows.flights().get(vm.name());
     boolean unheard = flight != null && flight.stalled();

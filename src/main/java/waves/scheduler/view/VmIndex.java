@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Site;
 
@@ -20,7 +20,7 @@ import waves.site.Site;
  * ledger replaces a VM's record when it changes, so only the records that are new have to be read.
  */
 final class VmIndex {
-  private List<Tracked> vms = List.of();
+  private List<VmState> vms = List.of();
   private final Map<String, Integer> positions = new HashMap<>();
   private final Multiset<String> residents = HashMultiset.create();
   private final Multiset<String> unknown = HashMultiset.create();
@@ -35,7 +35,7 @@ final class VmIndex {
   private long[] bytes = {};
   private long[] switchedEpochMs = {};
 
-  synchronized VmCounts tally(List<Tracked> latest, VmRows rows) {
+  synchronized VmCounts tally(List<VmState> latest, VmRows rows) {
     follow(latest);
     BitSet notable = new BitSet(vms.size());
     rows.notable().map(positions::get).filter(Objects::nonNull).forEach(notable::set);
@@ -58,7 +58,7 @@ final class VmIndex {
 
   @SuppressWarnings("ReferenceEquality")
   synchronized HostRows.Sheet hosts(
-      Site site, List<Tracked> latest, List<HostFacts> facts, PowerOff rule) {
+      Site site, List<VmState> latest, List<HostFacts> facts, PowerOff rule) {
     follow(latest);
     if (hostRows == null || !hostRows.carryOver(site)) {
       hostRows = new HostRows(site);
@@ -69,18 +69,18 @@ final class VmIndex {
   }
 
   /** Each store, once for every VM that may be using it. */
-  synchronized Multiset<String> storeUsers(List<Tracked> latest) {
+  synchronized Multiset<String> storeUsers(List<VmState> latest) {
     follow(latest);
     return HashMultiset.create(storeUsers);
   }
 
-  synchronized List<String> brokenSpreads(List<Tracked> latest) {
+  synchronized List<String> brokenSpreads(List<VmState> latest) {
     follow(latest);
     return spreads.list();
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void follow(List<Tracked> latest) {
+  private void follow(List<VmState> latest) {
     if (latest == vms) {
       return;
     }
@@ -101,7 +101,7 @@ final class VmIndex {
     }
     for (int i = 0; i < size; i++) {
       if (resized || !isSame(latest, vms, i)) {
-        Tracked vm = latest.get(i);
+        VmState vm = latest.get(i);
         if (!resized) {
           positions.remove(vms.get(i).name(), i);
           residents.remove(hosts[i], isResident(states[i]) ? 1 : 0);
@@ -127,7 +127,7 @@ final class VmIndex {
     vms = latest;
   }
 
-  private static boolean mayRun(Tracked vm) {
+  private static boolean mayRun(VmState vm) {
     return vm.present() || vm.keepsPlace();
   }
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Tracked;
-import waves.control.ledger.Tracked.Absentee;
+import waves.control.ledger.VmState;
+import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.GuestState;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
@@ -65,7 +65,7 @@ record VmRows(
   }
 
   /** A VM's state by its own record alone. */
-  static State atRest(Tracked vm) {
+  static State atRest(VmState vm) {
     if (!vm.present()) {
       return vm.missing() ? State.UNKNOWN : State.GONE;
     } else if (vm.due()) {
@@ -78,7 +78,7 @@ record VmRows(
     return vm.journey().getSwitchedEpochMs() != 0 ? State.MOVED : State.STAYING;
   }
 
-  State state(Tracked vm) {
+  State state(VmState vm) {
     OpenAttempt flight = flights.get(vm.name());
     if (flight != null && flight.attempt().getDoubted()) {
       return State.IN_DOUBT;
@@ -97,7 +97,7 @@ record VmRows(
     return atRest(vm);
   }
 
-  VmStatus row(Tracked vm) {
+  VmStatus row(VmState vm) {
 
     State state = state(vm);
     Reason reason = withheld.explain(vm, reason(vm, state));
@@ -148,7 +148,7 @@ record VmRows(
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */
-  private @Nullable Obstacle obstacle(Tracked vm) {
+  private @Nullable Obstacle obstacle(VmState vm) {
     Obstacle own = impediments.holding(vm.name());
     if (own == null && vm.heldBy() instanceof Absentee mate && mate.unknown()) {
       return mate.obstacle();
@@ -156,7 +156,7 @@ record VmRows(
     return own != null ? own : blocked.get(vm.name());
   }
 
-  VmStatus.@Nullable ColdMove coldMove(Tracked vm) {
+  VmStatus.@Nullable ColdMove coldMove(VmState vm) {
     Impediment known = impediments.guests().get(vm.name());
     return known != null && vm.present() && (vm.due() || vm.host().hall().equals(fromHall))
         ? new VmStatus.ColdMove(
@@ -168,7 +168,7 @@ record VmRows(
   }
 
   /** What a VM in the state {@code WAITING} waits for. */
-  Reason waiting(Tracked vm) {
+  Reason waiting(VmState vm) {
     Reason held = held(vm);
     if (held != null) {
       return held;
@@ -194,13 +194,13 @@ record VmRows(
   }
 
   /** The dispatcher's word on a VM, if it has one. */
-  private Reason dispatched(Tracked vm, Reason otherwise) {
+  private Reason dispatched(VmState vm, Reason otherwise) {
     String clause = waits.byVm().getOrDefault(vm.name(), waits.rest());
     return clause == null ? otherwise : Reason.routine(clause);
   }
 
   /** The silent agent or the setting that holds a VM back, however much room the links have. */
-  private @Nullable Reason held(Tracked vm) {
+  private @Nullable Reason held(VmState vm) {
     Reason unheard = unheard(vm);
     if (unheard != null) {
       return unheard;
@@ -212,7 +212,7 @@ record VmRows(
    * The silent agent that keeps a VM from starting, if one does. No command is offered: to declare
    * its host off would give up guests that are most likely running.
    */
-  @Nullable Reason unheard(Tracked vm) {
+  @Nullable Reason unheard(VmState vm) {
     String host = vm.host().name();
     String whose = "";
     if (!silent.contains(host)) {
@@ -241,12 +241,12 @@ record VmRows(
   }
 
   /** A member of a group that is moving back has moves ahead, whichever hall it is in. */
-  private boolean isRetreating(Tracked vm) {
+  private boolean isRetreating(VmState vm) {
     SplitState split = splits.get(vm.group());
     return split != null && split.getRetreating() && vm.requested();
   }
 
-  private Reason reason(Tracked vm, State state) {
+  private Reason reason(VmState vm, State state) {
     OpenAttempt flight = flights.get(vm.name());
     String host = vm.host().name();
     return switch (state) {
@@ -281,7 +281,7 @@ record VmRows(
   }
 
   /** Why a VM with no move ahead is where it is. */
-  private Reason settled(Tracked vm, State state) {
+  private Reason settled(VmState vm, State state) {
     boolean inHall = vm.host().hall().equals(fromHall);
     String move = inHall ? Shell.command("waves move", vm.name()) : null;
     return switch (state) {
@@ -296,7 +296,7 @@ record VmRows(
     };
   }
 
-  private Reason moving(Tracked vm, OpenAttempt flight) {
+  private Reason moving(VmState vm, OpenAttempt flight) {
     VmStatus.Copy copy = flight.copy();
     for (String host : new String[] {copy.source(), copy.destination()}) {
       if (silent.contains(host)) {
@@ -331,7 +331,7 @@ record VmRows(
         : "The guest runs on.";
   }
 
-  private Reason inDoubt(Tracked vm, OpenAttempt flight) {
+  private Reason inDoubt(VmState vm, OpenAttempt flight) {
     String host = vm.host().name();
     String cause = flight.hindrance().words();
     if (flight.attempt().getDoubted()) {

@@ -5,7 +5,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
 import java.util.function.Supplier;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.Listing;
 import waves.site.Shell;
 
@@ -18,7 +18,7 @@ final class Withheld {
   }
 
   /** The reason, with whatever its operator must know or do about the VM's autostart. */
-  Reason explain(Tracked vm, Reason reason) {
+  Reason explain(VmState vm, Reason reason) {
     List<String> hosts = hostsByVm.get().get(vm.name());
     String last = vm.host().name();
     if (!vm.present() && !vm.missing() && !hosts.isEmpty()) {

@@ -150,7 +150,7 @@ class AbsenceTest {
 
   @Test
   void newFilesTouchOnlyTheVmsThatTheyChange() {
-    Tracked lone = log.get("lone");
+    VmState lone = log.get("lone");
     log.survey(with(SITE, row("spare").withLimits(0.5, 0)));
     assertThat(log.get("lone")).isSameAs(lone);
     assertThat(log.get("spare").vm().maxDowntimeS()).isEqualTo(0.5);

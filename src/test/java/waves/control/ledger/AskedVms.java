@@ -15,7 +15,7 @@ public final class AskedVms {
   private AskedVms() {}
 
   /** A VM of an evacuation from hall a to hall b, which was asked to be in the second. */
-  public static Tracked of(Vm row, Host host, ObservedVm observed) {
+  public static VmState of(Vm row, Host host, ObservedVm observed) {
     Site site =
         LedgerFixture.SITE
             .withEvacuation(new Evacuation("a", "b", 1.0, null))

@@ -138,14 +138,14 @@ class InboundTest {
   }
 
   private @Nullable String returning() {
-    Tracked vm = Inbound.of(log.ledger).returning();
+    VmState vm = Inbound.of(log.ledger).returning();
     return vm == null ? null : vm.name();
   }
 
   private List<String> missing() {
     return log.ledger.fleet().all().stream()
-        .filter(Tracked::missing)
-        .map(Tracked::name)
+        .filter(VmState::missing)
+        .map(VmState::name)
         .sorted()
         .toList();
   }

@@ -172,7 +172,7 @@ final class LedgerFixture {
     }
   }
 
-  Tracked get(String vm) {
+  VmState get(String vm) {
     return ledger.fleet().get(vm);
   }
 

@@ -46,7 +46,7 @@ class ObedienceTest {
     /** By VM, the hall that it was asked to be in and has not reached. */
     private final Map<String, String> asked = new HashMap<>();
 
-    private List<Tracked> before = List.of();
+    private List<VmState> before = List.of();
     private boolean paused;
     private int commits;
 
@@ -64,14 +64,14 @@ class ObedienceTest {
 
     private void step(Entry entry) {
       before = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
-      List<Tracked> crossing =
+      List<VmState> crossing =
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =
-          before.stream().filter(vm -> ledger.isSeenSplit(vm.group())).map(Tracked::name).toList();
+          before.stream().filter(vm -> ledger.isSeenSplit(vm.group())).map(VmState::name).toList();
       List<String> whole =
           before.stream()
               .filter(vm -> ledger.fleet().groups().of(vm.group()).split() == null)
-              .map(Tracked::name)
+              .map(VmState::name)
               .toList();
       List<String> halls = halls();
       boolean fresh = ledger.history().action(entry.getCommand().getId()) == null;
@@ -113,7 +113,7 @@ class ObedienceTest {
       }
       for (String vm : excluded) {
         check(
-            ledger.fleet().find(vm) instanceof Tracked now && now.excluded(),
+            ledger.fleet().find(vm) instanceof VmState now && now.excluded(),
             vm,
             "lost its exclusion",
             entry);
@@ -122,9 +122,9 @@ class ObedienceTest {
     }
 
     /** Files may take back a VM that only earlier files knew of. */
-    private void checkRequest(Tracked was, Entry entry) {
+    private void checkRequest(VmState was, Entry entry) {
       String hall = asked.get(was.name());
-      Tracked vm = ledger.fleet().find(was.name());
+      VmState vm = ledger.fleet().find(was.name());
       if (vm == null ? !was.seen() : vm.host().hall().equals(hall)) {
         asked.remove(was.name());
       } else if (hall != null) {
@@ -167,7 +167,7 @@ class ObedienceTest {
         case SET_PAUSED -> paused = command.getSetPaused();
         case EXCLUDE ->
             withMates(command.getExclude().getVmsList().stream())
-                .map(Tracked::name)
+                .map(VmState::name)
                 .forEach(command.getExclude().getExcluded() ? excluded::add : excluded::remove);
         case MOVE ->
             ask(
@@ -184,7 +184,7 @@ class ObedienceTest {
       asked
           .keySet()
           .removeIf(vm ->
-              ledger.fleet().find(vm) instanceof Tracked now
+              ledger.fleet().find(vm) instanceof VmState now
                   && !now.goalHall().equals(halls().getFirst())
                   && asked.get(vm) instanceof String hall
                   && hall.equals(halls().getFirst()));
@@ -199,15 +199,15 @@ class ObedienceTest {
                       || request.getRacksList().contains(host.rack()))
               .map(Host::name)
               .toList();
-      Stream<Tracked> named =
+      Stream<VmState> named =
           fleet.all().stream()
               .filter(vm ->
                   request.getBack()
                       ? vm.assignment().hasOriginalHost()
                       : emptied.contains(vm.host().name()));
-      ask(named.map(Tracked::name), halls().getLast());
+      ask(named.map(VmState::name), halls().getLast());
       // It is also the last word on the VMs that have left those hosts.
-      for (Tracked vm : request.getBack() ? List.<Tracked>of() : fleet.all()) {
+      for (VmState vm : request.getBack() ? List.<VmState>of() : fleet.all()) {
         if (!fleet.files().isBeingEmptied(vm.host().name())
             && withMates(Stream.of(vm.name()))
                 .noneMatch(one ->
@@ -240,7 +240,7 @@ class ObedienceTest {
     private void cancel(Cancel request) {
       Stream<String> names =
           request.getEverything()
-              ? ledger.fleet().all().stream().map(Tracked::name)
+              ? ledger.fleet().all().stream().map(VmState::name)
               : Stream.concat(
                   request.getVmsList().stream(),
                   request.getGroupsList().stream()
@@ -255,7 +255,7 @@ class ObedienceTest {
           });
     }
 
-    private Stream<Tracked> withMates(Stream<String> names) {
+    private Stream<VmState> withMates(Stream<String> names) {
       Fleet fleet = ledger.fleet();
       return names
           .flatMap(name ->

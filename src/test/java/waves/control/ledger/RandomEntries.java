@@ -95,7 +95,7 @@ public final class RandomEntries {
   private void admit(Entry.Builder entry) {
     for (int i = random.nextInt(4); i >= 0; i--) {
       String vm = any(VMS);
-      Tracked known = ledger.fleet().find(vm);
+      VmState known = ledger.fleet().find(vm);
       Goal goal = known == null ? null : known.goal();
       String host = goal == null ? any(HOSTS) : goal.hall() + random.nextInt(1, 4);
       var move =
@@ -290,7 +290,7 @@ public final class RandomEntries {
   }
 
   private boolean isGone(String vm) {
-    Tracked known = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
+    VmState known = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
     return known != null && !known.present();
   }
 

@@ -64,7 +64,7 @@ class RepairsTest {
     f.command(Command.newBuilder().setResolveHostOff("b2"));
   }
 
-  private Tracked leaveOutAndFindAgain() {
+  private VmState leaveOutAndFindAgain() {
     Site without = SITE.withVms(SITE.vms().subList(1, 4)).withHosts(SITE.hosts().subList(0, 3));
     assertThat(f.evacuate(without).getResult()).isEqualTo(Reply.Result.ACCEPTED);
     Reconcile.Builder found = Reconcile.newBuilder().setHost("a2").setIncarnation(1);
@@ -78,7 +78,7 @@ class RepairsTest {
   void anExclusionIsNotForgottenWithTheHostOfAGoneVm() {
     loseAVmWithItsHost(
         Command.newBuilder().setExclude(Exclude.newBuilder().addVms("lone").setExcluded(true)));
-    Tracked found = leaveOutAndFindAgain();
+    VmState found = leaveOutAndFindAgain();
     assertThat(found.excluded()).isTrue();
     assertThat(found.due()).isFalse();
   }
@@ -88,7 +88,7 @@ class RepairsTest {
     loseAVmWithItsHost(
         Command.newBuilder()
             .setSetVmLimits(SetVmLimits.newBuilder().setVm("lone").setMaxThrottle(0)));
-    Tracked found = leaveOutAndFindAgain();
+    VmState found = leaveOutAndFindAgain();
     assertThat(found.vm().maxThrottle()).isZero();
     assertThat(found.due()).isTrue();
   }

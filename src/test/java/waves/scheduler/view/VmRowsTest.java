@@ -15,7 +15,7 @@ import waves.control.leader.LeaderView.Hindrance;
 import waves.control.ledger.AskedVms;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.PowerOff;
-import waves.control.ledger.Tracked;
+import waves.control.ledger.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Listing;
@@ -52,7 +52,7 @@ class VmRowsTest {
   void aGuestThatNoBootWillStartIsToldWhereItsDefinitionIs() {
     Listing listing = Listing.newBuilder().addWithheld("db").build();
     listed.add(new HostFacts(SOURCE, AgentState.getDefaultInstance(), true, listing));
-    Tracked moved = vm("db", DESTINATION);
+    VmState moved = vm("db", DESTINATION);
     assertThat(rows.row(moved).reason()).doesNotContain("autostart");
     assertThat(rows.row(vm("db", SOURCE)).reason()).contains("autostart stays off");
     ObservedVm state = moved.observed().toBuilder().setPresence(Presence.GONE).build();
@@ -63,7 +63,7 @@ class VmRowsTest {
 
   @Test
   void whenTheLastOfSixIsStuckStatusSaysFiveOfSixAndWhy() {
-    List<Tracked> vms = new ArrayList<>(List.of(vm("stuck", SOURCE)));
+    List<VmState> vms = new ArrayList<>(List.of(vm("stuck", SOURCE)));
     for (int i = 0; i < 5; i++) {
       vms.add(vm("vm-" + i, DESTINATION));
     }
@@ -77,7 +77,7 @@ class VmRowsTest {
   @Test
   void aSilentAgentHoldsUpItsVmsTheirGroupsAndThoseBoundForItAndNoCommandIsOffered() {
     var other = new Host("a-2", "a", "r", 0, 0, 0);
-    List<Tracked> vms =
+    List<VmState> vms =
         List.of(
             vm("own", SOURCE, "g"), vm("mate", other, "g"), vm("bound", other), vm("free", other));
     var silence = new SilentHosts(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), vms, List.of());
@@ -96,7 +96,7 @@ class VmRowsTest {
   @Test
   void aCopyThatStandsStillNamesThePauseOrTheSilentMateThatHoldsIt() {
     fly("vm", Outcome.UNDECIDED, Step.COPYING, Step.COPYING, 0);
-    Tracked vm = vm("vm", SOURCE, "g");
+    VmState vm = vm("vm", SOURCE, "g");
     assertThat(rows.row(vm).reason()).contains("its share of the links");
 
     var paused = new Controls(true, 0, 0, Map.of(), Set.of(), Set.of());
@@ -104,7 +104,7 @@ class VmRowsTest {
     assertThat(row.state()).isEqualTo(State.MOVING);
     assertThat(row.fix()).isEqualTo("waves resume");
 
-    Tracked mate = vm("mate", new Host("a-2", "a", "r", 0, 0, 0), "g");
+    VmState mate = vm("mate", new Host("a-2", "a", "r", 0, 0, 0), "g");
     var silence = new SilentHosts(Set.of("a-2"), Map.of(), List.of(vm, mate), List.of());
     row =
         rows(
@@ -179,7 +179,7 @@ class VmRowsTest {
             List.of(),
             List.of());
     var hosts = new ArrayList<>(List.of(facts(SOURCE, random), facts(DESTINATION, random)));
-    List<Tracked> vms = new ArrayList<>();
+    List<VmState> vms = new ArrayList<>();
     for (int step = 0; step < 2000; step++) {
       String name = "vm-" + random.nextInt(30);
       switch (random.nextInt(7)) {
@@ -260,11 +260,11 @@ class VmRowsTest {
         new OpenAttempt(attempt, source, destination, false, false, false, copy, Hindrance.NONE));
   }
 
-  private static Tracked vm(String name, Host host) {
+  private static VmState vm(String name, Host host) {
     return vm(name, host, "");
   }
 
-  private static Tracked vm(String name, Host host, String group) {
+  private static VmState vm(String name, Host host, String group) {
     var vm = new Vm(name, host.name(), 1, 1, "", group, "", 0.3, 0, null, null, List.of());
     var state = ObservedVm.newBuilder();
     state.getJourneyBuilder().setSwitchedEpochMs(host.equals(SOURCE) ? 0 : 1);

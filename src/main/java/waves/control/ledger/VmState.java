@@ -27,7 +27,7 @@ import waves.site.Vm;
  * @param goal where it has to go now, which is back if its group has turned
  * @param heldBy the absent member for which its group waits
  */
-public record Tracked(
+public record VmState(
     DeclaredVm declared,
     ObservedVm observed,
     RequestedVm request,
