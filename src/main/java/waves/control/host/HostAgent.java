@@ -31,6 +31,8 @@ import waves.control.proto.Step;
 import waves.control.proto.TimeOfDay;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport;
 import waves.control.proto.Welcome;
 
 /**
@@ -161,6 +163,11 @@ public final class HostAgent {
         effects.send(scheduler, ToScheduler.newBuilder().setTimeOfDay(answer).build());
       }
       case BELONGS -> effects.answered(message.getBelongs());
+      case DELETE_DISKS -> {
+        if (effects.transfers() instanceof TransferEffects able) {
+          able.deleteSetAside(message.getDeleteDisks());
+        }
+      }
       case BODY_NOT_SET -> {}
     }
     advance(nowS);
@@ -185,6 +192,7 @@ public final class HostAgent {
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);
       }
+      take(welcome.getTransfersList(), member, nowS);
       effects.joined();
     } else if (incarnation > join.getFollows()) {
       join = join.toBuilder().setFollows(incarnation).build();
@@ -197,7 +205,19 @@ public final class HostAgent {
       for (Attempt attempt : assignments.getAttemptsList()) {
         take(attempt, member, false, nowS);
       }
-      assignments.getSettledList().forEach(sides::forget);
+      take(assignments.getTransfersList(), member, nowS);
+      for (long settled : assignments.getSettledList()) {
+        sides.forget(settled);
+        sides.forgetTransfer(settled, nowS);
+      }
+    }
+  }
+
+  private void take(List<Transfer> transfers, Member self, double nowS) {
+    for (Transfer transfer : transfers) {
+      if (sides.take(transfer)) {
+        self.reporter().pollNow(nowS);
+      }
     }
   }
 
@@ -268,6 +288,10 @@ public final class HostAgent {
             self.reporter().pollNow(nowS);
           }
           noteStep(source, before, nowS);
+        } else if (sides.transfer(order.getAttempt()) instanceof TransferSide side
+            && !sides.hasAttemptOf(side.transfer.getVm())
+            && side.obey(order, grant, nowS)) {
+          self.reporter().pollNow(nowS);
         }
       }
     }
@@ -411,6 +435,23 @@ public final class HostAgent {
     }
   }
 
+  /** Of the figures, only the stage, the progress and the failure count. */
+  public void transferProgressed(long transfer, TransferReport figures, double nowS) {
+    if (member != null && sides.transfer(transfer) instanceof TransferSide side) {
+      side.progressed(figures, nowS);
+      member.reporter().progressed(nowS);
+      advance(nowS);
+    }
+  }
+
+  public void transferCleared(long transfer, double nowS) {
+    if (member != null && sides.transfer(transfer) instanceof TransferSide side) {
+      side.cleared();
+      member.reporter().reportNow(nowS);
+      advance(nowS);
+    }
+  }
+
   /**
    * A stopped guest's last byte has been sent.
    *
@@ -511,6 +552,9 @@ public final class HostAgent {
     double nextS = joinAtS;
     if (member != null) {
       Reporter reporter = member.reporter();
+      for (TransferSide side : sides.transfers()) {
+        side.advance(sides.hasAttemptOf(side.transfer.getVm()));
+      }
       reporter.advance(nowS);
       Listing listing = member.census().advance(nowS);
       if (listing != null) {

@@ -1,6 +1,7 @@
 package waves.control.host;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
 import waves.control.proto.Lane;
@@ -154,6 +155,11 @@ public interface HostEffects {
 
   /** The answer to {@link HostAgent#ask}. It may be late, or never come. */
   default void answered(Belongs answer) {}
+
+  /** Null if this host cannot move disks. It then ignores every transfer. */
+  default @Nullable TransferEffects transfers() {
+    return null;
+  }
 
   /** This host has just heard that it is the source of a new attempt. */
   default void assigned(Attempt attempt) {}

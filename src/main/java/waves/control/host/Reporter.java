@@ -76,6 +76,11 @@ final class Reporter {
         return;
       }
     }
+    for (TransferSide side : sides.transfers()) {
+      if (side.awaitsProgress()) {
+        return;
+      }
+    }
     reportNow(nowS);
   }
 
@@ -88,11 +93,14 @@ final class Reporter {
       for (Side side : sides.all()) {
         awaited |= side instanceof Source source && source.poll(inForce, nowS);
       }
+      for (TransferSide side : sides.transfers()) {
+        awaited |= side.poll(inForce);
+      }
       reportAtS = Math.min(reportAtS, awaited ? nowS + POLL_WAIT_S : nowS);
     }
     if (nowS >= reportAtS) {
       reportAtS = Side.NEVER;
-      if (!sides.all().isEmpty()) {
+      if (!sides.all().isEmpty() || !sides.transfers().isEmpty()) {
         report(nowS);
       }
     }
@@ -111,9 +119,13 @@ final class Reporter {
     if (inForce.hasClocks()) {
       report.setSentAfterS(inForce.getClocks().getGrantSentAtS() + (nowS - grantedAtS));
     }
-    double withinS = Timing.QUIET_REPORT_S;
+    double withinS = sides.all().isEmpty() ? Side.NEVER : Timing.QUIET_REPORT_S;
     for (Side side : sides.all()) {
       report.addAttempts(side.report(nowS));
+      withinS = Math.min(withinS, side.reportWithinS(nowS));
+    }
+    for (TransferSide side : sides.transfers()) {
+      report.addTransfers(side.report(nowS));
       withinS = Math.min(withinS, side.reportWithinS(nowS));
     }
     pollAtS = Math.min(pollAtS, Math.max(nowS + withinS, mayPollAtS));

@@ -2,11 +2,14 @@ package waves.control.host;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Step;
+import waves.control.proto.Transfer;
 
 /**
  * The attempts that one incarnation remembers. Orders and outcomes reach no others, and a finished
@@ -20,6 +23,9 @@ final class Sides {
   private final List<Side> all = new ArrayList<>();
 
   private final Map<String, Long> lastAttemptByVm = new HashMap<>();
+
+  private final List<TransferSide> transfers = new ArrayList<>();
+  private final Set<Long> settledTransfers = new HashSet<>();
 
   Sides(String host, HostEffects effects) {
     this.host = host;
@@ -91,5 +97,43 @@ final class Sides {
         effects.landed(side.attempt);
       }
     }
+  }
+
+  List<TransferSide> transfers() {
+    return transfers;
+  }
+
+  @Nullable TransferSide transfer(long id) {
+    for (TransferSide side : transfers) {
+      if (side.transfer.getId() == id) {
+        return side;
+      }
+    }
+    return null;
+  }
+
+  /** Takes the log's word on a transfer. Returns whether this host has a part in it to report. */
+  boolean take(Transfer transfer) {
+    boolean sending = transfer.getSource().equals(host);
+    if (transfer(transfer.getId()) instanceof TransferSide known) {
+      if (transfer.getEnded()) {
+        known.end();
+      }
+      return true;
+    }
+    return !(sending ? transfer.getSourceSettled() : transfer.getDestinationSettled())
+        && !settledTransfers.contains(transfer.getId())
+        && effects.transfers() instanceof TransferEffects able
+        && transfers.add(new TransferSide(transfer, sending, able));
+  }
+
+  void forgetTransfer(long id, double nowS) {
+    if (transfers.removeIf(side -> side.transfer.getId() == id && side.isDone(nowS))) {
+      settledTransfers.add(id);
+    }
+  }
+
+  boolean hasAttemptOf(String vm) {
+    return get(lastAttemptByVm.getOrDefault(vm, 0L)) != null;
   }
 }

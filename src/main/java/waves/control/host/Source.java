@@ -249,16 +249,21 @@ final class Source extends Side {
    * heals, however far the budget has been lowered meanwhile.
    */
   private void closeStalledLanes() {
-    List<String> stalled =
-        progress.getLanesList().stream()
-            .filter(use -> use.getStalledS() > Timing.STALLED_S)
-            .map(LaneUse::getLink)
-            .toList();
-    if (!stalled.isEmpty()) {
+    if (progress.getLanesList().stream().anyMatch(Source::isStalled)) {
       lanesChanged = true;
-      lanes = lanes.stream().filter(lane -> !stalled.contains(lane.getLink())).toList();
+      lanes = withoutStalled(lanes, progress);
       applyLeases();
     }
+  }
+
+  static List<Lane> withoutStalled(List<Lane> lanes, Progress progress) {
+    List<String> stalled =
+        progress.getLanesList().stream().filter(Source::isStalled).map(LaneUse::getLink).toList();
+    return lanes.stream().filter(lane -> !stalled.contains(lane.getLink())).toList();
+  }
+
+  private static boolean isStalled(LaneUse use) {
+    return use.getStalledS() > Timing.STALLED_S;
   }
 
   /** Returns whether it now waits for the leader's word, to be sure that there is one to ask. */

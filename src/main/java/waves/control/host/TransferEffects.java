@@ -1,0 +1,31 @@
+package waves.control.host;
+
+import java.util.List;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.Lane;
+import waves.control.proto.Transfer;
+
+/**
+ * What a {@link HostAgent} asks of a host that moves disks, by the rules of {@link HostEffects}.
+ */
+public interface TransferEffects {
+  /** This incarnation has heard of a transfer that has not ended, as its source or destination. */
+  void begin(Transfer transfer);
+
+  /** As {@link HostEffects#lease}. The source copies for as long as it has lanes. */
+  double lease(Transfer transfer, List<Lane> lanes, double untilS);
+
+  void compress(Transfer transfer, boolean compress);
+
+  /** At the source. Answered by {@link HostAgent#transferProgressed}. */
+  void poll(Transfer transfer);
+
+  /**
+   * Clears up, at either end, once the source has no lanes. Answered by {@link
+   * HostAgent#transferCleared} when it has succeeded.
+   */
+  void end(Transfer transfer);
+
+  /** Answered by {@link HostAgent#disksChanged}. */
+  void deleteSetAside(DeleteDisks order);
+}
