@@ -16,6 +16,10 @@ import waves.site.Site;
  * @param stagingGroups declared groups that may be staged though the site does not allow it
  * @param stagingAll so may all the others
  * @param acknowledgedEpochMs what windows in seconds count from, or 0 before an evacuation
+ * @param drains by name. One that is not among them has the start and the deadline above
+ * @param emptied hosts that a drain is emptying or keeps empty, which take no VMs
+ * @param emptiedLater hosts that a drain has yet to begin on, which take only what fits nowhere
+ *     else
  */
 public record Controls(
     boolean paused,
@@ -26,9 +30,38 @@ public record Controls(
     Set<String> stagingGroups,
     Set<String> off,
     boolean stagingAll,
-    long acknowledgedEpochMs) {
+    long acknowledgedEpochMs,
+    Map<String, DrainTerms> drains,
+    Set<String> emptied,
+    Set<String> emptiedLater) {
 
   public static final Controls NONE = new Controls(false, 0, 0, Map.of(), Set.of(), Set.of());
+
+  /** With one start and one deadline for all drains. */
+  public Controls(
+      boolean paused,
+      long startEpochMs,
+      long deadlineEpochMs,
+      Map<String, Double> budgets,
+      Set<String> cordoned,
+      Set<String> stagingGroups,
+      Set<String> off,
+      boolean stagingAll,
+      long acknowledgedEpochMs) {
+    this(
+        paused,
+        startEpochMs,
+        deadlineEpochMs,
+        budgets,
+        cordoned,
+        stagingGroups,
+        off,
+        stagingAll,
+        acknowledgedEpochMs,
+        Map.of(),
+        Set.of(),
+        Set.of());
+  }
 
   /** With no host off. */
   public Controls(
@@ -60,11 +93,35 @@ public record Controls(
         stagingGroups,
         hosts,
         stagingAll,
-        acknowledgedEpochMs);
+        acknowledgedEpochMs,
+        drains,
+        emptied,
+        emptiedLater);
+  }
+
+  public Controls withDrains(Map<String, DrainTerms> byName, Set<String> now, Set<String> later) {
+    return new Controls(
+        paused,
+        startEpochMs,
+        deadlineEpochMs,
+        budgets,
+        cordoned,
+        stagingGroups,
+        off,
+        stagingAll,
+        acknowledgedEpochMs,
+        byName,
+        now,
+        later);
+  }
+
+  public DrainTerms termsOf(Goal goal) {
+    DrainTerms terms = drains.get(goal.drain());
+    return terms == null ? new DrainTerms(0, startEpochMs, deadlineEpochMs) : terms;
   }
 
   public boolean takesVms(String host) {
-    return !cordoned.contains(host) && !off.contains(host);
+    return !cordoned.contains(host) && !off.contains(host) && !emptied.contains(host);
   }
 
   public double budgetBytesPerS(Site site, Link link) {

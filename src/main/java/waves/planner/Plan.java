@@ -43,7 +43,7 @@ public record Plan(
   /** The requests that the unit's moves serve. */
   public List<String> requests(Unit unit) {
     return unit.vms().stream()
-        .map(vm -> requireNonNull(backlog.goals().get(vm.name())).request())
+        .map(vm -> requireNonNull(backlog.goals().get(vm.name())).drain())
         .distinct()
         .toList();
   }
@@ -61,7 +61,7 @@ public record Plan(
    */
   Plan of(String request) {
     Predicate<String> own =
-        vm -> backlog.goals().get(vm) instanceof Goal goal && goal.request().equals(request);
+        vm -> backlog.goals().get(vm) instanceof Goal goal && goal.drain().equals(request);
     if (backlog.goals().keySet().stream().allMatch(own)) {
       return this;
     }

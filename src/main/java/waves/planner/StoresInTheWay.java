@@ -38,7 +38,7 @@ final class StoresInTheWay {
       if (hosts.get(vm.host()) instanceof Host host) {
         occupied.add(host.rack());
         if (backlog.goals().get(vm.name()) instanceof Goal goal
-            && goal.request().equals(Goal.EVACUATION)
+            && goal.drain().equals(Goal.EVACUATION)
             && (goal.publishedS() != null
                 || goal.home().isEmpty()
                 || hosts.containsKey(goal.home()))) {

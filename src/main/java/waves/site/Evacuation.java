@@ -1,20 +1,35 @@
 package waves.site;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which hall to empty, and by when. Exactly one of the two deadlines is set.
  *
+ * @param targets the halls that its VMs may go to
  * @param withinS seconds from the acknowledgement
  * @param byEpochMs a date and time
  */
 public record Evacuation(
-    String from, String to, @Nullable Double withinS, @Nullable Long byEpochMs) {
+    String from, List<String> targets, @Nullable Double withinS, @Nullable Long byEpochMs) {
+
+  /** That of a site which describes none. It names no hall, and so moves no VM. */
+  public static final Evacuation NONE = new Evacuation("", List.of(), null, 0L);
+
+  /** Into one hall. */
+  public Evacuation(String from, String to, @Nullable Double withinS, @Nullable Long byEpochMs) {
+    this(from, List.of(to), withinS, byEpochMs);
+  }
+
+  /** The first of its targets. */
+  public String to() {
+    return targets.isEmpty() ? "" : targets.getFirst();
+  }
 
   /** The same, with a date turned into the time that is left until it. */
   public Evacuation countedFrom(long nowEpochMs) {
     double leftS = Math.max(1, deadlineEpochMs(nowEpochMs) - nowEpochMs) / 1000.0;
-    return new Evacuation(from, to, leftS, null);
+    return equals(NONE) ? this : new Evacuation(from, targets, leftS, null);
   }
 
   /** The deadline of an evacuation acknowledged at the given time. */

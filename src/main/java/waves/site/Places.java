@@ -10,6 +10,7 @@ import waves.site.Problems.Place;
 final class Places {
   final Map<String, Place> settings = new HashMap<>();
   final List<Place> links = new ArrayList<>();
+  final List<Place> paths = new ArrayList<>();
   final List<Place> stores = new ArrayList<>();
   final List<Place> hosts = new ArrayList<>();
   final List<Place> vms = new ArrayList<>();

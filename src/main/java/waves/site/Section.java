@@ -72,6 +72,11 @@ final class Section {
     return items(key).stream().map(item -> item instanceof ScalarNode ? scalar(item) : "").toList();
   }
 
+  /** A list, or one value that stands for a list of one. */
+  List<String> oneOrMore(String key) {
+    return values.get(key) instanceof SequenceNode ? texts(key) : List.of(text(key));
+  }
+
   Section section(String key, List<String> keys) {
     return new Section(required(key), place(key), keys, problems, numbers);
   }

@@ -31,6 +31,7 @@ import waves.site.Problems.Place;
  */
 record Settings(
     List<Link> links,
+    List<GivenPath> paths,
     List<Store> stores,
     Limits limits,
     Evacuation evacuation,
@@ -39,6 +40,7 @@ record Settings(
   private static final List<String> KEYS =
       List.of(
           "links",
+          "paths",
           "stores",
           "migration_share",
           "rack_uplink_gbps",
@@ -62,6 +64,7 @@ record Settings(
           var settings =
               new Settings(
                   links(top, problems, places),
+                  paths(top, places),
                   stores(top, places),
                   limits(top),
                   evacuation(top),
@@ -72,12 +75,7 @@ record Settings(
   }
 
   void write(Path file) throws IOException {
-    Map<String, Object> evacuate = ordered("from", evacuation.from(), "to", evacuation.to());
-    if (evacuation.withinS() != null) {
-      evacuate.put("within", Numbers.format(evacuation.withinS()) + "s");
-    } else {
-      evacuate.put("by", Instant.ofEpochMilli(evacuation.deadlineEpochMs(0)).toString());
-    }
+
     Map<String, Object> top =
         ordered(
             "links",
@@ -101,9 +99,17 @@ record Settings(
             "compression",
             limits.compression(),
             "migration_cores",
-            limits.migrationCores(),
-            "evacuate",
-            evacuate);
+            limits.migrationCores());
+    if (!evacuation.equals(Evacuation.NONE)) {
+      top.put("evacuate", entry(evacuation));
+    }
+    if (!paths.isEmpty()) {
+      top.put(
+          "paths",
+          paths.stream()
+              .map(path -> ordered("name", path.name(), "links", new ArrayList<>(path.links())))
+              .toList());
+    }
     if (!stores.isEmpty()) {
       top.put("stores", stores.stream().map(Settings::entry).toList());
     }
@@ -134,6 +140,9 @@ record Settings(
   }
 
   private static List<Link> links(Section top, Problems problems, Places places) {
+    if (!top.has("links") && !top.has("evacuate")) {
+      return List.of();
+    }
     List<Link> links = new ArrayList<>();
     for (Section link : top.sections("links", List.of("name", "between", "gbps", "mtu"))) {
       List<String> halls = link.texts("between");
@@ -148,6 +157,18 @@ record Settings(
       }
     }
     return List.copyOf(links);
+  }
+
+  private static List<GivenPath> paths(Section top, Places places) {
+    if (!top.has("paths")) {
+      return List.of();
+    }
+    List<GivenPath> paths = new ArrayList<>();
+    for (Section path : top.sections("paths", List.of("name", "links"))) {
+      paths.add(new GivenPath(path.text("name"), path.texts("links")));
+      places.paths.add(path.place());
+    }
+    return List.copyOf(paths);
   }
 
   private static List<Store> stores(Section top, Places places) {
@@ -184,10 +205,13 @@ record Settings(
   }
 
   private static Evacuation evacuation(Section top) {
+    if (!top.has("evacuate")) {
+      return Evacuation.NONE;
+    }
     Section evacuate = top.section("evacuate", List.of("from", "to", "within", "by"));
     return new Evacuation(
         evacuate.text("from"),
-        evacuate.text("to"),
+        evacuate.oneOrMore("to"),
         evacuate.has("within") ? evacuate.parsed("within", Times::seconds, Numbers.STAND_IN) : null,
         evacuate.has("by") ? evacuate.parsed("by", Times::epochMs, 1L) : null);
   }
@@ -198,6 +222,18 @@ record Settings(
       case "false", "no", "off", "n", "0" -> false;
       default -> throw new BadInput(Problems.quote(text) + " is neither true nor false");
     };
+  }
+
+  private static Map<String, Object> entry(Evacuation evacuation) {
+    List<String> to = evacuation.targets();
+    Map<String, Object> entry =
+        ordered("from", evacuation.from(), "to", to.size() == 1 ? to.getFirst() : to);
+    if (evacuation.withinS() != null) {
+      entry.put("within", Numbers.format(evacuation.withinS()) + "s");
+    } else {
+      entry.put("by", Instant.ofEpochMilli(evacuation.deadlineEpochMs(0)).toString());
+    }
+    return entry;
   }
 
   private static Map<String, Object> entry(Link link) {

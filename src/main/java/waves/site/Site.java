@@ -1,8 +1,10 @@
 package waves.site;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An inventory, and the evacuation that it was written for. */
 public record Site(
@@ -12,10 +14,11 @@ public record Site(
     List<Host> hosts,
     List<Vm> vms,
     List<Flow> traffic,
-    List<Store> stores) {
+    List<Store> stores,
+    List<GivenPath> paths) {
   private static final double DAY_MS = 86_400_000;
 
-  /** One that says nothing of its storage. */
+  /** One that says nothing of its storage, and whose only paths are its links. */
   public Site(
       List<Link> links,
       Limits limits,
@@ -23,18 +26,69 @@ public record Site(
       List<Host> hosts,
       List<Vm> vms,
       List<Flow> traffic) {
-    this(links, limits, evacuation, hosts, vms, traffic, List.of());
+    this(links, limits, evacuation, hosts, vms, traffic, List.of(), List.of());
   }
 
-  /** The ways from one hall to another. */
+  public boolean hasEvacuation() {
+    return !evacuation.equals(Evacuation.NONE);
+  }
+
+  /** The places that have hosts, or that the evacuation names. Any other is a junction. */
+  public Set<String> halls() {
+    Set<String> halls = new LinkedHashSet<>();
+    if (hasEvacuation()) {
+      halls.add(evacuation.from());
+      halls.addAll(evacuation.targets());
+    }
+    hosts.forEach(host -> halls.add(host.hall()));
+    return halls;
+  }
+
+  /** The ways from one hall to another. Within a hall there is one, of no link. */
   public List<LinkPath> paths(String from, String to) {
-    return links.stream().filter(link -> link.joins(from, to)).map(LinkPath::of).toList();
+    if (from.equals(to)) {
+      return List.of(LinkPath.within(from));
+    }
+    return linksAndPaths()
+        .map(path -> path.from().equals(from) ? path : path.reversed())
+        .filter(path -> path.from().equals(from) && path.to().equals(to))
+        .toList();
   }
 
-  /** The links that join the two halls of the evacuation. */
+  /** Each path between two halls, in one of its directions. */
+  public List<LinkPath> allPaths() {
+    Set<String> halls = halls();
+    return linksAndPaths()
+        .filter(path -> halls.contains(path.from()) && halls.contains(path.to()))
+        .toList();
+  }
+
+  private Stream<LinkPath> linksAndPaths() {
+    return Stream.concat(
+        links.stream().map(LinkPath::of),
+        paths.stream().flatMap(path -> path.over(links).stream()));
+  }
+
+  /**
+   * The direction that a link's counters call out. It leads away from the hall to be evacuated, if
+   * a path from there has the link, and else from the end that the site names first.
+   */
+  public Hop outward(Link link) {
+    return linksAndPaths()
+        .flatMap(path -> Stream.of(path, path.reversed()))
+        .filter(path -> path.from().equals(evacuation.from()))
+        .flatMap(path -> path.hops().stream())
+        .filter(hop -> hop.link().equals(link))
+        .findFirst()
+        .orElse(new Hop(link, link.hallA()));
+  }
+
+  /** The links of the evacuation's paths. */
   public List<Link> crossings() {
-    return paths(evacuation.from(), evacuation.to()).stream()
+    return evacuation.targets().stream()
+        .flatMap(to -> paths(evacuation.from(), to).stream())
         .flatMap(path -> path.links().stream())
+        .distinct()
         .toList();
   }
 
@@ -72,7 +126,7 @@ public record Site(
                         link.bytesPerS(),
                         Link.ASSUMED_MTU))
             .toList();
-    return new Site(assumed, limits, evacuation, hosts, vms, traffic, stores);
+    return withLinks(assumed);
   }
 
   /** The VMs that live in the hall to be emptied. */
@@ -99,28 +153,36 @@ public record Site(
     return withLimits(limits.withStaging());
   }
 
+  public Site withLinks(List<Link> others) {
+    return new Site(others, limits, evacuation, hosts, vms, traffic, stores, paths);
+  }
+
+  public Site withPaths(List<GivenPath> others) {
+    return new Site(links, limits, evacuation, hosts, vms, traffic, stores, others);
+  }
+
   public Site withLimits(Limits others) {
-    return new Site(links, others, evacuation, hosts, vms, traffic, stores);
+    return new Site(links, others, evacuation, hosts, vms, traffic, stores, paths);
   }
 
   public Site withEvacuation(Evacuation other) {
-    return new Site(links, limits, other, hosts, vms, traffic, stores);
+    return new Site(links, limits, other, hosts, vms, traffic, stores, paths);
   }
 
   public Site withHosts(List<Host> others) {
-    return new Site(links, limits, evacuation, others, vms, traffic, stores);
+    return new Site(links, limits, evacuation, others, vms, traffic, stores, paths);
   }
 
   public Site withTraffic(List<Flow> flows) {
-    return new Site(links, limits, evacuation, hosts, vms, flows, stores);
+    return new Site(links, limits, evacuation, hosts, vms, flows, stores, paths);
   }
 
   public Site withVms(List<Vm> others) {
-    return new Site(links, limits, evacuation, hosts, others, traffic, stores);
+    return new Site(links, limits, evacuation, hosts, others, traffic, stores, paths);
   }
 
   public Site withStores(List<Store> others) {
-    return new Site(links, limits, evacuation, hosts, vms, traffic, others);
+    return new Site(links, limits, evacuation, hosts, vms, traffic, others, paths);
   }
 
   /** Whether both the site and the VM allow its memory to be compressed. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
@@ -61,7 +62,8 @@ public final class SiteCheck {
     places.vms.addAll(vms);
     var check = new SiteCheck(problems, places);
     check.settings(
-        new Settings(site.links(), site.stores(), site.limits(), site.evacuation(), true));
+        new Settings(
+            site.links(), site.paths(), site.stores(), site.limits(), site.evacuation(), true));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);
     check.stores(site.stores(), site.vms());
@@ -74,6 +76,25 @@ public final class SiteCheck {
     for (int i = 0; i < settings.links().size(); i++) {
       link(settings.links().get(i), Places.of(places.links, "links", i), names);
     }
+    atMost(places.setting("paths"), "paths", settings.paths(), MOST_LINKS);
+    Set<String> linkNames = Set.copyOf(names);
+    Set<Set<String>> ways = new HashSet<>();
+    for (int i = 0; i < settings.paths().size(); i++) {
+      GivenPath path = settings.paths().get(i);
+      Place place = Places.of(places.paths, "paths", i);
+      pathName(place, "link or path", path.name(), names);
+      if (!linkNames.containsAll(path.links())) {
+        path.links().stream()
+            .filter(link -> !linkNames.contains(link))
+            .forEach(link -> problems.unknown(place, "link", link, new TreeSet<>(linkNames)));
+      } else if (path.links().size() < 2) {
+        problems.add(place, "a path needs two links or more; one link is a path by itself");
+      } else if (path.over(settings.links()).isEmpty()) {
+        problems.add(place, "each link of a path must begin where the last ends, with no loop");
+      } else if (!ways.add(Set.copyOf(path.links()))) {
+        problems.add(place, "another path has the same links");
+      }
+    }
     Limits limits = settings.limits();
     setting("migration_share", limits.migrationShare(), 1);
     setting("rack_uplink_gbps", limits.rackUplinkBytesPerS() / GBPS, MOST);
@@ -84,7 +105,9 @@ public final class SiteCheck {
     fromZero(
         places.setting("max_throttle_pct"), "max_throttle_pct", limits.maxThrottle() * 100, 100);
     fromZero(places.setting("migration_cores"), "migration_cores", limits.migrationCores(), MOST);
-    evacuation(settings.evacuation(), settings.links());
+    if (!settings.evacuation().equals(Evacuation.NONE)) {
+      evacuation(settings);
+    }
   }
 
   void hosts(List<Host> hosts) {
@@ -108,6 +131,9 @@ public final class SiteCheck {
       positive(place, "migration_gbps", host.migrationBytesPerS() / GBPS, MOST);
       fromZero(place, "migration_cores", host.migrationCores(), MOST);
       labels(place, "labels", host.labels());
+    }
+    if (halls.isEmpty()) {
+      hosts.forEach(host -> halls.add(host.hall()));
     }
   }
 
@@ -187,7 +213,7 @@ public final class SiteCheck {
   }
 
   private void link(Link link, Place place, Set<String> names) {
-    unique(place, "link", link.name(), names);
+    pathName(place, "link", link.name(), names);
     positive(place, "gbps", link.bytesPerS() / GBPS, MOST);
     for (String hall : List.of(link.hallA(), link.hallB())) {
       name(place, "hall", hall);
@@ -201,13 +227,33 @@ public final class SiteCheck {
     }
   }
 
-  private void evacuation(Evacuation evacuation, List<Link> links) {
+  private void pathName(Place place, String what, String name, Set<String> names) {
+    unique(place, what, name, names);
+    if (name.equals(LinkPath.IN_HALL)) {
+      problems.add(place, quote(name) + " is the name of the way within a hall; choose another");
+    }
+  }
+
+  private void evacuation(Settings settings) {
+    Evacuation evacuation = settings.evacuation();
     Place place = places.setting("evacuate");
-    if (evacuation.from().isEmpty() || evacuation.to().isEmpty()) {
+    Site site =
+        new Site(settings.links(), settings.limits(), evacuation, List.of(), List.of(), List.of())
+            .withPaths(settings.paths());
+    if (evacuation.from().isEmpty()
+        || evacuation.targets().isEmpty()
+        || evacuation.targets().contains("")) {
       problems.add(place, "evacuate needs the halls from and to");
-    } else if (links.stream().noneMatch(link -> link.joins(evacuation.from(), evacuation.to()))) {
-      problems.add(
-          place, "no link joins " + quote(evacuation.from()) + " and " + quote(evacuation.to()));
+    } else {
+      Set<String> seen = new HashSet<>();
+      for (String to : evacuation.targets()) {
+        unique(place, "hall", to, seen);
+        if (to.equals(evacuation.from()) || site.paths(evacuation.from(), to).isEmpty()) {
+          problems.add(
+              place,
+              "no link joins " + quote(evacuation.from()) + " and " + quote(to) + ", and no path");
+        }
+      }
     }
     if ((evacuation.withinS() == null) == (evacuation.byEpochMs() == null)) {
       problems.add(place, "evacuate needs one deadline: within or by");

@@ -125,7 +125,8 @@ public final class SiteReader {
             hosts.orElseThrow(),
             vms.orElseThrow(),
             betweenVms(ofListedVms(traffic, vms.orElseThrow(), places.traffic, warnings)),
-            read.stores());
+            read.stores(),
+            read.paths());
     return read.namesCompression() ? site : compressingOnly(askCompression, site);
   }
 

@@ -18,7 +18,7 @@ public final class SiteWriter {
 
   public static void write(Site site, Path folder) throws IOException {
     Files.createDirectories(folder);
-    new Settings(site.links(), site.stores(), site.limits(), site.evacuation(), true)
+    new Settings(site.links(), site.paths(), site.stores(), site.limits(), site.evacuation(), true)
         .write(folder.resolve("site.yaml"));
     SiteReader.HOSTS.write(
         folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));

@@ -41,13 +41,16 @@ record Shrink(int factor, long nowMs) {
         site.hosts().stream().map(this::of).toList(),
         site.vms().stream().map(this::of).toList(),
         site.traffic(),
-        site.stores());
+        site.stores(),
+        site.paths());
   }
 
   /** A date becomes the time left until it, which is what can be divided. */
   private Evacuation of(Evacuation evacuation) {
     double withinS = Math.max(1, evacuation.deadlineEpochMs(nowMs) - nowMs) / 1000.0;
-    return new Evacuation(evacuation.from(), evacuation.to(), withinS / factor, null);
+    return evacuation.equals(Evacuation.NONE)
+        ? evacuation
+        : new Evacuation(evacuation.from(), evacuation.targets(), withinS / factor, null);
   }
 
   private Host of(Host host) {

@@ -1,10 +1,12 @@
 package waves.control.ledger;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.HostSpec;
 import waves.control.proto.Inventory;
@@ -16,6 +18,7 @@ import waves.control.proto.VmSpec;
 import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
 import waves.site.Flow;
+import waves.site.GivenPath;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
@@ -35,13 +38,16 @@ public final class Inventories {
         Inventory.newBuilder()
             .setLimits(encode(site.limits()))
             .setFromHall(evacuation.from())
-            .setToHall(evacuation.to());
+            .setToHall(Iterables.getFirst(evacuation.targets(), ""))
+            .addAllMoreToHalls(Iterables.skip(evacuation.targets(), 1));
     if (evacuation.withinS() != null) {
       out.setWithinS(evacuation.withinS());
     } else {
       out.setByEpochMs(evacuation.deadlineEpochMs(0));
     }
     site.links().forEach(link -> out.addLinks(encode(link)));
+    site.paths()
+        .forEach(path -> out.addPathsBuilder().setName(path.name()).addAllLinks(path.links()));
     site.hosts().forEach(host -> out.addHosts(encode(host)));
     site.stores().forEach(store -> out.addStores(encode(store)));
     Map<String, Integer> places = new HashMap<>();
@@ -161,13 +167,19 @@ public final class Inventories {
         limits,
         new Evacuation(
             in.getFromHall(),
-            in.getToHall(),
+            in.getToHall().isEmpty()
+                ? List.of()
+                : Stream.concat(Stream.of(in.getToHall()), in.getMoreToHallsList().stream())
+                    .toList(),
             in.hasWithinS() ? in.getWithinS() : null,
             in.hasByEpochMs() ? in.getByEpochMs() : null),
         in.getHostsList().stream().map(host -> decode(host, limits)).toList(),
         vms,
         traffic,
-        in.getStoresList().stream().map(Inventories::decode).toList());
+        in.getStoresList().stream().map(Inventories::decode).toList(),
+        in.getPathsList().stream()
+            .map(path -> new GivenPath(path.getName(), List.copyOf(path.getLinksList())))
+            .toList());
   }
 
   private static Limits decode(LimitsSpec in) {

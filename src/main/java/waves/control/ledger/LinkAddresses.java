@@ -2,9 +2,11 @@ package waves.control.ledger;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.site.Link;
+import waves.site.LinkPath;
 
 /** Which of the addresses that an agent advertises leads over which link. */
 public final class LinkAddresses {
@@ -19,15 +21,29 @@ public final class LinkAddresses {
    * no link at all, so that will do for every one.
    */
   public static @Nullable String of(AgentState agent, String link, List<Link> links) {
-    String address = given(agent, link);
+    return alone(agent, link, links.stream().map(Link::name));
+  }
+
+  /**
+   * The same for a path. Within a hall any address will do, since none leads over a link.
+   *
+   * @param others all the paths between the same two halls
+   */
+  public static @Nullable String of(AgentState agent, LinkPath path, List<LinkPath> others) {
+    if (path.links().isEmpty() && given(agent, path.name()) == null) {
+      return agent.getAddressesMap().values().stream().sorted().findFirst().orElse(null);
+    }
+    return alone(agent, path.name(), others.stream().map(LinkPath::name));
+  }
+
+  private static @Nullable String alone(AgentState agent, String path, Stream<String> others) {
+    String address = given(agent, path);
     if (address == null
         || (agent.getAddressesCount() == 1 && LOOPBACK.matcher(address).matches())) {
       return address;
     }
     boolean shared =
-        links.stream()
-            .anyMatch(
-                other -> !other.name().equals(link) && address.equals(given(agent, other.name())));
+        others.anyMatch(other -> !other.equals(path) && address.equals(given(agent, other)));
     return shared ? null : address;
   }
 

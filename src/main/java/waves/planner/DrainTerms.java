@@ -1,0 +1,10 @@
+package waves.planner;
+
+/**
+ * When and how urgently the VMs of one drain move.
+ *
+ * @param priority a higher one goes first, and takes room from the moves of a lower
+ * @param startEpochMs when its moves may begin, or 0 for at once
+ * @param deadlineEpochMs 0 where it has none
+ */
+public record DrainTerms(int priority, long startEpochMs, long deadlineEpochMs) {}
