@@ -47,6 +47,7 @@ public final class Main {
           "certs",
           "survey",
           "evacuate",
+          "drain",
           "move",
           "return",
           "status",

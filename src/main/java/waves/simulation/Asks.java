@@ -69,6 +69,7 @@ public final class Asks {
       case SET_BUDGET -> budget(command.getSetBudget(), site);
       case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
       case SURVEY -> inventory(command.getSurvey(), site);
+      case DRAIN, STEER_DRAIN -> List.of();
       case RESOLVE_VM, RESOLVE_GONE, REVOKE, BODY_NOT_SET -> List.of();
     };
   }

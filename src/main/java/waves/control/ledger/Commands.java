@@ -165,6 +165,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case RESOLVE_GONE ->
           hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
       case REVOKE -> revoke(command.getRevoke());
+      case DRAIN, STEER_DRAIN -> throw new Refusal("this build cannot drain hosts yet");
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
     return Reply.newBuilder();

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
@@ -15,6 +16,7 @@ import waves.control.proto.MoveVms;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SteerDrain;
 
 /** What the history keeps of a command's arguments. */
 final class Details {
@@ -62,6 +64,8 @@ final class Details {
       case SURVEY -> "survey";
       case EVACUATE -> evacuate(command.getEvacuate());
       case MOVE -> move(command.getMove());
+      case DRAIN -> drain(command.getDrain());
+      case STEER_DRAIN -> steer(command.getSteerDrain());
       case CANCEL ->
           "cancel"
               + only(command.getCancel().getEverything(), " --all")
@@ -96,6 +100,30 @@ final class Details {
         + only(asked.getLikeCount() > 0, " --like PLAN")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
+  }
+
+  private static String drain(AskDrain asked) {
+    return "drain"
+        + only(!asked.getName().isEmpty(), " --name " + asked.getName())
+        + only(!asked.getHall().isEmpty(), " --hall " + asked.getHall())
+        + each(" --to ", asked.getToHallsList())
+        + only(asked.getWithinS() > 0, " --within " + number(asked.getWithinS()) + "s")
+        + only(asked.getPriority() != 0, " --priority " + asked.getPriority())
+        + only(asked.getAtOnce() != 0, " --at-once " + asked.getAtOnce())
+        + each(" --rack ", asked.getRacksList())
+        + each(" --host ", asked.getHostsList());
+  }
+
+  private static String steer(SteerDrain asked) {
+    String name = asked.getName();
+    return switch (asked.getChangeCase()) {
+      case END -> "drain --end " + name;
+      case DONE -> "drain --done " + asked.getDone() + only(!name.isEmpty(), " --name " + name);
+      case SKIP -> "drain --skip " + asked.getSkip() + only(!name.isEmpty(), " --name " + name);
+      case PAUSE -> "drain --pause " + name;
+      case RESUME -> "drain --resume " + name;
+      case CHANGE_NOT_SET -> "drain";
+    };
   }
 
   private static String move(MoveVms asked) {

@@ -1,0 +1,70 @@
+package waves.scheduler.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One drain. All that {@code evacuate} or {@code return} asked for is the drain {@code evacuation},
+ * and all that {@code move} did is {@code moves}. Those two list no hosts.
+ *
+ * @param reason why it is paused or blocked
+ * @param moved its switchovers that stand
+ * @param left the VMs that it has yet to move
+ * @param blocked those of them that cannot move as things are
+ * @param firstMoveEpochMs when its first move was admitted
+ * @param forecastEpochMs when the VMs that can move now will have. A rolling drain's waiting hosts
+ *     are reckoned at the pace of those that are back
+ * @param toHalls empty if each guest stays in its hall
+ * @param atOnce the most hosts that it has out, or 0 for all
+ */
+public record DrainStatus(
+    String name,
+    State state,
+    @Nullable String reason,
+    int moved,
+    int left,
+    int blocked,
+    int priority,
+    long askedEpochMs,
+    @Nullable Long firstMoveEpochMs,
+    @Nullable Long lastSwitchoverEpochMs,
+    @Nullable Long forecastEpochMs,
+    @Nullable Long deadlineEpochMs,
+    List<String> toHalls,
+    int atOnce,
+    List<DrainedHost> hosts) {
+
+  public enum State {
+    /** Its start is still to come. */
+    SCHEDULED,
+    RUNNING,
+    PAUSED,
+    /** It can do no more until something is changed. */
+    BLOCKED,
+    /** Nothing is left to move. Its hosts are kept empty until they are given back. */
+    DONE,
+    /** It has given all its hosts back. */
+    ENDED
+  }
+
+  /**
+   * A host of a drain.
+   *
+   * @param reason what keeps a host that is being emptied from being empty
+   */
+  public record DrainedHost(String host, Stage stage, @Nullable String reason) {}
+
+  public enum Stage {
+    /** Its turn has not come. It may still be given guests that fit nowhere else. */
+    WAITING,
+    EMPTYING,
+    /** It holds no guest, and gets none until the drain gives it back. */
+    EMPTY,
+    BACK
+  }
+
+  /** The names of the hosts at this stage. */
+  public List<String> hostsAt(Stage stage) {
+    return hosts.stream().filter(one -> one.stage() == stage).map(DrainedHost::host).toList();
+  }
+}
