@@ -23,9 +23,15 @@
  * With RESTORE (waves.control.ledger.Eras, waves.control.leader.Doubt), for one attempt, the log goes back to
  * any earlier moment of it. Both agents start over, and touch no copy while the outcome is doubted.
  *
- * Checked: two copies never run; a copy runs only from the latest state, and never against its owner's
- * pause; no agent destroys the only copy of that state; and when all is quiet the guest runs on the
- * host that the log names.
+ * With DISKS (waves.agent.disk), each host has its own image, so no file lock keeps a second copy from
+ * running. The destination's image is a seed, which lacks only the writes that the source has tracked.
+ * A last round follows the final copy, and a flush follows that. An agent's death loses what is unflushed.
+ * The source's memory and image still fit each other after the guest has run elsewhere, so the operator
+ * may resolve a doubt in their favour.
+ *
+ * Checked: a guest runs only on an image that is in its place and has every write; two copies never
+ * run; a copy runs only from the latest state, and never against its owner's pause; no agent destroys
+ * the only copy of that state; and when all is quiet the guest runs on the host that the log names.
  */
 #define SOURCE 0
 #define DESTINATION 1
@@ -50,6 +56,9 @@ typedef Attempt {
 #endif
 #ifdef RESTORE
   bit unsure; bit toldToRun;                      /* the second is the note in the destination's copy */
+#endif
+#ifdef DISKS
+  bit lent; bit lastRound;
 #endif
   bit saidReady;
   byte saidLost; byte saidDoubt; byte saidDone[2]  /* these name the incarnation that spoke */
@@ -89,6 +98,21 @@ bit qemuDied;
 #define WHOLE 2
 #else
 #define WHOLE 1
+#endif
+
+#ifdef DISKS
+bit placed[2];                     /* the image has the name by which the guest opens it */
+bit current[2];                    /* it has every write */
+bit unflushed[2];
+bit seed[2];                       /* its host takes it for a seed */
+bit tracked[2];                    /* it differs from the source's only where the source knows */
+#ifdef CONFIRM_BEFORE_FLUSH
+#define disksWhole A.lastRound
+#else
+#define disksWhole (A.lastRound && !unflushed[here])
+#endif
+#else
+#define disksWhole 1
 #endif
 
 #define IDLE 0
@@ -161,6 +185,9 @@ inline runGuest(h, by) {
   :: held(h, by) ->
      assert(copy[1 - h] != RUNNING && latest[h] && !ownersPause[h]);
      copy[h] = RUNNING; latest[1 - h] = 0;
+#ifdef DISKS
+     assert(placed[h] && current[h]); current[1 - h] = 0; tracked[h] = 0;
+#endif
 #ifdef LIBVIRT
      unfinished[h] = 0
 #endif
@@ -203,7 +230,18 @@ end:
 #ifdef DROP_COPY_AT_COMMIT
        || S.outcome == COMMITTED
 #endif
-       ) -> destroy(here); finish() }
+       ) -> destroy(here);
+#ifdef DISKS
+       placed[here] = 0; seed[here] = 0;
+#endif
+       finish() }
+#ifdef SET_ASIDE_AT_COMMIT
+  :: d_step { free && S.outcome == COMMITTED && placed[here] -> placed[here] = 0 }
+#endif
+#ifdef DISCARD_BY_A_JOB
+  /* A daemon that finds the job which was to drop the source's copy resumes that copy. */
+  :: d_step { free && S.outcome == LANDED && faults < FAULTS -> faults++; runGuest(here, a + 1) }
+#endif
 #ifdef LIBVIRT
   :: d_step { A.performing -> A.performing = 0; A.streaming = 2 }
   :: d_step { A.performing -> A.performing = 0; runGuest(here, a + 1) }
@@ -222,6 +260,10 @@ end:
        S.step = RECEIVING;
        if
        :: copy[here] == ABSENT -> copy[here] = INCOMING; belongs[here] = a + 1;
+#ifdef DISKS
+          assert(!placed[here]);
+          tracked[here] = tracked[here] || !seed[here]; seed[here] = 1; placed[here] = 1; A.lent = 1;
+#endif
 #ifdef LIBVIRT
           unfinished[here] = 1; mark[here] = a + 1
 #endif
@@ -229,9 +271,14 @@ end:
        fi }
   :: d_step { free && rank(A.first) > rank(S.outcome) -> S.outcome = A.first }
   :: d_step { free && rank(A.outcome) > rank(S.outcome) -> S.outcome = A.outcome }
+#ifdef DISKS
+  :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE && A.lent && !A.lastRound ->
+       A.lastRound = 1; unflushed[here] = 1; current[here] = tracked[here] && copy[1 - here] == PAUSED }
+  :: d_step { S.step == RECEIVING && unflushed[here] -> unflushed[here] = 0 }
+#endif
   /* The final copy may land late, after the source has given up and run on. */
   :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE &&
-       own && copy[here] == INCOMING ->
+       own && copy[here] == INCOMING && disksWhole ->
        copy[here] = PAUSED; A.confirmed = 1; latest[here] = (copy[1 - here] == PAUSED) }
   :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED ->
        if
@@ -262,7 +309,14 @@ end:
   :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED && !S.mayHaveRun ->
        S.step = LOST; A.saidLost = agent[here] }
   :: d_step { free && S.step == IN_DOUBT && S.outcome == COMMITTED && copy[here] == RUNNING -> finish() }
-  :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) -> destroy(here); finish() }
+  :: d_step { free && (S.outcome == ABORTED || S.outcome == REVERTED) -> destroy(here);
+#ifdef DISKS
+       placed[here] = placed[here] && !A.lent;
+#ifndef SEED_FROM_A_COPY_THAT_RAN
+       seed[here] = seed[here] && !(S.outcome == REVERTED && S.mayHaveRun && !provedUnrun);
+#endif
+#endif
+       finish() }
   od
 }
 
@@ -279,6 +333,10 @@ end:
        && A.saidLost == logged[host(a, DESTINATION)]
 #endif
        ) -> A.outcome = REVERTED; owner = A.from }
+#ifdef DISKS
+  :: d_step { doubted && belongs[A.from] == a + 1 && copy[1 - A.from] == ABSENT ->
+       A.outcome = REVERTED; owner = A.from; latest[A.from] = 1; current[A.from] = 1; died = 0 }
+#endif
 #ifdef UPSETS
 #ifdef REVERT_WHEN_OFF
   :: d_step { A.outcome == COMMITTED && declaredOff[host(a, DESTINATION)] -> A.outcome = REVERTED; owner = A.from }
@@ -359,6 +417,9 @@ end:
 
 inline crash(h) {
   faults++; agent[h] = 0; orphaned[h] = (resuming[h] -> resuming[h] : orphaned[h]); resuming[h] = 0;
+#ifdef DISKS
+  current[h] = current[h] && !unflushed[h]; unflushed[h] = 0;
+#endif
 #ifdef LIBVIRT
   if :: unfinished[h] -> vanish(h) :: else fi;
 #endif
@@ -438,6 +499,9 @@ inline lose(h) { died = died || (latest[h] && !latest[1 - h]); vanish(h) }
 init {
   atomic {
     copy[0] = RUNNING; latest[0] = 1;
+#ifdef DISKS
+    placed[0] = 1; current[0] = 1;
+#endif
     run machine(0); run machine(1);
     byte a;
     for (a : 0 .. ATTEMPTS - 1) {
