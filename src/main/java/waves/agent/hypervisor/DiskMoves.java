@@ -1,0 +1,101 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.List;
+import java.util.function.Consumer;
+import waves.control.proto.Attempt;
+import waves.control.proto.CopyState;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.Listing;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport.Stage;
+
+/**
+ * Copies guests' disks to and from this host. A transfer uses many streams, one after the other,
+ * and each goes on from what the destination has flushed. The last is an attempt's, and carries the
+ * guest's memory too.
+ */
+public interface DiskMoves extends Capability {
+  /** Stands for the attempt of a stream that only seeds. */
+  long NO_ATTEMPT = 0;
+
+  /**
+   * What a transfer's copies lack, in modelled bytes.
+   *
+   * @param sentBytes by the stream that is asked, or 0
+   */
+  record Backlog(Stage stage, long remainingBytes, double dirtyBytesPerS, long sentBytes) {}
+
+  /** The source's end of one stream. One that only seeds never ends by itself. */
+  interface Outflow extends ReadableByteChannel {
+    /** Describes the disks for the destination. It is called first, and once. */
+    List<OfferedDisk> offer() throws IOException;
+
+    /** Takes the destination's latest state, without blocking. No byte comes before the first. */
+    void heard(CopyState state);
+
+    /** Carries the guest's memory too, and owns that channel. Its end is followed by the disks'. */
+    void carry(ReadableByteChannel memory);
+
+    /** The guest is about to stop. It does not block. */
+    void hurry();
+
+    /** It does not block. */
+    Backlog backlog();
+
+    /** It does not block. */
+    @Override
+    void close();
+  }
+
+  /** The destination's end of one stream. */
+  interface Inflow extends WritableByteChannel {
+    /** Passes the guest's memory on to a channel, which it then owns. */
+    void carry(WritableByteChannel memory);
+
+    /** Returns once every disk is complete and flushed, and ready for the guest to open. */
+    void awaitWhole() throws IOException;
+
+    /** It does not block. */
+    @Override
+    void close();
+  }
+
+  /** The disks of a running guest that could be copied. */
+  List<GuestDisk> movableDisks(String vm) throws IOException;
+
+  /** A listing with only the disk folders, and the images that are set aside. */
+  Listing folders();
+
+  /** Ends the VM's earlier stream from this host, and begins another. It does not block. */
+  Outflow send(Transfer transfer, long attempt);
+
+  /** At a source that has no stream. */
+  Backlog backlog(Transfer transfer) throws IOException;
+
+  /**
+   * Ends the VM's earlier stream to this host, and begins another. For an attempt, it puts the
+   * copies where the guest will open them.
+   *
+   * @param onState is given the first state before this returns, and later each change
+   */
+  Inflow receive(
+      Transfer transfer, long attempt, List<OfferedDisk> offered, Consumer<CopyState> onState)
+      throws IOException;
+
+  /**
+   * Follows {@link Hypervisor#settle}, and may be repeated like it. The images of a guest that has
+   * left are set aside. The copies of one that has turned back are seeds again, unless it may have
+   * run on them.
+   */
+  void settleDisks(Attempt attempt, Ending ending, boolean mayHaveRun) throws IOException;
+
+  /** Clears up after a transfer, at either end. It may be repeated. */
+  void end(Transfer transfer) throws IOException;
+
+  void deleteSetAside(DeleteDisks order) throws IOException;
+}
