@@ -14,6 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
 import waves.site.Limits;
+import waves.site.PathRates;
 import waves.site.Vm;
 import waves.world.Defects;
 import waves.world.GuestLoad;
@@ -47,7 +48,7 @@ final class Hindsight {
   private final double sinceS;
   private final Set<String> listed = new HashSet<>();
   private final ListMultimap<String, Vm> residents = ArrayListMultimap.create();
-  private final Map<String, Boolean> answers = new HashMap<>();
+  private final Map<List<String>, Boolean> answers = new HashMap<>();
 
   Hindsight(Night night) {
     this.night = night;
@@ -57,28 +58,46 @@ final class Hindsight {
     night.guests().forEach(guest -> residents.put(guest.host(), guest.vm()));
   }
 
-  /** Judges one VM, or a declared group together. */
-  boolean couldHaveMoved(List<GuestHistory> unit) {
+  /** Judges one VM, or a declared group together, for one hall that it may go to. */
+  boolean couldHaveMoved(List<GuestHistory> unit, String hall) {
     return answers.computeIfAbsent(
-        unit.getFirst().vm().name(),
+        List.of(unit.getFirst().vm().name(), hall),
         _ ->
             WindowsCheck.hasOpened(night, unit, sinceS)
                 && (isSplit(unit) || !WindowsCheck.hasClosed(night, unit, night.endS + WINDOW_S))
-                && judge(unit.stream().filter(guest -> night.behind(guest.host())).toList()));
+                && judge(toMove(unit, hall), hall));
+  }
+
+  /** Those of the unit that are not in that hall, or all of it for a move within the hall. */
+  List<GuestHistory> toMove(List<GuestHistory> unit, String hall) {
+    List<GuestHistory> outside =
+        unit.stream().filter(guest -> !night.hall(guest.host()).equals(hall)).toList();
+    return outside.isEmpty() ? unit : outside;
   }
 
   private boolean isSplit(List<GuestHistory> unit) {
-    return unit.stream().map(guest -> night.behind(guest.host())).distinct().count() > 1;
+    return unit.stream().map(guest -> night.hall(guest.host())).distinct().count() > 1;
   }
 
-  private boolean judge(List<GuestHistory> members) {
-    double roomBytesPerS = 0;
-    for (LinkHistory link : night.links) {
-      roomBytesPerS +=
-          Math.min(
-              link.room().lowestRate(sinceS, night.endS),
-              night.steering.budgetBytesPerS(link.link()).least(sinceS, night.endS));
-    }
+  private double roomBytesPerS(String from, String to) {
+    return from.equals(to)
+        ? Double.POSITIVE_INFINITY
+        : PathRates.most(
+            night.site.paths(from, to),
+            hop ->
+                Math.min(
+                    night.link(hop.link()).room().lowestRate(sinceS, night.endS),
+                    night.steering.budgetBytesPerS(hop.link()).least(sinceS, night.endS)));
+  }
+
+  private boolean judge(List<GuestHistory> members, String hall) {
+    double roomBytesPerS =
+        members.stream()
+            .map(guest -> night.hall(guest.host()))
+            .distinct()
+            .mapToDouble(from -> roomBytesPerS(from, hall))
+            .min()
+            .orElseThrow();
     // What each part of the way has left, once the members' writes are taken from it.
     Map<String, Double> spare = new HashMap<>();
     ListMultimap<String, Vm> placed = ArrayListMultimap.create();
@@ -87,7 +106,7 @@ final class Hindsight {
     for (GuestHistory guest : largestFirst) {
       Vm vm = guest.vm();
       Host from = night.host(guest.host());
-      Host to = place(vm, placed);
+      Host to = place(vm, hall, placed);
       if (to == null
           || failed(from)
           || vm.coldMoveReason() != null
@@ -132,9 +151,9 @@ final class Hindsight {
     return peak * (1 - night.steering.maxThrottle(vm).least(sinceS, night.endS));
   }
 
-  private @Nullable Host place(Vm vm, ListMultimap<String, Vm> placed) {
+  private @Nullable Host place(Vm vm, String hall, ListMultimap<String, Vm> placed) {
     return night.site.hosts().stream()
-        .filter(host -> host.hall().equals(night.site.evacuation().to()))
+        .filter(host -> host.hall().equals(hall))
         .filter(host -> takes(host, vm, placed))
         .filter(host -> !failed(host))
         .filter(host ->

@@ -20,6 +20,7 @@ import waves.audit.evidence.Event.Action;
 import waves.site.BadInput;
 import waves.site.Host;
 import waves.site.Limits;
+import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.World;
@@ -116,7 +117,7 @@ public final class Night {
     worldZeroS = run == null ? startS : run.startS;
     double share = site.limits().migrationShare();
     links =
-        site.crossings().stream()
+        world.linksInUse().stream()
             .map(link ->
                 LinkHistory.of(
                     link, share, steering.budgetBytesPerS(link), linkEvents.removeAll(link.name())))
@@ -161,6 +162,14 @@ public final class Night {
   boolean behind(String host) {
     Host known = hosts.get(host);
     return known != null && known.hall().equals(site.evacuation().from());
+  }
+
+  String hall(String host) {
+    return host(host).hall();
+  }
+
+  LinkHistory link(Link link) {
+    return links.stream().filter(one -> one.link().equals(link)).findAny().orElseThrow();
   }
 
   Host host(String name) {

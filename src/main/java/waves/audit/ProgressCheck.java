@@ -1,6 +1,8 @@
 package waves.audit;
 
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.StatusRead;
 
@@ -52,13 +54,18 @@ final class ProgressCheck {
         findings.doubt("%s has not moved, and no client read why", vm);
         continue;
       }
+      List<String> halls = night.site.evacuation().targets();
+      Supplier<Stream<String>> open =
+          () -> halls.stream().filter(hall -> hindsight.couldHaveMoved(unit, hall));
       switch (last.standing()) {
         case UNREQUESTED, MOVED -> findings.lack("the request for %s was dropped", vm);
         case BLOCKED -> {
           if (last.reason().isBlank()) {
             findings.breach("%s is blocked with no reason", vm);
-          } else if (hindsight.couldHaveMoved(unit)
-              && !(last.reason().contains("chatter") && chatter.barsMove(behind(night, unit)))) {
+          } else if (open.get()
+              .anyMatch(hall ->
+                  !(last.reason().contains("chatter")
+                      && chatter.barsMove(hindsight.toMove(unit, hall), hall)))) {
             findings.lack("%s could have moved, but is blocked: %s", vm, last.reason());
           }
         }
@@ -68,9 +75,9 @@ final class ProgressCheck {
             findings.lack(
                 "%s was tried %d times in the last %.0f s, and is neither moved nor blocked",
                 vm, attempts, night.endS - calmSinceS);
-          } else if (stalled && chatter.fillsLinks()) {
+          } else if (stalled && chatter.fillsLinks(guest, halls)) {
             findings.lack("chatter has filled the links, and %s is neither moved nor blocked", vm);
-          } else if (stalled && hindsight.couldHaveMoved(unit)) {
+          } else if (stalled && open.get().findAny().isPresent()) {
             findings.lack("%s could move, and nothing was sent in the last %.0f s", vm, STALL_S);
           } else {
             findings.doubt("the records end before %s has moved", vm);
@@ -79,13 +86,6 @@ final class ProgressCheck {
       }
     }
     return findings;
-  }
-
-  private static List<String> behind(Night night, List<GuestHistory> unit) {
-    return unit.stream()
-        .filter(guest -> night.behind(guest.host()))
-        .map(guest -> guest.vm().name())
-        .toList();
   }
 
   /** Since when, in the last hour, nothing from outside can have ended an attempt. */

@@ -13,7 +13,7 @@ import waves.audit.GuestHistory.Pause;
 import waves.audit.GuestHistory.Run;
 import waves.audit.evidence.Event;
 
-/** When a group had members in both halls. */
+/** When a group had members in more than one hall. */
 final class Splits {
   /**
    * One stretch of being split.
@@ -140,13 +140,13 @@ final class Splits {
   }
 
   private static boolean isSplit(Night night, List<Member> members) {
-    Set<Boolean> behind = new HashSet<>();
+    Set<String> halls = new HashSet<>();
     for (Member member : members) {
       if (member.declared && member.host != null) {
-        behind.add(night.behind(member.host));
+        halls.add(night.hall(member.host));
       }
     }
-    return behind.size() > 1;
+    return halls.size() > 1;
   }
 
   private static void addMoves(

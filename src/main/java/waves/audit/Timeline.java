@@ -33,8 +33,7 @@ public record Timeline(Night night) {
   }
 
   public Load load(Link link, double fromS, double toS) {
-    LinkHistory history =
-        night.links.stream().filter(one -> one.link().equals(link)).findAny().orElseThrow();
+    LinkHistory history = night.link(link);
     double spanS = toS - fromS;
     return new Load(
         history.forth().bytes(fromS, toS) / spanS,

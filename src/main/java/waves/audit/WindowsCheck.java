@@ -47,7 +47,7 @@ final class WindowsCheck {
   }
 
   private static boolean joinsItsGroup(Night night, GuestHistory guest, Pause move) {
-    return night.behind(move.from()) != night.behind(move.to())
+    return !night.hall(move.from()).equals(night.hall(move.to()))
         && Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
   }
 

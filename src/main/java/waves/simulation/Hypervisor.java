@@ -191,7 +191,7 @@ final class Hypervisor {
         halls.switched.add(vm);
       }
       run(vm, copy);
-      halls.links.runs(vm, host.hall());
+      halls.links.runs(vm, host.name());
     }
     return condition(vm) == GuestState.RUNNING;
   }

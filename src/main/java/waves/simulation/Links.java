@@ -2,7 +2,9 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.planner.LinkReading;
 import waves.scheduler.counters.CounterHistory;
+import waves.site.Hop;
 import waves.world.Chatter;
 import waves.world.CounterCache;
 import waves.world.LinkLoad;
@@ -20,12 +23,13 @@ final class Links {
   private final Chatter chatter;
   private final Map<String, Link> links = new LinkedHashMap<>();
 
+  private final Map<List<String>, List<Wire>> wiresByWay = new HashMap<>();
   private boolean countsWayIn = true;
 
   Links(Scene scene) {
     this.scene = scene;
     chatter = new Chatter(scene.world);
-    scene.world.site().crossings().forEach(link -> links.put(link.name(), new Link(link.name())));
+    scene.world.linksInUse().forEach(link -> links.put(link.name(), new Link(link.name())));
     load();
     links.forEach((name, link) -> {
       Double refreshS = scene.world.counterRefreshS().get(name);
@@ -36,6 +40,25 @@ final class Links {
         link.in.refresh(new CounterCache(refreshS, firstAtS));
       }
     });
+  }
+
+  /** What a byte crosses on the named path from one hall to another, or within one. */
+  List<Wire> wires(String path, String from, String to) {
+    return wiresByWay.computeIfAbsent(
+        List.of(path, from, to),
+        way ->
+            scene.world.site().paths(from, to).stream()
+                .filter(one -> one.name().equals(path))
+                .findAny()
+                .orElseThrow(() -> new IllegalStateException("a lease names no path: " + way))
+                .hops()
+                .stream()
+                .map(this::wire)
+                .toList());
+  }
+
+  private Wire wire(Hop hop) {
+    return wire(hop.link().name(), !hop.equals(scene.world.site().outward(hop.link())));
   }
 
   Wire wire(String name, boolean back) {
@@ -55,15 +78,16 @@ final class Links {
     scene.atNight(scene.world.nextLinkChange(scene.nightS()), this::follow);
   }
 
-  /** A guest has begun to run in this hall. */
-  void runs(String vm, String hall) {
-    double before = chatter.bytesPerS();
-    if (hall.equals(scene.world.site().evacuation().from())) {
-      chatter.crossBack(vm);
-    } else {
-      chatter.cross(vm);
+  /** A guest has begun to run on this host. */
+  void runs(String vm, String host) {
+    if (chatter.runs(vm, host)) {
+      load();
     }
-    if (chatter.bytesPerS() != before) {
+  }
+
+  /** A guest has been deleted, and talks no more. */
+  void ends(String vm) {
+    if (chatter.ends(vm)) {
       load();
     }
   }
@@ -90,7 +114,7 @@ final class Links {
   }
 
   private void load() {
-    Map<String, Double> shares = scene.world.chatter(scene.nightS(), chatter.bytesPerS());
+    Map<String, Double> shares = chatter.onLinks(scene.nightS());
     links.forEach((name, link) -> {
       LinkLoad now = scene.world.link(name).at(scene.nightS());
       link.out.settle();

@@ -190,7 +190,7 @@ final class Operator {
       }
       Standing standing;
       if (!tracked.due()) {
-        boolean across = tracked.host().hall().equals(scene.world.site().evacuation().to());
+        boolean across = scene.world.site().evacuation().targets().contains(tracked.host().hall());
         standing = across ? Standing.MOVED : Standing.UNREQUESTED;
       } else if (blocked.containsKey(vm)) {
         standing = Standing.BLOCKED;

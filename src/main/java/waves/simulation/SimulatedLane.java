@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Lease;
 import waves.agent.stream.WireCost;
@@ -8,7 +9,7 @@ import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
 
 /**
- * A stream's use of one link. Whatever its lease gives and it cannot send is saved up, to the limit
+ * A stream's use of one path. Whatever its lease gives and it cannot send is saved up, to the limit
  * of its allowance, and lands on the link at once when it can: as unspent tokens do, and the bytes
  * that a kernel holds while the path is cut. Such a burst loads the link but advances no copy.
  */
@@ -17,13 +18,13 @@ final class SimulatedLane {
   private static final int HANDSHAKE_BYTES = 1600;
 
   final Stream stream;
-  final Wire wire;
-  final String link;
+  final String path;
   final double madeAtS;
 
   /** TCP, TLS, and the answer to its opening. */
   private static final int OPENING_ROUND_TRIPS = 3;
 
+  private final List<Wire> wires;
   private final int scale;
   private final double roundTripS;
   private final Trail trail;
@@ -56,16 +57,21 @@ final class SimulatedLane {
   double shownBytesPerS;
 
   SimulatedLane(
-      Stream stream, Wire wire, String link, int scale, double earlierLanesBytes, double nowS) {
+      Stream stream,
+      List<Wire> wires,
+      String path,
+      int scale,
+      double earlierLanesBytes,
+      double nowS) {
     madeAtS = nowS;
     this.earlierLanesBytes = earlierLanesBytes;
     this.stream = stream;
-    this.wire = wire;
-    this.link = link;
+    this.wires = wires;
+    this.path = path;
     this.scale = scale;
     roundTripS = stream.roundTripS();
     trail = new Trail(roundTripS);
-    wire.add(this);
+    wires.forEach(wire -> wire.add(this));
   }
 
   void renew(Lane next) {
@@ -111,7 +117,7 @@ final class SimulatedLane {
    */
   void offer(double nowS, boolean leased, boolean admitted, boolean through, boolean sending) {
     live = leased;
-    boolean clear = admitted && through && wire.up();
+    boolean clear = admitted && through && up();
     if (!admitted) {
       reset();
     }
@@ -136,7 +142,9 @@ final class SimulatedLane {
     }
     awaitsAnswers = nowS < answeredAtS;
     long next = open && clear && live && sending && !awaitsAnswers ? (long) reachBytesPerS : 0;
-    wire.offer(next - offeredBytesPerS);
+    for (int i = 0; i < wires.size(); i++) {
+      wires.get(i).offer(next - offeredBytesPerS);
+    }
     offeredBytesPerS = next;
   }
 
@@ -148,7 +156,7 @@ final class SimulatedLane {
    */
   void flow(double nowS, double use, boolean pathClear) {
     long next = (long) (bytesPerS() * use);
-    boolean lands = stuck ? pathClear && wire.up() : next > 0 && next == offeredBytesPerS;
+    boolean lands = stuck ? pathClear && up() : next > 0 && next == offeredBytesPerS;
     double burstBytes = lands ? savedBytes : 0;
     if (lands) {
       stuck = false;
@@ -158,7 +166,9 @@ final class SimulatedLane {
     if (next != flowBytesPerS) {
       trail.flows((double) next, nowS);
     }
-    wire.carry(next - flowBytesPerS, burstBytes);
+    for (int i = 0; i < wires.size(); i++) {
+      wires.get(i).carry(next - flowBytesPerS, burstBytes);
+    }
     flowBytesPerS = next;
   }
 
@@ -173,11 +183,31 @@ final class SimulatedLane {
   void close(double nowS) {
     offer(nowS, false, false, false, false);
     flow(nowS, 0, false);
-    wire.remove(this);
+    wires.forEach(wire -> wire.remove(this));
+  }
+
+  /** Has each of its links share itself out again. */
+  void reshare() {
+    for (int i = 0; i < wires.size(); i++) {
+      wires.get(i).reshare();
+    }
+  }
+
+  private boolean up() {
+    for (int i = 0; i < wires.size(); i++) {
+      if (!wires.get(i).up()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   double offeredBytesPerS() {
-    return offeredBytesPerS * wire.share();
+    double share = 1;
+    for (int i = 0; i < wires.size(); i++) {
+      share = Math.min(share, wires.get(i).share());
+    }
+    return offeredBytesPerS * share;
   }
 
   /** Its lease, or less where the round trip, the link or a host gives less. */
@@ -234,7 +264,7 @@ final class SimulatedLane {
         || lastUse.getRoundTripS() != (open ? roundTripS : 0)) {
       lastUse =
           LaneUse.newBuilder()
-              .setLink(link)
+              .setLink(path)
               .setHeldBytes(heldBytes)
               .setCarriedBytes(allBytes)
               .setStalledS(stalledS)

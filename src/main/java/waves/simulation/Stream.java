@@ -254,7 +254,7 @@ final class Stream {
     hearing = answered && leased;
     heardAtS = hearing ? nowS : heardAtS;
     for (int i = 0; i < lanes.size(); i++) {
-      lanes.get(i).wire.reshare();
+      lanes.get(i).reshare();
     }
     flow();
     if (phase == Phase.CHECKED && answered) {
@@ -291,9 +291,9 @@ final class Stream {
     alarm.set(nextChangeS());
   }
 
-  double unansweredBytes(String link) {
+  double unansweredBytes(String path) {
     return lanes.stream()
-        .filter(lane -> lane.link.equals(link))
+        .filter(lane -> lane.path.equals(path))
         .mapToDouble(lane -> lane.unansweredBytes(scene.nowS()))
         .sum();
   }
@@ -396,17 +396,21 @@ final class Stream {
     }
   }
 
-  private SimulatedLane laneOn(String link) {
+  private SimulatedLane laneOn(String path) {
     for (SimulatedLane lane : lanes) {
-      if (lane.link.equals(link)) {
+      if (lane.path.equals(path)) {
         return lane;
       }
     }
-    boolean back = !source.node.hall.equals(scene.world.site().evacuation().from());
-    Wire wire = halls.links.wire(link, back);
+    List<Wire> wires = halls.links.wires(path, source.node.hall, destination.node.hall);
     lanes.add(
         new SimulatedLane(
-            this, wire, link, halls.scale, closedLanesBytes.getOrDefault(link, 0.0), scene.nowS()));
+            this,
+            wires,
+            path,
+            halls.scale,
+            closedLanesBytes.getOrDefault(path, 0.0),
+            scene.nowS()));
     return lanes.getLast();
   }
 
@@ -425,16 +429,16 @@ final class Stream {
                 destination.node.name,
                 lane.carriedBytes()));
       }
-      closedLanesBytes.merge(lane.link, lane.carriedBytes(), Double::sum);
+      closedLanesBytes.merge(lane.path, lane.carriedBytes(), Double::sum);
       show(lane);
     }
-    dropped.forEach(lane -> lane.wire.reshare());
+    dropped.forEach(SimulatedLane::reshare);
   }
 
   private void show(SimulatedLane lane) {
     if (lane.bytesPerS() != lane.shownBytesPerS) {
       lane.shownBytesPerS = lane.bytesPerS();
-      halls.schedule.rate(attempt.getVm(), lane.link, lane.shownBytesPerS);
+      halls.schedule.rate(attempt.getVm(), lane.path, lane.shownBytesPerS);
     }
   }
 }

@@ -4,7 +4,7 @@ package waves.world;
  * The state of a link.
  *
  * @param bytesPerS its capacity, 0 while it is down
- * @param tenantBytesPerS all that flows in the migration's direction, but migration and chatter
+ * @param tenantBytesPerS all that flows in each direction, but migration and chatter
  */
 public record LinkLoad(double bytesPerS, double tenantBytesPerS) {
 

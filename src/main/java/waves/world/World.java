@@ -1,12 +1,14 @@
 package waves.world;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import waves.site.Flow;
 import waves.site.Link;
 import waves.site.Site;
@@ -109,32 +111,17 @@ public record World(
     return new World(site, guests, links, traffic, faults, counterRefreshS, defects, others);
   }
 
-  /** The chatter on each link between the two halls: the total, spread by capacity. */
-  public Map<String, Double> chatter(double atS, double chatterBytesPerS) {
-    Map<String, Double> shares = new LinkedHashMap<>();
-    double total = 0;
-    for (Link link : site.crossings()) {
-      double capacity = link(link.name()).at(atS).bytesPerS();
-      shares.put(link.name(), capacity);
-      total += capacity;
-    }
-    double perCapacity = total > 0 ? chatterBytesPerS / total : 0;
-    shares.replaceAll((_, capacity) -> capacity * perCapacity);
-    return shares;
+  /** The links that some path between two halls has. Nothing crosses any other. */
+  public List<Link> linksInUse() {
+    Set<Link> used =
+        site.allPaths().stream().flatMap(path -> path.links().stream()).collect(toSet());
+    return site.links().stream().filter(used::contains).toList();
   }
 
-  /** Bytes a second that migration may use on each link between the two halls. */
-  public Map<String, Double> room(double atS, double chatterBytesPerS) {
-    Map<String, Double> room = chatter(atS, chatterBytesPerS);
-    double share = site.limits().migrationShare();
-    room.replaceAll((name, chatter) -> link(name).at(atS).roomBytesPerS(share, chatter));
-    return room;
-  }
-
-  /** When a link between the two halls next changes, or infinity. */
+  /** When a link next changes, or infinity. */
   public double nextLinkChange(double atS) {
     double next = Double.POSITIVE_INFINITY;
-    for (Link link : site.crossings()) {
+    for (Link link : site.links()) {
       next = Math.min(next, link(link.name()).nextChange(atS));
     }
     return next;
@@ -151,22 +138,9 @@ public record World(
     return bytes > 0 ? leftBytes / bytes : 1;
   }
 
-  /** The time that the links need to carry every moving VM's memory once, or infinity. */
+  /** The time that the paths need to carry every moving VM's memory once, or infinity. */
   public double floorS() {
-    double leftBytes = site.moving().stream().mapToDouble(Vm::memoryBytes).sum();
-    double atS = 0;
-    while (leftBytes > 0 && Double.isFinite(atS)) {
-      double rate = room(atS, 0).values().stream().mapToDouble(Double::doubleValue).sum();
-      double untilS = nextLinkChange(atS);
-      if (rate > 0) {
-        if (leftBytes <= rate * (untilS - atS)) {
-          return atS + leftBytes / rate;
-        }
-        leftBytes -= rate * (untilS - atS);
-      }
-      atS = untilS;
-    }
-    return atS;
+    return Floor.of(this);
   }
 
   /**

@@ -193,11 +193,11 @@ class PlannerTest {
       for (Vm vm : unit.vms()) {
         cut.cross(vm.name());
         cut.cross(vm.name());
-        truth.cross(vm.name());
+        truth.runs(vm.name(), site.hosts().getLast().name());
       }
       assertThat(cut.bytesPerS())
           .isCloseTo(expected, within(1.0))
-          .isCloseTo(truth.bytesPerS(), within(1.0));
+          .isCloseTo(truth.onLinks(0).values().stream().reduce(0.0, Double::sum), within(1.0));
     }
   }
 

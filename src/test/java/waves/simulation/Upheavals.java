@@ -302,7 +302,7 @@ final class Upheavals {
       bootedAtS.put(vm.name(), simulation.scene.nowS());
       hearsay.bootedElsewhere(vm.name(), knownHost(ledger, vm), simulation.scene.nowS());
       hypervisor(host.name()).boot(vm);
-      simulation.halls.links.runs(vm.name(), host.hall());
+      simulation.halls.links.runs(vm.name(), host.name());
     }
   }
 

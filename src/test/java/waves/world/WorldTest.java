@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static waves.site.Units.GBPS;
 import static waves.site.Units.GIB;
-import static waves.site.Units.MBPS;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,10 +61,11 @@ class WorldTest {
   }
 
   @Test
-  void roomIsTheLesserOfTheShareAndWhatTenantsAndChatterLeave() throws IOException {
-    World world = with("links.csv", "link,at_s,gbps,tenant_gbps\nsouth,0,10,4\nnorth,5,0,0\n");
-    assertThat(world.room(0, 7 * GBPS)).isEqualTo(Map.of("north", 17.5 * GBPS, "south", 4 * GBPS));
-    assertThat(world.room(5, 7 * GBPS)).isEqualTo(Map.of("north", 0.0, "south", 0.0));
+  void roomIsTheLesserOfTheShareAndWhatTenantsAndChatterLeave() {
+    assertThat(new LinkLoad(25 * GBPS, 0).roomBytesPerS(0.7, 5 * GBPS)).isEqualTo(17.5 * GBPS);
+    assertThat(new LinkLoad(10 * GBPS, 4 * GBPS).roomBytesPerS(0.7, 2 * GBPS)).isEqualTo(4 * GBPS);
+    assertThat(new LinkLoad(10 * GBPS, 4 * GBPS).roomBytesPerS(0.7, 7 * GBPS)).isZero();
+    assertThat(new LinkLoad(0, 0).roomBytesPerS(0.7, 0)).isZero();
   }
 
   @Test
@@ -110,21 +110,6 @@ class WorldTest {
     assertThat(world.guest("mail").at(0)).isEqualTo(new GuestLoad(5e6, 1L << 30));
     assertThat(world.site().limits().maxSplitS()).isEqualTo(150);
     assertThat(world.site().evacuation().withinS()).isEqualTo(75);
-  }
-
-  @Test
-  void halfOfASplitPairsTrueTrafficIsChatter() throws IOException {
-    var chatter =
-        new Chatter(
-            with("traffic.csv", "from,to,mbps\nmail,wiki,30\nwiki,mail,10\nmail,mail,99\n"));
-    assertThat(chatter.bytesPerS()).isZero();
-    chatter.cross("mail");
-    chatter.cross("mail");
-    assertThat(chatter.bytesPerS()).isEqualTo(20 * MBPS);
-    chatter.cross("wiki");
-    assertThat(chatter.bytesPerS()).isZero();
-    chatter.crossBack("mail");
-    assertThat(chatter.bytesPerS()).isEqualTo(20 * MBPS);
   }
 
   @Test

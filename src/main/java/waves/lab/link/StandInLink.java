@@ -1,13 +1,11 @@
 package waves.lab.link;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.net.Identity;
@@ -29,7 +27,7 @@ final class StandInLink {
   private final World world;
   private final Link link;
   private final Chatter chatter;
-  private final Set<String> hostsBehind;
+
   private final Map<String, String> hostByAgent = new HashMap<>();
   private final double scale;
   private final Wire forward;
@@ -49,11 +47,7 @@ final class StandInLink {
     for (Host host : world.site().hosts()) {
       hostByAgent.put(Identity.agent(host.name()).toString(), host.name());
     }
-    hostsBehind =
-        world.site().hosts().stream()
-            .filter(host -> host.hall().equals(world.site().evacuation().from()))
-            .map(Host::name)
-            .collect(toSet());
+
     double withHeaders =
         link.mtu() == 0
             ? 1
@@ -73,11 +67,7 @@ final class StandInLink {
 
   /** A hypervisor says that the VM now runs on this host. */
   synchronized void runs(String vm, String host) {
-    if (hostsBehind.contains(host)) {
-      chatter.crossBack(vm);
-    } else {
-      chatter.cross(vm);
-    }
+    chatter.runs(vm, host);
   }
 
   /** Follows the world and the chatter up to now. */
@@ -159,7 +149,7 @@ final class StandInLink {
   private Event.LinkLoad loadAt(double nowS) {
     double atS = Math.max(0, nowS - zeroS);
     LinkLoad now = world.link(link.name()).at(atS);
-    double share = requireNonNull(world.chatter(atS, chatter.bytesPerS()).get(link.name()));
+    double share = requireNonNull(chatter.onLinks(atS).get(link.name()));
     return new Event.LinkLoad(nowS, link.name(), now.bytesPerS(), now.tenantBytesPerS(), share);
   }
 
