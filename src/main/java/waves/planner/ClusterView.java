@@ -116,8 +116,8 @@ public interface ClusterView {
   /** The chatter that a leader last logged while VMs were left to move, or 0. */
   double loggedChatterBytesPerS();
 
-  /** The link by the last counters in the log, with chatter among its tenants; null if none. */
-  default @Nullable LinkState loggedState(String link) {
+  /** One direction by its last counters in the log, with chatter among its tenants, or null. */
+  default @Nullable LinkState loggedState(String link, boolean inward) {
     return null;
   }
 

@@ -165,6 +165,29 @@ class LinkLimitsTest {
     assertThat(carriedGbps(drill.pass(10), 5)).isBetween(9.0, 10.0);
   }
 
+  @Test
+  void aWayInThatWasNeverCountedGetsHalfTheRoomOfTheWayOut() {
+    Drill drill = new Drill(ofLargeGuests(3));
+    drill.simulation.halls.links.countOnlyWayOut();
+    drill.evacuate().pass(5).until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    assertThat(carriedGbps(drill.pass(10), 5)).isBetween(13.0, 14.0);
+    assertThat(drill.look(StatusReader::snapshot).status().warnings())
+        .anyMatch(warning -> warning.contains("no counters for the way into the hall"));
+  }
+
+  @Test
+  void eachNewLeaderKeepsToHalfTheLastRoomOfTheWayIn() {
+    Drill drill = emptied(3);
+    drill.simulation.halls.links.loadWayIn(32 * Units.GBPS);
+    drill.pass(3).ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    drill.pass(10).simulation.halls.links.countOnlyWayOut();
+    for (int leader = 0; leader < 3; leader++) {
+      assertThat(carriedGbps(drill.pass(15), 5)).as("leader %d", leader).isBetween(3.5, 4.0);
+      drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {36, 40})
   void tenantsOnTheWayBackSlowOnlyTheMovesThatGoBack(double tenantGbps) {

@@ -191,8 +191,8 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public @Nullable LinkState loggedState(String link) {
-    CountedLoad last = UsageRecorder.lastCounted(ledger, link);
+  public @Nullable LinkState loggedState(String link, boolean inward) {
+    CountedLoad last = UsageRecorder.lastCounted(ledger, link, inward);
     return last == null
         ? null
         : new LinkState(last.getCapacityBytesPerS(), last.getOthersBytesPerS(), true);

@@ -11,6 +11,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.LinkUsage;
 import waves.control.proto.Usage;
 import waves.planner.Dispatcher;
+import waves.planner.LinkState;
 import waves.planner.Outlook;
 
 /** Logs the links' use and the work left while VMs are moving, so that reports survive failover. */
@@ -51,12 +52,16 @@ final class UsageRecorder {
               .setLink(account.name)
               .setMigrationBytesPerS(sinceBytes / (nowS - recordedAtS))
               .setBudgetBytesPerS((double) account.budgetBytesPerS);
+      // A leader with no counters of its own hands on what it was left.
+      Optional.ofNullable(lastCounted(ledger, account.name, false)).ifPresent(link::setCounted);
+      Optional.ofNullable(lastCounted(ledger, account.name, true)).ifPresent(link::setCountedIn);
       for (Outlook.LinkOutlook seen : outlook.links()) {
         if (seen.link().equals(account.name)) {
           link.setTenantBytesPerS(seen.tenantBytesPerS())
               .setChatterBytesPerS(seen.chatterBytesPerS())
               .setRoomBytesPerS(seen.roomBytesPerS());
-          Optional.ofNullable(counted(seen)).ifPresent(link::setCounted);
+          load(seen.countedOut()).ifPresent(link::setCounted);
+          load(seen.countedIn()).ifPresent(link::setCountedIn);
         }
       }
       usage.addLinks(link);
@@ -65,25 +70,24 @@ final class UsageRecorder {
     outbox.submit(Entry.newBuilder().setUsage(usage), Outbox.Then.NOTHING);
   }
 
-  /** A leader with no counters of its own hands on what it was left. */
-  private @Nullable CountedLoad counted(Outlook.LinkOutlook seen) {
-    if (!Double.isFinite(seen.countersAgeS())) {
-      return lastCounted(ledger, seen.link());
-    }
-    return CountedLoad.newBuilder()
-        .setCapacityBytesPerS(seen.state().capacityBytesPerS())
-        .setOthersBytesPerS(seen.state().tenantBytesPerS() + seen.chatterBytesPerS())
-        .build();
+  private static Optional<CountedLoad> load(@Nullable LinkState counted) {
+    return Optional.ofNullable(counted)
+        .map(state ->
+            CountedLoad.newBuilder()
+                .setCapacityBytesPerS(state.capacityBytesPerS())
+                .setOthersBytesPerS(state.tenantBytesPerS())
+                .build());
   }
 
-  /** What the latest point of the log says of the link's counters, if anything. */
-  static @Nullable CountedLoad lastCounted(Ledger ledger, String link) {
+  /** What the latest point of the log says of one direction's counters, if anything. */
+  static @Nullable CountedLoad lastCounted(Ledger ledger, String link, boolean inward) {
     List<Usage> points = ledger.history().usage();
     return points.isEmpty()
         ? null
         : points.getLast().getLinksList().stream()
-            .filter(usage -> usage.getLink().equals(link) && usage.hasCounted())
-            .map(LinkUsage::getCounted)
+            .filter(usage -> usage.getLink().equals(link))
+            .filter(inward ? LinkUsage::hasCountedIn : LinkUsage::hasCounted)
+            .map(inward ? LinkUsage::getCountedIn : LinkUsage::getCounted)
             .findAny()
             .orElse(null);
   }

@@ -20,6 +20,7 @@ final class LinkRoom {
   private final OtherTraffic others;
   private final KnownShares shares = new KnownShares();
   private final @Nullable LinkState inherited;
+  private final boolean inward;
   private Link link;
   private double share;
   private double budgetBytesPerS;
@@ -35,9 +36,10 @@ final class LinkRoom {
   private double awaitedUntilS = Double.NaN;
 
   /** Until its own counters give a rate, it goes by what an earlier leader's last gave, if any. */
-  LinkRoom(Link link, @Nullable LinkState inherited, OtherTraffic others) {
+  LinkRoom(Link link, boolean inward, @Nullable LinkState inherited, OtherTraffic others) {
     this.others = others;
     this.link = link;
+    this.inward = inward;
     this.inherited = inherited;
     if (inherited != null) {
       shares.counted(inherited.capacityBytesPerS(), inherited.tenantBytesPerS());
@@ -131,6 +133,16 @@ final class LinkRoom {
         blind || (isStale(nowS) && !isAwaited(nowS)));
   }
 
+  /** The link by the last rate that its counters gave this leader, if they gave any. */
+  @Nullable LinkState lastCounted() {
+    return load() == null ? null : new LinkState(capacityBytesPerS, otherBytesPerS());
+  }
+
+  /** Whether its counters have given a rate to this leader or an earlier one. */
+  boolean wasCounted() {
+    return load() != null || inherited != null;
+  }
+
   OtherTraffic.@Nullable Load load() {
     return others.load();
   }
@@ -174,11 +186,12 @@ final class LinkRoom {
     if (isAwaited(nowS)) {
       return null;
     } else if (isStale(nowS) && !seenDown) {
-      return "%s has %s, so it gets half its %s: check the schedulers' --counters or --prometheus"
+      return "%s has %s, so it gets half its %s: check the schedulers' --counters or --prometheus%s"
           .formatted(
               name,
               staleness(),
-              load() != null || inherited != null ? "last known room" : "budget");
+              wasCounted() ? "last known room" : "budget",
+              inward ? ", and waves_link_in_octets_total or --prometheus-in-octets" : "");
     } else if (capacityBytesPerS <= 0) {
       return name + " is down; it is used again as soon as it is up";
     } else if (budgetBytesPerS <= 0) {

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.LinkReading;
 import waves.planner.LinkState;
@@ -19,7 +18,7 @@ import waves.site.Site;
 
 /**
  * The room on each link between the halls: in the evacuation's direction, unless the way back is
- * named. A {@code return} swaps the two. Only the leader knows it, and failover forgets it.
+ * named. A {@code return} swaps the two. A new leader starts from the last counters in the log.
  */
 public final class Rooms {
   private final ClusterView cluster;
@@ -39,10 +38,7 @@ public final class Rooms {
       Map<String, TwoWayLink> next = new LinkedHashMap<>();
       for (Link link : site.crossings()) {
         TwoWayLink both = links.get(link.name());
-        both =
-            both != null
-                ? both
-                : new TwoWayLink(open(link, cluster.loggedState(link.name())), open(link, null));
+        both = both != null ? both : new TwoWayLink(open(link, false), open(link, true));
         double budget = cluster.controls().budgetBytesPerS(site, link);
         both.out().configure(link, site.limits().migrationShare(), budget);
         both.in().configure(link, site.limits().migrationShare(), budget);
@@ -53,9 +49,9 @@ public final class Rooms {
     return links;
   }
 
-  private LinkRoom open(Link link, @Nullable LinkState inherited) {
+  private LinkRoom open(Link link, boolean inward) {
     var others = new OtherTraffic((fromS, toS) -> cluster.outageS(link.name(), fromS, toS));
-    return new LinkRoom(link, inherited, others);
+    return new LinkRoom(link, inward, cluster.loggedState(link.name(), inward), others);
   }
 
   /** Each link in the evacuation's direction. */
@@ -168,7 +164,9 @@ public final class Rooms {
                   chatter,
                   link.countersAgeS(nowS),
                   way.state(chatter, nowS),
-                  back.state(chatterOn(back.counters(), chatterBytesPerS), nowS)));
+                  back.state(chatterOn(back.counters(), chatterBytesPerS), nowS),
+                  both.out().lastCounted(),
+                  both.in().lastCounted()));
         });
     return outlooks;
   }

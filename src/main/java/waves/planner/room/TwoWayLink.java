@@ -36,6 +36,6 @@ record TwoWayLink(LinkRoom out, LinkRoom in) {
   }
 
   Way way(boolean inward) {
-    return inward && in.load() != null ? new Way(in, false) : new Way(out, inward);
+    return inward && in.wasCounted() ? new Way(in, false) : new Way(out, inward);
   }
 }

@@ -317,7 +317,9 @@ public final class StatusReader {
                   0,
                   Double.POSITIVE_INFINITY,
                   LinkState.uncounted(link),
-                  LinkState.uncounted(link)));
+                  LinkState.uncounted(link),
+                  null,
+                  null));
       LeaderView.LinkLeases lease = leases.get(name);
       LatestReading latest = readings.get(name);
       boolean counted = latest != null && Double.isFinite(load.countersAgeS());
