@@ -19,7 +19,8 @@ public record Host(
     double cores,
     double migrationBytesPerS,
     double migrationCores,
-    List<String> labels) {
+    List<String> labels,
+    HostDisks disks) {
 
   /** One with no labels, and the usual cores for migration. */
   public Host(
@@ -37,20 +38,27 @@ public record Host(
         cores,
         migrationBytesPerS,
         Limits.USUAL_MIGRATION_CORES,
-        List.of());
+        List.of(),
+        HostDisks.UNSTATED);
   }
 
   public Host withMemory(long bytes) {
-    return new Host(name, hall, rack, bytes, cores, migrationBytesPerS, migrationCores, labels);
+    return new Host(
+        name, hall, rack, bytes, cores, migrationBytesPerS, migrationCores, labels, disks);
   }
 
   public Host withMigrationCores(double spare) {
-    return new Host(name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels);
+    return new Host(name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels, disks);
   }
 
   public Host withLabels(List<String> offered) {
     return new Host(
-        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, offered);
+        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, offered, disks);
+  }
+
+  public Host withDisks(HostDisks own) {
+    return new Host(
+        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, labels, own);
   }
 
   /** The same host, with no more than the rate that the map has for it. */
@@ -66,7 +74,8 @@ public record Host(
             cores,
             Math.min(bytesPerS, migrationBytesPerS),
             migrationCores,
-            labels);
+            labels,
+            disks);
   }
 
   /** Names the rack apart from any rack of the same name in another hall. */

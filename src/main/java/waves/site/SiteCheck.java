@@ -131,6 +131,12 @@ public final class SiteCheck {
       positive(place, "migration_gbps", host.migrationBytesPerS() / GBPS, MOST);
       fromZero(place, "migration_cores", host.migrationCores(), MOST);
       labels(place, "labels", host.labels());
+      if (host.disks().bytes() instanceof Long bytes) {
+        fromZero(place, "disk_gib", bytes / GIB, MOST_GIB);
+      }
+      if (host.disks().bytesPerS() instanceof Double rate) {
+        positive(place, "disk_mb_s", rate / MB, MOST);
+      }
     }
     if (halls.isEmpty()) {
       hosts.forEach(host -> halls.add(host.hall()));
@@ -272,6 +278,10 @@ public final class SiteCheck {
     }
     if (vm.hotBytes() != null) {
       fromZero(place, "hot_gib", vm.hotBytes() / GIB, MOST_GIB);
+    }
+    fromZero(place, "disk_gib", vm.disks().bytes() / GIB, MOST_GIB);
+    if (vm.disks().writeBytesPerS() instanceof Double rate) {
+      fromZero(place, "disk_write_mb_s", rate / MB, MOST);
     }
     Double packed = vm.compression().packed();
     if (packed != null) {

@@ -30,7 +30,7 @@ public final class SiteReader {
   static final Table HOSTS =
       new Table(
           List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"),
-          List.of("migration_cores", "labels"));
+          List.of("migration_cores", "labels", "disk_gib", "disk_mb_s"));
   static final Table VMS =
       new Table(
           List.of("vm", "host", "memory_gib", "vcpus"),
@@ -52,7 +52,9 @@ public final class SiteReader {
               "not_after",
               "soft_spread_group",
               "uuid",
-              "store"));
+              "store",
+              "disk_gib",
+              "disk_write_mb_s"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -241,6 +243,7 @@ public final class SiteReader {
   }
 
   private static Host host(Row row, Limits defaults) {
+    Double diskBytes = row.optional("disk_gib", GIB);
     return new Host(
         row.text("host"),
         row.text("hall"),
@@ -249,7 +252,9 @@ public final class SiteReader {
         row.number("cores"),
         row.number("migration_gbps") * GBPS,
         row.number("migration_cores", defaults.migrationCores()),
-        words(row, "labels"));
+        words(row, "labels"),
+        new HostDisks(
+            diskBytes == null ? null : Math.round(diskBytes), row.optional("disk_mb_s", MB)));
   }
 
   private static Vm vm(Row row, Limits defaults, Spellings apps) {
@@ -280,7 +285,10 @@ public final class SiteReader {
             moment(row, "not_before"),
             moment(row, "not_after")),
         row.text("uuid").toLowerCase(Locale.ROOT),
-        row.text("store"));
+        new VmDisks(
+            row.text("store"),
+            Math.round(row.number("disk_gib", 0) * GIB),
+            row.optional("disk_write_mb_s", MB)));
   }
 
   private static List<String> words(Row row, String column) {

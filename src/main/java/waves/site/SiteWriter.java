@@ -40,7 +40,9 @@ public final class SiteWriter {
         host.cores(),
         host.migrationBytesPerS() / GBPS,
         host.migrationCores() == defaults.migrationCores() ? "" : host.migrationCores(),
-        String.join(" ", host.labels()));
+        String.join(" ", host.labels()),
+        host.disks().bytes() instanceof Long bytes ? bytes / GIB : "",
+        host.disks().bytesPerS() instanceof Double rate ? rate / MB : "");
   }
 
   private static List<?> cells(Vm vm, Limits defaults) {
@@ -66,6 +68,8 @@ public final class SiteWriter {
         Objects.toString(vm.rules().notAfter(), ""),
         vm.rules().softSpreadGroup(),
         vm.uuid(),
-        vm.store());
+        vm.store(),
+        vm.disks().bytes() == 0 ? "" : vm.disks().bytes() / GIB,
+        vm.disks().writeBytesPerS() instanceof Double rate ? rate / MB : "");
   }
 }

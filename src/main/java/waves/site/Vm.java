@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param hotBytes the operator's guess
  * @param coldMoveReason why it cannot be moved while it runs, if the operator knows that it cannot
  * @param uuid what tells it from any other VM that ever has its name, in lower case, or empty
- * @param store the shared storage that holds its disks, or empty where the site does not say
  */
 public record Vm(
     String name,
@@ -33,7 +32,7 @@ public record Vm(
     CompressionPolicy compression,
     VmRules rules,
     String uuid,
-    String store) {
+    VmDisks disks) {
 
   /** One with no rules of its own, that may be compressed and is not known to need a cold move. */
   public Vm(
@@ -66,7 +65,7 @@ public record Vm(
         CompressionPolicy.UNSTATED,
         VmRules.NONE,
         "",
-        "");
+        VmDisks.UNSTATED);
   }
 
   public Vm {
@@ -90,11 +89,11 @@ public record Vm(
   }
 
   public Vm withColdMoveReason(@Nullable String reason) {
-    return with(reason, compression, rules, uuid, store);
+    return with(reason, compression, rules, uuid, disks);
   }
 
   public Vm withCompression(CompressionPolicy stated) {
-    return with(coldMoveReason, stated, rules, uuid, store);
+    return with(coldMoveReason, stated, rules, uuid, disks);
   }
 
   /** The same VM, whose needs do not keep it off these hosts. */
@@ -135,11 +134,11 @@ public record Vm(
         compression,
         rules,
         uuid,
-        store);
+        disks);
   }
 
   public Vm withRules(VmRules own) {
-    return with(coldMoveReason, compression, own, uuid, store);
+    return with(coldMoveReason, compression, own, uuid, disks);
   }
 
   /** Whether that UUID is another VM's, with or without hyphens. An empty one tells nothing. */
@@ -150,10 +149,19 @@ public record Vm(
   }
 
   public Vm withUuid(String own) {
-    return with(coldMoveReason, compression, rules, own, store);
+    return with(coldMoveReason, compression, rules, own, disks);
+  }
+
+  /** The shared storage that holds its disks, or empty. */
+  public String store() {
+    return disks.store();
   }
 
   public Vm withStore(String own) {
+    return withDisks(disks.on(own));
+  }
+
+  public Vm withDisks(VmDisks own) {
     return with(coldMoveReason, compression, rules, uuid, own);
   }
 
@@ -181,7 +189,7 @@ public record Vm(
         compression,
         rules,
         uuid,
-        store);
+        disks);
   }
 
   private Vm with(
@@ -189,7 +197,7 @@ public record Vm(
       CompressionPolicy stated,
       VmRules own,
       String ownUuid,
-      String ownStore) {
+      VmDisks ownDisks) {
     return new Vm(
         name,
         host,
@@ -207,6 +215,6 @@ public record Vm(
         stated,
         own,
         ownUuid,
-        ownStore);
+        ownDisks);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.HostDisks;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -54,13 +55,17 @@ record Shrink(int factor, long nowMs) {
   }
 
   private Host of(Host host) {
-    return host.withMemory(Math.ceilDiv(host.memoryBytes(), factor));
+    Long diskBytes =
+        host.disks().bytes() instanceof Long bytes ? Math.ceilDiv(bytes, factor) : null;
+    return host.withMemory(Math.ceilDiv(host.memoryBytes(), factor))
+        .withDisks(new HostDisks(diskBytes, host.disks().bytesPerS()));
   }
 
   private Vm of(Vm vm) {
     return vm.withMemory(Math.max(1, vm.memoryBytes() / factor))
         .withGuesses(vm.dirtyBytesPerS(), vm.hotBytes() == null ? null : vm.hotBytes() / factor)
-        .withRules(vm.rules().countedFrom(nowMs, factor));
+        .withRules(vm.rules().countedFrom(nowMs, factor))
+        .withDisks(vm.disks().withBytes(vm.disks().bytes() / factor));
   }
 
   private GuestLoad of(GuestLoad load) {

@@ -112,7 +112,7 @@ final class SiteFiles {
         vm.compression(),
         vm.rules(),
         vm.uuid(),
-        vm.store());
+        vm.disks());
   }
 
   void swapHalls() {

@@ -20,12 +20,14 @@ import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.GivenPath;
 import waves.site.Host;
+import waves.site.HostDisks;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.site.VmRules;
 
 /** Turns a checked site into the form that the log holds, and back. */
@@ -98,8 +100,10 @@ public final class Inventories {
   }
 
   private static HostSpec.Builder encode(Host host) {
-    return HostSpec.newBuilder()
-        .setName(host.name())
+    HostSpec.Builder out = HostSpec.newBuilder();
+    Optional.ofNullable(host.disks().bytes()).ifPresent(out::setDiskBytes);
+    Optional.ofNullable(host.disks().bytesPerS()).ifPresent(out::setDiskBytesPerS);
+    return out.setName(host.name())
         .setHall(host.hall())
         .setRack(host.rack())
         .setMemoryBytes(host.memoryBytes())
@@ -127,7 +131,9 @@ public final class Inventories {
             .setSpreadByRack(vm.rules().spreadByRack())
             .setSoftSpreadGroup(vm.rules().softSpreadGroup())
             .setUuid(vm.uuid())
-            .setStore(vm.store());
+            .setStore(vm.store())
+            .setDiskBytes(vm.disks().bytes());
+    Optional.ofNullable(vm.disks().writeBytesPerS()).ifPresent(out::setDiskWriteBytesPerS);
     if (vm.dirtyBytesPerS() != null) {
       out.setDirtyBytesPerS(vm.dirtyBytesPerS());
     }
@@ -218,7 +224,10 @@ public final class Inventories {
         in.getCores(),
         in.getMigrationBytesPerS(),
         in.hasMigrationCores() ? in.getMigrationCores() : defaults.migrationCores(),
-        List.copyOf(in.getLabelsList()));
+        List.copyOf(in.getLabelsList()),
+        new HostDisks(
+            in.hasDiskBytes() ? in.getDiskBytes() : null,
+            in.hasDiskBytesPerS() ? in.getDiskBytesPerS() : null));
   }
 
   static Vm decode(VmSpec in) {
@@ -244,7 +253,10 @@ public final class Inventories {
             decode(in.getNotBefore()),
             decode(in.getNotAfter())),
         in.getUuid(),
-        in.getStore());
+        new VmDisks(
+            in.getStore(),
+            in.getDiskBytes(),
+            in.hasDiskWriteBytesPerS() ? in.getDiskWriteBytesPerS() : null));
   }
 
   private static @Nullable Moment decode(MomentSpec in) {

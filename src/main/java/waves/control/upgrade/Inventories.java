@@ -14,11 +14,13 @@ import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
+import waves.site.HostDisks;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.site.VmRules;
 
 /** Turns a checked site into the form that the log holds, and back. */
@@ -116,7 +118,8 @@ final class Inventories {
         in.getCores(),
         in.getMigrationBytesPerS(),
         in.hasMigrationCores() ? in.getMigrationCores() : defaults.migrationCores(),
-        List.copyOf(in.getLabelsList()));
+        List.copyOf(in.getLabelsList()),
+        HostDisks.UNSTATED);
   }
 
   static Vm decode(VmSpec in) {
@@ -142,7 +145,7 @@ final class Inventories {
             decode(in.getNotBefore()),
             decode(in.getNotAfter())),
         "",
-        "");
+        VmDisks.UNSTATED);
   }
 
   private static @Nullable Moment decode(MomentSpec in) {

@@ -8,6 +8,7 @@ import waves.control.proto.DeclaredVm.Source;
 import waves.site.CompressionPolicy;
 import waves.site.Limits;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.site.VmRules;
 
 /**
@@ -109,6 +110,6 @@ public record Terms(
         compression.withoutRow(),
         rules,
         "",
-        "");
+        VmDisks.UNSTATED);
   }
 }
