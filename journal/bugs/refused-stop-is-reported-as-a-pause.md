@@ -1,10 +1,11 @@
 # A stop that the driver refused is reported as a pause
 
-**Open. Found by** a model-run test of the drivers, once. A guest was refused before its `stop`, and its report gave `least_pause_s` 0.10.
+**Fixed. Found by** a model-run test of the drivers, once. A guest was refused before its `stop`, and its report gave `least_pause_s` 0.10.
 
-**Cause,** as read from the code. `Sending.stop` notes the time before it asks the driver, since the answer may be lost with the
-attachment. It does not take that note back when the driver refuses before it has touched the guest.
+**Cause.** A source times a pause from its order to stop, since the driver's answer may be lost with the attachment. It did so
+twice, in its `Meter` and in `PauseTimes`, and took back neither when the driver refused before it had touched the guest.
 
-**Fix.** None has been tried. The driver's refusal must say that the guest was not stopped, as other failures cannot.
+**Fix.** Both drivers throw `StopRefusedException` for any failure before they send the stop, and the source then takes the pause back.
+So it does for a stop that is dropped from the guest's queue because the attempt has ended. Any other failure still counts as a pause.
 
-**Test.** None.
+**Tests.** `SendingTest`, and `QemuHazardsIT` for a guest that has suspended itself.

@@ -15,6 +15,7 @@ import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.stream.Lease;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.Route;
@@ -143,12 +144,28 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void stop() {
     stopping = true;
     stream.hurry();
-    inOrder(() -> {
-      // The answer may be lost with the attachment.
-      host.pauses().stopped(id.attempt(), Instant.now());
+    host.commands().inOrder(id.vm(), this::stopGuest, this::failed);
+  }
+
+  private void stopGuest() throws IOException {
+    if (isClosed()) {
+      retractPause();
+      return;
+    }
+    // The answer may be lost with the attachment.
+    host.pauses().stopped(id.attempt(), Instant.now());
+    try {
       host.turn(id.vm(), id.attempt(), () -> host.hypervisor().stopAndFinish(id.vm()))
           .ifPresent(at -> host.pauses().stopped(id.attempt(), at));
-    });
+    } catch (StopRefusedException e) {
+      retractPause();
+      throw e;
+    }
+  }
+
+  private void retractPause() {
+    host.pauses().forget(id.attempt());
+    host.loop().post((core, nowS) -> core.neverStopped(id.attempt(), nowS));
   }
 
   @Override

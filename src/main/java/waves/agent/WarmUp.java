@@ -6,7 +6,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.StreamServer;
@@ -48,7 +49,7 @@ final class WarmUp {
   private final Loop destination;
   private final Attempt attempt;
   private final Lane lane;
-  private final CountDownLatch over = new CountDownLatch(1);
+  private final BlockingQueue<AttemptReport> endings = new LinkedBlockingQueue<>();
 
   private WarmUp(String host, Address address, ProcessClock clock) {
     source = new Loop(clock);
@@ -72,10 +73,11 @@ final class WarmUp {
   }
 
   static void run(Credentials credentials) throws IOException, InterruptedException {
-    run(credentials, new DummyHypervisor());
+    var _ = run(credentials, new DummyHypervisor());
   }
 
-  static void run(Credentials credentials, Hypervisor hypervisor)
+  /** Returns what the source reported once it was done, or had failed. */
+  static AttemptReport run(Credentials credentials, Hypervisor hypervisor)
       throws IOException, InterruptedException {
     String host = credentials.identity().name();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
@@ -86,9 +88,11 @@ final class WarmUp {
       Thread sender = warmUp.start(host, warmUp.source, settings, streams, hypervisor);
       Thread receiver = warmUp.start("", warmUp.destination, settings, streams, hypervisor);
       try {
-        if (!warmUp.over.await(PATIENCE_S, TimeUnit.SECONDS)) {
+        AttemptReport ending = warmUp.endings.poll(PATIENCE_S, TimeUnit.SECONDS);
+        if (ending == null) {
           throw new IOException("a trial stream to " + loopback + " did not get through");
         }
+        return ending;
       } finally {
         sender.interrupt();
         receiver.interrupt();
@@ -159,7 +163,7 @@ final class WarmUp {
         } else if (side.getStep() == Step.READY) {
           decide(destination, Outcome.COMMITTED);
         } else if (side.getStep() == Step.DONE || side.getStep() == Step.FAILED) {
-          over.countDown();
+          endings.add(side);
         } else {
           grant(message.getReport(), side.getProgress().getSentBytes() >= BYTES);
         }

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.StopRefusedException;
+import waves.control.proto.AttemptReport;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -45,10 +47,33 @@ final class SendingTest {
                   : method.invoke(dummy, arguments);
             });
 
-    WarmUp.run(Credentials.load(folder, Identity.agent("a")), hypervisor);
+    var _ = WarmUp.run(Credentials.load(folder, Identity.agent("a")), hypervisor);
 
     // After a commit both ends resume, since that leader then reverts it. Else only the source
     // does.
     assertThat(calls.stream().filter("resume"::equals).count() == 2).isEqualTo(!changed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedStopCountsAsAPauseUnlessItWasRefused(boolean refused, @TempDir Path folder)
+      throws Exception {
+    CertificateAuthority.open(folder).issue(List.of(Identity.agent("a")));
+    var dummy = new DummyHypervisor();
+    var failure = new IOException("no");
+    Hypervisor hypervisor =
+        Reflection.newProxy(
+            Hypervisor.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("stopAndFinish")) {
+                throw refused ? new StopRefusedException(failure) : failure;
+              }
+              return method.invoke(dummy, arguments);
+            });
+
+    AttemptReport report = WarmUp.run(Credentials.load(folder, Identity.agent("a")), hypervisor);
+
+    assertThat(report.getFailure()).isEqualTo("no");
+    assertThat(report.getStoppedForS() == 0).isEqualTo(refused);
   }
 }

@@ -16,12 +16,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
+import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
@@ -274,16 +276,22 @@ final class QemuGuest implements DrivenGuest {
 
   @Override
   public void stopAndFinish() throws IOException {
-    Outgoing copy = outgoing();
-    Qmp qmp = requireRunning();
-    DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"), false);
-    Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
-    copy.stop(() -> {
-      custody(qmp).beginStop();
-      actInPause = null;
-      qmp.call("stop");
-      latches.deactivateDisks();
-    });
+    var ordered = new AtomicBoolean();
+    try {
+      Outgoing copy = outgoing();
+      Qmp qmp = requireRunning();
+      DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"), false);
+      Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
+      copy.stop(() -> {
+        custody(qmp).beginStop();
+        actInPause = null;
+        ordered.set(true);
+        qmp.call("stop");
+        latches.deactivateDisks();
+      });
+    } catch (IOException e) {
+      throw ordered.get() ? e : new StopRefusedException(e);
+    }
   }
 
   /** QEMU sends the events of all earlier commands before it answers this one's. */

@@ -51,7 +51,11 @@ public interface Hypervisor extends Closeable {
    */
   void throttle(String vm, double percent) throws IOException;
 
-  /** Stops the guest, and lets the stream run to its end. Returns once the guest is stopped. */
+  /**
+   * Stops the guest, and lets the stream run to its end. Returns once the guest is stopped.
+   *
+   * @throws StopRefusedException if this call has certainly not stopped it
+   */
   void stopAndFinish(String vm) throws IOException;
 
   /** Ends the VM's sending and its throttle, if any. A stopped guest stays stopped. */

@@ -20,6 +20,7 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Pacing;
@@ -293,8 +294,13 @@ final class LibvirtGuest implements DrivenGuest {
 
   @Override
   public void stopAndFinish() throws IOException {
-    requireNone(button.obstacle(departure().domain));
-    departure().stopAndFinish();
+    Departure under = departure;
+    try {
+      requireNone(button.obstacle(departure().domain));
+      departure().stopAndFinish();
+    } catch (IOException e) {
+      throw under != null && under.hasStopped() ? e : new StopRefusedException(e);
+    }
     turnedAt = Instant.now();
   }
 

@@ -503,6 +503,13 @@ public final class HostAgent {
     }
   }
 
+  /** The order to stop the attempt's guest was refused or dropped, and the guest ran on. */
+  public void neverStopped(long attempt, double nowS) {
+    if (sides.get(attempt) instanceof Source source) {
+      source.meter.neverStopped(nowS);
+    }
+  }
+
   /** How long the attempt's guest stood, by a record that outlives incarnations. */
   public void timed(long attempt, Duration pause) {
     if (sides.get(attempt) instanceof Source source) {

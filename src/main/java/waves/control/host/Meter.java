@@ -100,6 +100,14 @@ final class Meter {
     }
   }
 
+  /** Takes back the whole pause, since the guest has run all along. */
+  void neverStopped(double nowS) {
+    resumed(Double.NEGATIVE_INFINITY, nowS);
+    unsure.removeIf(Stretch::stopped);
+    stoppedS = 0;
+    pauseMayBeShort = false;
+  }
+
   private void advance(double nowS) {
     double lengthS = nowS - readAtS;
     if (lengthS > 0 && (throttle > 0 || stopped || lengthS > GAP_S)) {

@@ -41,6 +41,7 @@ import waves.agent.bare.QemuDriver;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
@@ -626,7 +627,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
           return !runState("a").equals("running");
         });
     assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
-    assertThatIOException().isThrownBy(() -> source.stopAndFinish(VM));
+    assertThatIOException()
+        .isThrownBy(() -> source.stopAndFinish(VM))
+        .isInstanceOf(StopRefusedException.class);
     source.cancel(VM);
     source.resume(VM, 1);
     assertThat(runState("a")).isEqualTo("suspended");
