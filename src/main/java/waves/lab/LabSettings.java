@@ -69,7 +69,7 @@ public record LabSettings(
       qemu.require(shrunk);
     }
     Capacity machine = Capacity.ofThisMachine();
-    Layout layout = Layout.of(shrunk.site(), schedulers, machines);
+    Layout layout = Layout.of(shrunk, schedulers, machines);
 
     var scales = new Scale(shrunk, likelyMarginS());
     int cores =

@@ -85,6 +85,7 @@ final class Observer implements AutoCloseable {
     List<String> names = new ArrayList<>();
     names.add(layout.launcherOn(layout.here()));
     layout.hostMachines().forEach(machine -> names.add(layout.launcherOn(machine)));
+    layout.hostMachines().forEach(machine -> names.add(layout.hallNetworkOn(machine)));
     layout.hypervisors().forEach(hypervisor -> names.add(hypervisor.name()));
     layout.links().forEach(link -> names.add(link.witness()));
     evidence.accept(

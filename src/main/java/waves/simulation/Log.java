@@ -9,7 +9,6 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import waves.control.Tuning;
 import waves.control.proto.Entry;
-import waves.site.Evacuation;
 
 /**
  * What Raft guarantees, and no more. Entries commit while their leader has a majority. When it has
@@ -42,14 +41,13 @@ final class Log {
   private boolean electing;
   private boolean followersDue;
 
-  /** The majority stands in the hall that stays. */
   Log(Halls halls, Tuning tuning, int size) {
     scene = halls.scene;
     network = halls.network;
     commitAlarm = new Alarm(scene.agenda, this::commit);
-    Evacuation halves = scene.world.site().evacuation();
+
     for (int i = 0; i < size; i++) {
-      String hall = i % 2 == 0 ? halves.to() : halves.from();
+      String hall = scene.world.hallOfScheduler(i);
       replicas.add(new Replica(halls, this, tuning, "scheduler-" + i, hall));
     }
   }

@@ -64,7 +64,7 @@ final class Operator {
     scene = halls.scene;
     network = halls.network;
     files = scene.world.site();
-    node = new Node("operator", scene.world.site().evacuation().to(), scene, new Node.Program() {});
+    node = new Node("operator", scene.world.hallOfScheduler(0), scene, new Node.Program() {});
   }
 
   /** Gives a command, and hands on its reply, or null if none came in time. */

@@ -118,6 +118,12 @@ public record World(
     return site.links().stream().filter(used::contains).toList();
   }
 
+  /** The odd schedulers stand in the hall that is being emptied, and so the majority outside it. */
+  public String hallOfScheduler(int number) {
+    List<String> halls = List.copyOf(site.halls());
+    return halls.get(number % 2 == 0 && halls.size() > 1 ? 1 : 0);
+  }
+
   /** When a link next changes, or infinity. */
   public double nextLinkChange(double atS) {
     double next = Double.POSITIVE_INFINITY;

@@ -84,8 +84,8 @@ class LabSettingsTest {
   @Test
   void everyMachineWorksOutTheSameLayoutWithTheHallsApart() throws IOException {
     List<String> all = List.of("s0", "s1", "s2", "a", "b");
-    Layout onA = Layout.of(site, 3, new Machines(all, "a", out));
-    Layout onScheduler = Layout.of(site, 3, new Machines(all, "s1", out));
+    Layout onA = Layout.of(World.asGuessed(site), 3, new Machines(all, "a", out));
+    Layout onScheduler = Layout.of(World.asGuessed(site), 3, new Machines(all, "s1", out));
 
     assertThat(onA).usingRecursiveComparison().ignoringFields("here").isEqualTo(onScheduler);
     assertThat(onA.agentsHere()).isNotEmpty().allMatch(each -> each.host().hall().equals("hall-a"));

@@ -62,6 +62,7 @@ public final class Cluster implements AutoCloseable {
   private final Path sockets;
   private final @Nullable Cores cores;
   private @Nullable Relay relay;
+  private @Nullable HallNetwork hallNetwork;
   private volatile @Nullable String failure;
 
   public Cluster(LabPlan plan, Watcher watcher) throws IOException {
@@ -82,6 +83,9 @@ public final class Cluster implements AutoCloseable {
     var paths = new ControlPaths(layout, plan.relaysControl());
     if (plan.relaysControl() && !layout.schedulersHere().isEmpty()) {
       relay = new Relay(paths.wiring(plan.distance()), Meter.OPEN);
+    }
+    if (!layout.agentsHere().isEmpty()) {
+      hallNetwork = new HallNetwork(plan);
     }
     var nodes = new Nodes(plan, paths, sockets);
     nodes.useCaches(watcher);
@@ -183,10 +187,13 @@ public final class Cluster implements AutoCloseable {
     tellLinks(new LinkNews(null, Map.of(vm, host), null));
   }
 
-  /** Replaces the cuts, on the links and on the way to the schedulers. */
+  /** Replaces the cuts, on the links, within the halls and on the way to the schedulers. */
   public void cut(List<Cut> cuts) {
     if (relay != null) {
       relay.cut(cuts);
+    }
+    if (hallNetwork != null) {
+      hallNetwork.cut(cuts);
     }
     tellLinks(new LinkNews(null, Map.of(), cuts)).completeOnTimeout(null, 2, SECONDS).join();
   }
@@ -216,6 +223,9 @@ public final class Cluster implements AutoCloseable {
     http.shutdownNow();
     if (relay != null) {
       relay.close();
+    }
+    if (hallNetwork != null) {
+      hallNetwork.close();
     }
     RunFolder.delete(sockets);
   }

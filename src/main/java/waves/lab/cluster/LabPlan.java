@@ -1,7 +1,8 @@
 package waves.lab.cluster;
 
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.lab.qemu.Emulation;
@@ -36,23 +37,18 @@ public record LabPlan(
         || world.faults().stream().anyMatch(fault -> CUTS.contains(fault.action()));
   }
 
-  /** The odd schedulers stand in the hall that is being emptied, and so the majority outside it. */
-  public Set<String> nodesIn(boolean behind) {
-    String from = world.site().evacuation().from();
-    Set<String> nodes = new HashSet<>();
-    for (Layout.Agent agent : layout.agents()) {
-      if (agent.host().hall().equals(from) == behind) {
-        nodes.add(agent.node());
-      }
+  /** The hall of each agent and scheduler. */
+  public Map<String, String> hallByNode() {
+    Map<String, String> halls = new HashMap<>();
+    layout.agents().forEach(agent -> halls.put(agent.node(), agent.host().hall()));
+    for (int i = 0; i < layout.schedulers().size(); i++) {
+      halls.put(layout.schedulers().get(i).id(), world.hallOfScheduler(i));
     }
-    for (int i = behind ? 1 : 0; i < layout.schedulers().size(); i += 2) {
-      nodes.add(layout.schedulers().get(i).id());
-    }
-    return nodes;
+    return halls;
   }
 
   Distance distance() {
-    return new Distance(roundTripS, nodesIn(true));
+    return new Distance(roundTripS, hallByNode(), world.hallOfScheduler(0));
   }
 
   boolean skewsClocks() {

@@ -1,5 +1,10 @@
 package waves.lab.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,13 +13,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.ClusterFile.Scheduler;
 import waves.net.Identity;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
+import waves.world.World;
 
 /**
  * Which machine runs each process of a lab, and on which addresses.
@@ -35,14 +44,23 @@ public record Layout(
    * A host's agent.
    *
    * @param dialsFrom the address by which relays know it
-   * @param byLink where a source dials to reach it over each link
+   * @param byPath for each path into its hall, the relays on the way. A source dials the first
+   * @param inHall where a source in its own hall dials
    */
   public record Agent(
-      Host host, Address listen, String dialsFrom, String hypervisor, Map<String, Address> byLink) {
+      Host host,
+      Address listen,
+      String dialsFrom,
+      String hypervisor,
+      Map<String, List<Leg>> byPath,
+      Address inHall) {
     public String node() {
       return Identity.agent(host.name()).toString();
     }
   }
+
+  /** Where one link of a path takes the connections that are bound for an agent. */
+  public record Leg(Hop hop, Address listen) {}
 
   /** A stand-in hypervisor process, and the hosts that it serves. */
   public record Hypervisor(String name, String machine, List<String> hosts) {}
@@ -50,8 +68,9 @@ public record Layout(
   /** A stand-in link process. */
   public record LinkEnd(String link, String witness, Address http) {}
 
-  public static Layout of(Site site, int schedulerCount, @Nullable Machines machines)
+  public static Layout of(World world, int schedulerCount, @Nullable Machines machines)
       throws IOException {
+    Site site = world.site();
     String here = machines == null ? ownLoopback() : machines.here();
     List<String> forSchedulers =
         machines == null ? Collections.nCopies(schedulerCount, here) : machines.addresses();
@@ -65,11 +84,16 @@ public record Layout(
           new Scheduler("scheduler-" + i, ports.next(at), ports.next(at), ports.next(at)));
     }
     List<LinkEnd> links = new ArrayList<>();
-    for (Link link : site.crossings()) {
+    for (Link link : world.linksInUse()) {
       // At the destination's end, so that a delay between the halls comes before the record.
       String at = forHosts.reversed().get(links.size() % Math.max(1, forHosts.size() / 2));
       links.add(new LinkEnd(link.name(), "link-" + links.size(), ports.unique(at)));
     }
+    Map<String, LinkEnd> ends = Maps.uniqueIndex(links, LinkEnd::link);
+    ListMultimap<String, LinkPath> into =
+        Multimaps.index(
+            site.allPaths().stream().flatMap(path -> Stream.of(path, path.reversed())).toList(),
+            LinkPath::to);
     List<Agent> agents = new ArrayList<>();
     List<Hypervisor> hypervisors = new ArrayList<>();
     for (Map.Entry<String, List<Host>> share : spread(site, forHosts).entrySet()) {
@@ -82,12 +106,19 @@ public record Layout(
       for (Host host : share.getValue()) {
         Hypervisor hypervisor = hypervisors.get(first + agents.size() % count);
         hypervisor.hosts().add(host.name());
-        Map<String, Address> byLink = new LinkedHashMap<>();
-        for (LinkEnd link : links) {
-          byLink.put(link.link(), ports.next(link.http().host()));
+        Map<String, List<Leg>> byPath = new LinkedHashMap<>();
+        for (LinkPath path : into.get(host.hall())) {
+          List<Leg> legs = new ArrayList<>();
+          for (Hop hop : path.hops()) {
+            legs.add(
+                new Leg(
+                    hop, ports.next(requireNonNull(ends.get(hop.link().name())).http().host())));
+          }
+          byPath.put(path.name(), legs);
         }
         String dialsFrom = machines == null ? agentLoopback(agents.size()) : at;
-        agents.add(new Agent(host, ports.next(at), dialsFrom, hypervisor.name(), byLink));
+        agents.add(
+            new Agent(host, ports.next(at), dialsFrom, hypervisor.name(), byPath, ports.next(at)));
       }
     }
     return new Layout(here, schedulers, agents, hypervisors, links);
@@ -118,6 +149,11 @@ public record Layout(
     List<String> machines = new ArrayList<>(hostMachines());
     schedulers.forEach(scheduler -> machines.add(scheduler.raft().host()));
     return "launcher-" + machines.indexOf(machine);
+  }
+
+  /** The witness of the moves within a hall to a machine's hosts. */
+  public String hallNetworkOn(String machine) {
+    return "hall-network-" + hostMachines().indexOf(machine);
   }
 
   public List<String> hostMachines() {

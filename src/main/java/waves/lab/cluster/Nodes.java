@@ -26,7 +26,9 @@ import waves.lab.relay.Wiring.Route;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
+import waves.site.Hop;
 import waves.site.Json;
+import waves.site.LinkPath;
 import waves.startup.StartCache;
 
 /** The command line of each process of a lab, and the files that it is started with. */
@@ -165,7 +167,11 @@ public final class Nodes {
     option(command, "--listen", agent.listen());
     option(command, "--sflow", agent.listen());
     option(command, "--local-address", agent.dialsFrom());
-    agent.byLink().forEach((link, address) -> option(command, "--advertise", link + "=" + address));
+    agent
+        .byPath()
+        .forEach(
+            (path, legs) -> option(command, "--advertise", path + "=" + legs.getFirst().listen()));
+    option(command, "--advertise", LinkPath.IN_HALL + "=" + agent.inHall());
     shared(command, agent.node());
     return command;
   }
@@ -193,15 +199,10 @@ public final class Nodes {
   }
 
   Node link(Layout.LinkEnd link) throws IOException {
-    String from = plan.world().site().evacuation().from();
-    List<Route> routes = new ArrayList<>();
+    List<Route> routes =
+        plan.layout().agents().stream().flatMap(agent -> routes(link, agent).stream()).toList();
     List<Integer> ports = new ArrayList<>(List.of(link.http().port()));
-    for (Layout.Agent agent : plan.layout().agents()) {
-      Address listen = requireNonNull(agent.byLink().get(link.link()));
-      boolean back = agent.host().hall().equals(from);
-      routes.add(new Route(listen, agent.listen(), null, agent.node(), back));
-      ports.add(listen.port());
-    }
+    routes.forEach(route -> ports.add(route.listen().port()));
     var wiring = new Wiring(routes, ControlPaths.agentsByAddress(plan.layout()), plan.distance());
     Path setup = folder.setup().resolve(link.witness() + ".json");
     Json.write(
@@ -210,6 +211,25 @@ public final class Nodes {
         java(folder.tag(), Jvms.forServer(SMALL_JVM), serverClasses, LinkProcess.class.getName());
     command.addAll(List.of(folder.path().toString(), setup.toString()));
     return new Node(Role.LINK, link.witness(), ports, null, command);
+  }
+
+  /** Each link of a path relays to the next, and the last to the agent. */
+  private List<Route> routes(Layout.LinkEnd link, Layout.Agent agent) {
+    List<Route> routes = new ArrayList<>();
+    for (List<Layout.Leg> legs : agent.byPath().values()) {
+      for (int i = 0; i < legs.size(); i++) {
+        Hop hop = legs.get(i).hop();
+        if (hop.link().name().equals(link.link())) {
+          Address next = i + 1 < legs.size() ? legs.get(i + 1).listen() : agent.listen();
+          boolean back = !hop.equals(plan.world().site().outward(hop.link()));
+          routes.add(
+              i == 0
+                  ? new Route(legs.get(i).listen(), next, null, agent.node(), back)
+                  : Route.onward(legs.get(i).listen(), next, back));
+        }
+      }
+    }
+    return routes;
   }
 
   private void shared(List<String> command, String node) {

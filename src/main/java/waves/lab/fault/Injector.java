@@ -3,11 +3,14 @@ package waves.lab.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static waves.audit.evidence.EvidenceWriter.nowS;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -197,9 +200,13 @@ public final class Injector implements AutoCloseable {
   }
 
   private List<Cut> betweenHalls() {
-    Set<String> behind = cluster.plan().nodesIn(true);
-    Set<String> ahead = cluster.plan().nodesIn(false);
-    return List.of(new Cut(behind, ahead), new Cut(ahead, behind));
+    Map<String, String> halls = cluster.plan().hallByNode();
+    return halls.values().stream()
+        .distinct()
+        .map(hall -> Set.copyOf(Maps.filterValues(halls, hall::equals).keySet()))
+        .map(inside -> new Cut(inside, Set.copyOf(Sets.difference(halls.keySet(), inside))))
+        .filter(cut -> !cut.to().isEmpty())
+        .toList();
   }
 
   private String describe(Fault fault, List<String> names, double beganS) {

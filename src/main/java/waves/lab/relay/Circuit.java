@@ -91,7 +91,9 @@ final class Circuit {
   }
 
   void account(Meter meter) {
-    meter.closed(caller, route.callee(), openedNanos, outward.passedBytes());
+    if (!route.isOnward()) {
+      meter.closed(caller, route.callee(), openedNanos, outward.passedBytes());
+    }
   }
 
   /** Whether it holds bytes that only the meter or a slow reader keeps back. */

@@ -2,7 +2,6 @@ package waves.lab.relay;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 
@@ -15,13 +14,17 @@ public record Wiring(List<Route> routes, Map<String, String> nodeByAddress, Dist
   /**
    * How far apart the halls are.
    *
-   * @param behind the nodes of the hall that is being emptied; all others stand in the other
+   * @param hallByNode a node that is left out stands in {@code otherHall}
    */
-  public record Distance(double roundTripS, Set<String> behind) {
-    public static final Distance NONE = new Distance(0, Set.of());
+  public record Distance(double roundTripS, Map<String, String> hallByNode, String otherHall) {
+    public static final Distance NONE = new Distance(0, Map.of(), "");
 
     long oneWayNanos(String one, String other) {
-      return behind.contains(one) == behind.contains(other) ? 0 : Math.round(roundTripS / 2 * 1e9);
+      return hallByNode
+              .getOrDefault(one, otherHall)
+              .equals(hallByNode.getOrDefault(other, otherHall))
+          ? 0
+          : Math.round(roundTripS / 2 * 1e9);
     }
   }
 
@@ -29,8 +32,19 @@ public record Wiring(List<Route> routes, Map<String, String> nodeByAddress, Dist
    * Connections to {@code listen} go on to {@code target}.
    *
    * @param caller the only node that knows this route, or null to go by the caller's address
-   * @param back whether a caller's bytes flow against the evacuation's direction
+   * @param back whether a caller's bytes flow against the link's outward direction
    */
   public record Route(
-      Address listen, Address target, @Nullable String caller, String callee, boolean back) {}
+      Address listen, Address target, @Nullable String caller, String callee, boolean back) {
+    private static final String RELAY = "relay";
+
+    /** For connections that an earlier relay has delayed, cuts and accounts for. */
+    public static Route onward(Address listen, Address target, boolean back) {
+      return new Route(listen, target, RELAY, RELAY, back);
+    }
+
+    boolean isOnward() {
+      return callee.equals(RELAY);
+    }
+  }
 }

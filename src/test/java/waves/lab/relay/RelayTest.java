@@ -47,7 +47,7 @@ class RelayTest {
             new Wiring(
                 List.of(route),
                 Map.of("127.0.0.2", "a", "127.0.0.3", "b", "127.0.0.4", "far"),
-                new Wiring.Distance(ROUND_TRIP_MS / 1e3, Set.of("far"))),
+                new Wiring.Distance(ROUND_TRIP_MS / 1e3, Map.of("far", "b"), "a")),
             (_, bytes, _) -> {
               int taken = Math.min(bytes, 50_000);
               metered.addAndGet(taken);
