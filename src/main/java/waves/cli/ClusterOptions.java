@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import waves.control.proto.Command;
+import waves.lab.client.ByHand;
 import waves.lab.cluster.RunFolder;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.Role;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Status;
 import waves.site.BadInput;
@@ -123,5 +126,11 @@ final class ClusterOptions {
               new Identity(role, URLDecoder.decode(name.replaceFirst("\\.pem$", ""), UTF_8)))
           .toList();
     }
+  }
+
+  /** Sends a command. A lab also notes it for its audit. */
+  Ack send(ApiClient client, Command.Builder command) throws IOException {
+    RunFolder lab = lab();
+    return lab == null ? client.command(command) : new ByHand(lab).send(client, command);
   }
 }

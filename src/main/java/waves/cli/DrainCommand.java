@@ -1,15 +1,18 @@
 package waves.cli;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import waves.control.ledger.HostDrains;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.SteerDrain;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.DrainStatus;
 import waves.site.BadInput;
 import waves.site.Times;
 
@@ -48,6 +51,17 @@ final class DrainCommand extends SteeringCommand {
       paramLabel = "N",
       description = "Have at most so many hosts out at a time.")
   @Nullable Integer atOnce;
+
+  @Option(
+      names = "--when-empty",
+      paramLabel = "PROGRAM",
+      description =
+          "Run it here with each empty host's name, and give the host back if it ends with 0. A"
+              + " failure pauses the drain. It may run twice for a host.")
+  @Nullable String program;
+
+  @Option(names = "--watch", description = "Follow it until it is done. Leaving changes nothing.")
+  boolean watch;
 
   @ArgGroup(heading = "Or change a drain:%n")
   @Nullable Change change;
@@ -96,21 +110,64 @@ final class DrainCommand extends SteeringCommand {
   }
 
   @Override
-  void ask(Builder command, ApiClient client) {
+  int run(ApiClient client) throws IOException, InterruptedException {
+    if (program == null && !watch) {
+      return super.run(client);
+    } else if (program != null) {
+      WhenEmpty.requireRunnable(program);
+    }
+    output.oneLine = true;
+    int status = super.run(client);
+    if (status != Exit.OK) {
+      return status;
+    }
+    String drain = HostDrains.nameOf(scope().setName(name).build());
+    var follower = new Watch(spec.commandLine().getOut(), output.json);
+    if (program == null) {
+      return follower.follow(() -> frame(client.drain(drain)));
+    }
+    try (var runner = new WhenEmpty(cluster, client, client.drain(drain), program)) {
+      status = follower.follow(runner::next);
+      return runner.hasFailed() ? Exit.FAILED : status;
+    }
+  }
+
+  private static Watch.Frame frame(DrainStatus drain) {
+    boolean over =
+        drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
+    return frame(drain, over);
+  }
+
+  static Watch.Frame frame(DrainStatus drain, boolean over) {
+    Watch.Ending ending =
+        drain.late() || drain.reason() != null ? Watch.Ending.BADLY : Watch.Ending.WELL;
+    return new Watch.Frame(
+        drain,
+        out -> DrainsCommand.describe(drain, out),
+        DrainsCommand.progress(drain) + "; " + drain.hostWords(),
+        over ? ending : Watch.Ending.NOT_YET);
+  }
+
+  private AskDrain.Builder scope() {
+    return AskDrain.newBuilder().addAllHosts(hosts).addAllRacks(racks).setHall(hall);
+  }
+
+  @Override
+  void ask(Builder command, ApiClient client) throws IOException {
     AskDrain.Builder drain =
-        AskDrain.newBuilder()
-            .addAllHosts(hosts)
-            .addAllRacks(racks)
-            .setHall(hall)
+        scope()
             .addAllToHalls(to)
             .setWithinS(within == null ? 0 : Times.seconds(within))
+            .setRunner(program == null ? "" : WhenEmpty.runner())
             .setPriority(priority)
             .setAtOnce(atOnce == null ? 0 : atOnce);
-    if (atOnce != null && atOnce < 1) {
+    if (within != null && drain.getWithinS() <= 0) {
+      throw new BadInput("--within must be above 0.");
+    } else if (atOnce != null && atOnce < 1) {
       throw new BadInput("--at-once must be 1 or more.");
     } else if (change == null) {
       command.setDrain(drain.setName(name));
-    } else if (drain.getAllFields().isEmpty()) {
+    } else if (drain.getAllFields().isEmpty() && !watch) {
       command.setSteerDrain(change.of(name));
     } else {
       throw new BadInput("Ask for a drain or change one, but not both in one command.");

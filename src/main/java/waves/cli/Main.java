@@ -48,6 +48,7 @@ public final class Main {
           "survey",
           "evacuate",
           "drain",
+          "drains",
           "move",
           "return",
           "status",

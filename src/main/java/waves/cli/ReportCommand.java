@@ -47,6 +47,12 @@ final class ReportCommand implements Callable<Integer> {
   @Nullable Integer evacuation;
 
   @Option(
+      names = "--drain",
+      paramLabel = "NAME",
+      description = "Report on this drain of hosts instead.")
+  @Nullable String drain;
+
+  @Option(
       names = "--json",
       description = "Print the report as JSON. It writes files only with --out.")
   boolean json;
@@ -68,7 +74,9 @@ final class ReportCommand implements Callable<Integer> {
   }
 
   private Report report() throws IOException {
-    if (runDir != null) {
+    if (drain != null && (runDir != null || evacuation != null)) {
+      throw new BadInput("--drain goes with neither RUN nor --evacuation.");
+    } else if (runDir != null) {
       if (spec.commandLine().getParseResult().hasMatchedOption("--cluster")) {
         throw new BadInput(
             "give either RUN, for the audit's record, or --cluster, for the schedulers'");
@@ -78,7 +86,9 @@ final class ReportCommand implements Callable<Integer> {
       return RunReport.of(night.evacuation(number), Audit.judge(night, number));
     }
     try (ApiClient client = cluster.connect()) {
-      return NightReport.of(evacuation == null ? client.night() : client.night(evacuation));
+      return drain != null
+          ? client.reportOfDrain(drain)
+          : NightReport.of(evacuation == null ? client.night() : client.night(evacuation));
     }
   }
 }

@@ -77,7 +77,8 @@ final class RunReport {
         Wave.asRun(vms, summary.timeS()),
         List.of(),
         log(),
-        vms);
+        vms,
+        List.of());
   }
 
   private Heading heading(Site site, List<VmRow> vms) {

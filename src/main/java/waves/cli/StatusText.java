@@ -46,6 +46,13 @@ final class StatusText {
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));
     printLinks(status.links(), out);
     printVms(status, out);
+    if (!status.drains().isEmpty()) {
+      out.printf("%nDrains (%,d)%n", status.drains().size());
+      status.drains().stream()
+          .limit(MOST_SHOWN)
+          .forEach(drain -> out.println("  " + DrainsCommand.line(drain)));
+      out.println("  For more, run: waves drains");
+    }
     out.println();
     printHosts(status, out);
   }
@@ -64,8 +71,14 @@ final class StatusText {
               case NO_INVENTORY ->
                   "No inventory yet. Run: waves survey SITE, or waves evacuate SITE";
               case IDLE ->
-                  "Idle: no VM is due to move%s. To begin, run: waves evacuate SITE"
-                      .formatted(caveats);
+                  status.drains().isEmpty()
+                      ? "Idle: no VM is due to move%s. To begin, run: %s"
+                          .formatted(
+                              caveats,
+                              status.fromHall().isEmpty()
+                                  ? "waves drain --host HOST"
+                                  : "waves evacuate SITE")
+                      : "%s, with no evacuation%s.".formatted(verdict.headline(), caveats);
               case SCHEDULED -> "Scheduled: %s%s.".formatted(moved, caveats);
               case PAUSED -> "PAUSED: %s%s.".formatted(moved, caveats);
               case MOVING ->
@@ -274,12 +287,14 @@ final class StatusText {
       out.println("Declared off: " + names(hosts.off()));
     }
     Status.Racks racks = status.racks();
-    out.printf(
-        "Racks safe to power off: %,d of %,d in %s%s%n",
-        racks.safe().size(),
-        racks.total(),
-        status.fromHall(),
-        racks.safe().isEmpty() ? "" : ": " + names(racks.safe()));
+    if (!status.fromHall().isEmpty()) {
+      out.printf(
+          "Racks safe to power off: %,d of %,d in %s%s%n",
+          racks.safe().size(),
+          racks.total(),
+          status.fromHall(),
+          racks.safe().isEmpty() ? "" : ": " + names(racks.safe()));
+    }
     if (!racks.safeOnWord().isEmpty()) {
       out.println(
           "    Only on your word that a host is off, which no listing bears out: "

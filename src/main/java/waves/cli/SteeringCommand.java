@@ -6,8 +6,6 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import waves.control.proto.Command;
-import waves.lab.client.ByHand;
-import waves.lab.cluster.RunFolder;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 
@@ -34,8 +32,7 @@ abstract class SteeringCommand extends ClientCommand {
     Command.Builder command = Command.newBuilder().setId(id);
     ask(command, client);
     try {
-      RunFolder lab = cluster.lab();
-      return lab == null ? client.command(command) : new ByHand(lab).send(client, command);
+      return cluster.send(client, command);
     } catch (ApiClient.Refused e) {
       throw e;
     } catch (IOException e) {

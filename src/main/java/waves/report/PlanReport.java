@@ -90,7 +90,8 @@ public final class PlanReport {
         ends ? plan.waves().stream().map(PlanReport::wave).toList() : List.of(),
         List.of(),
         List.of(),
-        vms);
+        vms,
+        List.of());
   }
 
   private static List<VmRow> rows(Site site, Assessment plan, Set<String> excluded) {

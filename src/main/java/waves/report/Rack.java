@@ -2,6 +2,7 @@ package waves.report;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public record Rack(
     /** Empty at the end of a plan or a rehearsal. */
     EMPTY,
     /** No VM is known to be there, but a host does not answer or a VM was never seen. */
+    @JsonEnumDefaultValue
     UNKNOWN,
     /** Empty, but a move back may yet put a guest there. */
     RESERVED,

@@ -24,13 +24,26 @@ public record Report(
     List<Wave> waves,
     List<Copying> copies,
     List<Happening> log,
-    List<VmRow> vms) {
+    List<VmRow> vms,
+    List<Drain> drains) {
+
+  /** One open drain of hosts. */
+  public record Drain(
+      String name,
+      String state,
+      Tone tone,
+      int moved,
+      int left,
+      @Nullable Double finishS,
+      @Nullable Double deadlineS,
+      String note) {}
 
   /** Where the facts come from. */
   public enum Source {
     PLAN,
     SIMULATION,
     LAB,
+    @JsonEnumDefaultValue
     CLUSTER
   }
 
@@ -96,6 +109,7 @@ public record Report(
   /** The same without its largest part, for a page that asks every few seconds. */
   public Report withoutVms() {
     return new Report(
-        heading, figures, promises, notices, burnDown, links, racks, waves, copies, log, List.of());
+        heading, figures, promises, notices, burnDown, links, racks, waves, copies, log, List.of(),
+        drains);
   }
 }

@@ -1,5 +1,5 @@
-import { html, show, table, title } from "./dom.js";
-import { gbps, memory, number } from "./words.js";
+import { chip, html, show, table, title } from "./dom.js";
+import { gbps, memory, number, prose } from "./words.js";
 
 const COPY_COLUMNS = [
   { head: "VM", cell: (copy) => copy.vm },
@@ -23,6 +23,23 @@ export function showCopies({ copies, heading }) {
         ? table(COPY_COLUMNS, copies, (copy) => copy.vm)
         : html("p", {}, "Nothing."),
     ],
+  );
+}
+
+export function showDrains({ drains }, clock) {
+  const time = (atS) => atS != null && clock.exact(atS);
+  const columns = [
+    { head: "Drain", cell: (drain) => drain.name },
+    { head: "State", cell: (drain) => chip(drain.tone, drain.state) },
+    { head: "Moved", kind: "number", cell: (drain) => number(drain.moved) },
+    { head: "Left", kind: "number", cell: (drain) => number(drain.left) },
+    { head: "End", cell: (drain) => time(drain.finish_s) },
+    { head: "Deadline", cell: (drain) => time(drain.deadline_s) },
+    { head: "Hosts", kind: "prose", cell: (drain) => prose(drain.note) },
+  ];
+  show(
+    "drains",
+    drains.length > 0 && [title("Drains"), table(columns, drains, (drain) => drain.name)],
   );
 }
 

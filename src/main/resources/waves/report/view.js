@@ -1,7 +1,7 @@
 import { byId } from "./dom.js";
 import { showRacks } from "./racks.js";
 import { showNotices, showSummary } from "./summary.js";
-import { showCopies, showLog } from "./tables.js";
+import { showCopies, showDrains, showLog } from "./tables.js";
 import { showBurnDown, showLinks, showWaves } from "./timelines.js";
 import { VmTable } from "./vms.js";
 import { clockOf, dated } from "./words.js";
@@ -52,6 +52,7 @@ export class View {
     byId("route").textContent = heading.from_hall && `${heading.from_hall} → ${heading.to_hall}`;
     showSummary(report, clock);
     showNotices(report);
+    showDrains(report, clock);
     showCopies(report);
     showLog(report, clock);
     this.warn(null);

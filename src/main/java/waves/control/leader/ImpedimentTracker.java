@@ -107,8 +107,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   @Override
   public boolean hasTakenAGuest(String host) {
     Fleet fleet = ledger.fleet();
-    return fleet.residents(host).stream()
-        .anyMatch(vm -> fleet.get(vm).journey().getSwitchedEpochMs() != 0);
+    return fleet.residents(host).stream().anyMatch(vm -> fleet.get(vm).switchedEpochMs() != 0);
   }
 
   @Override
@@ -133,7 +132,9 @@ final class ImpedimentTracker implements FailingHosts.Records {
     }
     Fleet fleet = ledger.fleet();
     for (String vm :
-        tracked.group().isEmpty() ? List.of(tracked.name()) : fleet.members(tracked.group())) {
+        tracked.group().isEmpty() || tracked.staysInHall()
+            ? List.of(tracked.name())
+            : fleet.members(tracked.group())) {
       if (now.holding(vm) != null && fleet.get(vm).goal() != null) {
         return vm;
       }
@@ -260,8 +261,10 @@ final class ImpedimentTracker implements FailingHosts.Records {
   /** Gives another try to whatever an accepted command, or an agent's restart, may have mended. */
   void applied(Entry entry, double nowS) {
     Command command = entry.getCommand();
+    boolean asksAfresh =
+        command.hasEvacuate() || command.hasDrain() || command.getSteerDrain().getResume();
     if (entry.hasJoined()
-        || command.hasEvacuate()
+        || asksAfresh
         || command.getMove().getBack()
         || command.getMove().getVmsList().stream().anyMatch(misfits::concerns)) {
       misfits.review();
@@ -279,7 +282,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
         changed();
       }
       guests.retry(Set.copyOf(command.getMove().getVmsList())::contains, nowS);
-    } else if (command.hasEvacuate()) {
+    } else if (asksAfresh) {
       guests.retry(_ -> true, nowS);
     }
   }

@@ -61,6 +61,7 @@ final class RackCheck {
         awaited.addAll(ask(hostsIfVacant(rack), number));
       }
       awaited.addAll(ask(outsiders(), number));
+      awaited.addAll(ask(drainedAndVacant(), number));
     }
     awaited.removeAll(missed.keySet());
     rounds.add(new Round(number, awaited, nowS + PATIENCE_S, then));
@@ -117,7 +118,20 @@ final class RackCheck {
         }
       }
     }
+    for (String host : drainedAndVacant()) {
+      if (!isAccountedFor(host, number)) {
+        doubts.putIfAbsent(host, host + " has yet to list its guests");
+      }
+    }
     return doubts;
+  }
+
+  /** The hosts that a drain has out, and on which the log has no VM. */
+  private List<String> drainedAndVacant() {
+    Fleet fleet = ledger.fleet();
+    return ledger.controls().emptied().stream()
+        .filter(host -> fleet.findHost(host) != null && fleet.residents(host).isEmpty())
+        .toList();
   }
 
   /** Whether all that could stand in the rack have listed their guests for that round. */

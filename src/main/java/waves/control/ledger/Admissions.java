@@ -14,6 +14,8 @@ import waves.site.Constraint;
 import waves.site.Constraint.Placed;
 import waves.site.Host;
 import waves.site.Limits;
+import waves.site.LinkPath;
+import waves.site.Site;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -31,8 +33,19 @@ public final class Admissions {
     return !ledger.controls().cordoned().contains(host.name())
         && isClear(ledger, tracked, host.name())
         && Inbound.mayEnter(ledger, tracked, host)
+        && joinsItsGroup(ledger, tracked, host)
         && hasRoom(ledger, tracked, host)
         && broken(ledger, tracked, host) == null;
+  }
+
+  /** Whether the members that are crossing already are bound for the host's hall too. */
+  private static boolean joinsItsGroup(Ledger ledger, VmState vm, Host host) {
+    Fleet fleet = ledger.fleet();
+    return !(vm.goal() instanceof Goal goal && goal.halls().size() > 1)
+        || fleet.members(vm.group()).stream()
+            .flatMap(mate -> ledger.attempts().ofVm(mate).stream())
+            .filter(MoveRecords::undecided)
+            .allMatch(one -> fleet.host(one.getDestination()).hall().equals(host.hall()));
   }
 
   /**
@@ -122,13 +135,18 @@ public final class Admissions {
   /** When the VM may switch over, which is only when every member of its group may. */
   public static SwitchWindow window(Ledger ledger, Vm vm, boolean staged) {
     Fleet fleet = ledger.fleet();
+    boolean alone = fleet.get(vm.name()).staysInHall();
     List<String> unit =
-        vm.affinityGroup().isEmpty() ? List.of(vm.name()) : fleet.members(vm.affinityGroup());
+        alone || vm.affinityGroup().isEmpty()
+            ? List.of(vm.name())
+            : fleet.members(vm.affinityGroup());
     SwitchWindow window =
         SwitchWindow.of(
             unit.stream().map(fleet::get).filter(VmState::present).map(VmState::vm).toList(),
             ledger.settings().getAcknowledgedEpochMs());
-    if (fleet.isSplit(vm.affinityGroup())) {
+    if (alone) {
+      return window;
+    } else if (fleet.isSplit(vm.affinityGroup())) {
       return window.forRejoining();
     }
     return staged ? window.forSplitting(fleet.site().limits()) : window;
@@ -144,22 +162,35 @@ public final class Admissions {
   /** Whether the operator's requests, rules and settings still call for this move. */
   static boolean isWanted(Ledger ledger, VmState tracked, Host destination, boolean staged) {
     return tracked.goal() instanceof Goal goal
-        && goal.hall().equals(destination.hall())
+        && goal.halls().contains(destination.hall())
+        && !destination.name().equals(tracked.host().name())
+        && (!ledger.fleet().hostDrains().out().contains(destination.name())
+            || Inbound.mayEnter(ledger, tracked, destination))
         && !ledger.controls().cordoned().contains(destination.name())
         && broken(ledger, tracked, destination) == null
         && (!staged
+            || tracked.staysInHall()
             || ledger.fleet().isSplit(tracked.group())
-            || maySplit(ledger, tracked.group()));
+            || maySplit(ledger, tracked, destination));
   }
 
   /** A group is split only with leave and a budget, and while no cordon closes its way back. */
-  private static boolean maySplit(Ledger ledger, String group) {
+  private static boolean maySplit(Ledger ledger, VmState member, Host destination) {
+    String group = member.group();
     Fleet fleet = ledger.fleet();
     Set<String> cordoned = ledger.controls().cordoned();
     return ledger.controls().allowsStaging(fleet.site(), group)
-        && fleet.site().crossings().stream()
-            .anyMatch(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
+        && !pathsWithBudget(ledger, member.host().hall(), destination.hall()).isEmpty()
         && fleet.get(fleet.members(group)).stream()
             .noneMatch(vm -> vm.inPlay() && cordoned.contains(vm.host().name()));
+  }
+
+  static List<LinkPath> pathsWithBudget(Ledger ledger, String from, String to) {
+    Site site = ledger.fleet().site();
+    return site.paths(from, to).stream()
+        .filter(path ->
+            path.links().stream()
+                .allMatch(link -> ledger.controls().budgetBytesPerS(site, link) > 0))
+        .toList();
   }
 }

@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.proto.Scope;
+import waves.control.proto.SplitState;
 import waves.planner.Backlog;
 import waves.planner.Controls;
 import waves.planner.Goal;
@@ -22,6 +25,11 @@ final class Backlogs {
     List<VmState> all = ledger.fleet().copyOfAll();
     Site site = asAgentsHaveIt(ledger);
     Controls controls = ledger.controls();
+    Set<String> retreating =
+        ledger.fleet().splits().stream()
+            .filter(SplitState::getRetreating)
+            .map(SplitState::getGroup)
+            .collect(toSet());
     Scope emptying = ledger.emptying();
     Map<String, String> inFlight = new LinkedHashMap<>();
     ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
@@ -31,7 +39,7 @@ final class Backlogs {
       Map<String, Goal> goals = new LinkedHashMap<>();
       for (VmState vm : all) {
         if (vm.present() || vm.keepsPlace()) {
-          vms.add(toPlace(vm));
+          vms.add(toPlace(vm, retreating));
         }
         if (vm.goal() instanceof Goal goal) {
           boolean ofEvacuation =
@@ -39,20 +47,22 @@ final class Backlogs {
                   && (named.isEmpty()
                       || named.contains(vm.host().name())
                       || named.contains(vm.home()));
-          goals.put(vm.name(), ofEvacuation ? goal : goal.forRequest("moves"));
+          boolean asItIs = ofEvacuation || !goal.drain().equals(Goal.EVACUATION);
+          goals.put(vm.name(), asItIs ? goal : goal.forRequest(Goal.MOVES));
         }
       }
       return new Backlog(site.withVms(vms), goals, inFlight, controls, epochMs);
     };
   }
 
-  private static Vm toPlace(VmState vm) {
+  private static Vm toPlace(VmState vm, Set<String> retreating) {
     if (!vm.present()) {
       return vm.vm().withoutGroup();
     }
     // A group that turns back is exempt on the hosts that it left. Admission guards the rest.
-    boolean turnsBack = vm.goal() instanceof Goal goal && !goal.hall().equals(vm.askedHall());
-    return turnsBack ? vm.vm().withoutConstraints() : vm.vm();
+    return retreating.contains(vm.group()) && vm.goal() != null
+        ? vm.vm().withoutConstraints()
+        : vm.vm();
   }
 
   private static Site asAgentsHaveIt(Ledger ledger) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Attempt;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Entry;
@@ -21,7 +22,9 @@ import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SteerDrain;
 import waves.planner.Controls;
+import waves.planner.Goal;
 import waves.site.Link;
 import waves.site.Units;
 
@@ -80,9 +83,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       if (!before.equals(ledger.fleet().files())) {
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
         addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
+        new DrainCommands(ledger, epochMs).followFiles();
       }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
-        ledger.revise();
+        ledger.followDrains();
       }
       moves.abortUnwanted("%s by %s".formatted(kind, command.getUser()));
     } catch (Refusal refusal) {
@@ -136,6 +140,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
       throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
     }
+    var drains = new DrainCommands(ledger, epochMs);
     var evacuations = new Evacuations(ledger, requests(), hosts, epochMs);
     switch (command.getBodyCase()) {
       case EVACUATE -> {
@@ -145,6 +150,13 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         return withHoldUp(requests().move(command.getMove()));
       }
       case CANCEL -> {
+        if (command.getCancel().getEverything()) {
+          ledger
+              .fleet()
+              .hostDrains()
+              .open()
+              .forEach(drain -> drains.pause(drain, "all moves were cancelled"));
+        }
         return requests().cancel(command.getCancel());
       }
       case EXCLUDE -> {
@@ -165,7 +177,18 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case RESOLVE_GONE ->
           hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
       case REVOKE -> revoke(command.getRevoke());
-      case DRAIN, STEER_DRAIN -> throw new Refusal("this build cannot drain hosts yet");
+      case DRAIN -> {
+        Reply.Builder reply = drains.ask(command.getDrain());
+        addNote(reply, ledger.controls().paused() ? "nothing moves until `waves resume`" : "");
+        return reply;
+      }
+      case STEER_DRAIN -> {
+        SteerDrain change = command.getSteerDrain();
+        if (change.getEnd() && change.getName().equals(Goal.EVACUATION)) {
+          return requests().cancel(Cancel.newBuilder().setEverything(true).build());
+        }
+        drains.steer(change);
+      }
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
     return Reply.newBuilder();

@@ -29,7 +29,7 @@ final class Costs {
   static void charge(Fleet fleet, Attempt attempt, Cost cost) {
     if (cost.getSentBytes() > 0 || cost.getThrottleS() > 0 || cost.getPauseS() > 0) {
       fleet.changeJourney(
-          attempt.getVm(),
+          attempt,
           sum ->
               sum.setSentBytes(sum.getSentBytes() + cost.getSentBytes())
                   .setWireBytes(sum.getWireBytes() + cost.getWireBytes())
@@ -67,7 +67,7 @@ final class Costs {
   private static void noteGaps(Fleet fleet, Attempt attempt, boolean pause, boolean copy) {
     if (pause || copy) {
       fleet.changeJourney(
-          attempt.getVm(),
+          attempt,
           sum ->
               sum.setPauseUnknown(sum.getPauseUnknown() || pause)
                   .setCopyUndercounted(sum.getCopyUndercounted() || copy));

@@ -102,7 +102,7 @@ final class Details {
         + each(" --host ", asked.getHostsList());
   }
 
-  private static String drain(AskDrain asked) {
+  static String drain(AskDrain asked) {
     return "drain"
         + only(!asked.getName().isEmpty(), " --name " + asked.getName())
         + only(!asked.getHall().isEmpty(), " --hall " + asked.getHall())

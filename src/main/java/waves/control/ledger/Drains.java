@@ -20,7 +20,7 @@ import waves.control.proto.Drain;
 import waves.control.proto.Scope;
 import waves.site.Host;
 
-/** The requests for moves. One is kept while it empties hosts or has a VM assigned to it. */
+/** The evacuation's requests. One is kept while it empties hosts or has a VM assigned to it. */
 final class Drains {
   /** A whole hall, a rack or a host that a scope names. The other two are empty. */
   private record Part(String hall, String rack, String host) {}
@@ -48,17 +48,6 @@ final class Drains {
     return lastId;
   }
 
-  /** Whether a VM on this host is where the drain wants it. */
-  static boolean isMetOn(Drain drain, Host host) {
-    Scope scope = drain.getEmpties();
-    boolean emptied =
-        scope.getHall().equals(host.hall())
-            && (scope.getWholeHall()
-                || scope.getRacksList().contains(host.rack())
-                || scope.getHostsList().contains(host.name()));
-    return !emptied && drain.getToHallsList().contains(host.hall());
-  }
-
   /** The id of the latest drain that empties the host, or 0. */
   long emptying(Host host) {
     return Stream.of(
@@ -70,14 +59,19 @@ final class Drains {
         .orElseThrow();
   }
 
+  /** Where the guests go if all of this hall is being emptied, or else nothing. */
+  List<String> waysOutOf(String hall) {
+    return get(latestByPart.getOrDefault(new Part(hall, "", ""), 0L)).getToHallsList();
+  }
+
   /** The hosts that later drains empty. The later request outranks the earlier. */
-  List<String> emptiedAfter(Drain drain, SiteIndex files) {
+  List<String> emptiedAfter(long drain, SiteIndex files) {
     if (!files.equals(emptiedIn)) {
       emptiedIn = files;
       emptiedAfter.clear();
     }
     return emptiedAfter.computeIfAbsent(
-        drain.getId(),
+        drain,
         id ->
             files.racksToEmpty().values().stream()
                 .filter(host -> emptying(host) > id)
@@ -144,14 +138,6 @@ final class Drains {
   private void dropScope(long id) {
     byId.put(id, get(id).toBuilder().clearEmpties().build());
     perhapsUnused.add(id);
-  }
-
-  void reschedule(long startEpochMs, long deadlineEpochMs) {
-    byId.replaceAll((_, drain) ->
-        drain.toBuilder()
-            .setStartEpochMs(startEpochMs)
-            .setDeadlineEpochMs(deadlineEpochMs)
-            .build());
   }
 
   /** Counts a VM's change of drain. Either id may be 0. */

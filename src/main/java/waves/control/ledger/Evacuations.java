@@ -23,10 +23,12 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
     if (request.getBack()) {
-      return goBack(request);
+      requireOne(ledger.fleet().files());
+      return ledger.fleet().files().toHalls().size() > 1 ? moveAllBack(request) : goBack(request);
     }
     InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake, epochMs);
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
+    requireOne(next);
     Set<String> scope = scope(next, request);
     boolean goesOn = stock == null || stock.difference().keepsHalls();
     boolean adds =
@@ -45,7 +47,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       empties.addAllRacks(new TreeSet<>(request.getRacksList())).addAllHosts(scope);
     }
     List<VmState> leaving = requests.onOrBoundFor(scope);
-    Reply.Builder reply = send(leaving, Drain.newBuilder().setEmpties(empties)).setMessage(note);
+    Reply.Builder reply =
+        send(leaving, Drain.newBuilder().setEmpties(empties).addAllToHalls(next.toHalls()))
+            .setMessage(note);
     requests.liftCancels(scope);
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);
@@ -53,8 +57,14 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     return reply;
   }
 
+  static void requireOne(SiteIndex files) throws Refusal {
+    if (!files.site().hasEvacuation()) {
+      throw new Refusal("the site has no `evacuate`; add it, or use `waves drain`");
+    }
+  }
+
   private Reply.Builder send(List<VmState> leaving, Drain.Builder drain) {
-    List<VmState> asked = requests.ask(leaving, drain.addToHalls(ledger.fleet().files().toHall()));
+    List<VmState> asked = requests.ask(leaving, drain);
     return Reply.newBuilder().setVms((int) asked.stream().filter(VmState::due).count());
   }
 
@@ -104,7 +114,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
-    Reply.Builder reply = send(returning(), Drain.newBuilder());
+    Reply.Builder reply =
+        send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().files().toHall()));
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     List<String> displaced =
@@ -117,6 +128,23 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         : reply.setMessage(
             "%,d of them, such as %s, will get another host, since their own is gone, off or cordoned"
                 .formatted(displaced.size(), displaced.getFirst()));
+  }
+
+  /** Several halls cannot be swapped with one, so the VMs move back within this evacuation. */
+  private Reply.Builder moveAllBack(Evacuate request) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    WayBack way = WayBack.of(fleet.files().inventory(), fleet.all(), ledger.settings(), epochMs);
+    boolean idle = fleet.vmsLeft() == 0;
+    if (fleet.all().stream()
+        .anyMatch(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))) {
+      throw new Refusal("VMs are still to leave the hall; wait for them or cancel them");
+    }
+    fleet.drains().stopEmptying();
+    List<VmState> away = fleet.get(way.hosts().keySet());
+    Reply.Builder reply = send(away, Drain.newBuilder().addToHalls(fleet.files().fromHall()));
+    setClock(away, request.hasStartEpochMs() ? request.getStartEpochMs() : null, idle, idle);
+    renewStaging(request, idle, idle);
+    return reply;
   }
 
   private void swapHalls() throws Refusal {

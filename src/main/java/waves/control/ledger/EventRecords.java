@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
@@ -47,6 +48,15 @@ public record EventRecords(Ledger ledger, long epochMs) {
             .setAttempt(attempt.getId())
             .setSource(attempt.getSource())
             .setDestination(attempt.getDestination())
+            .setReason(reason));
+  }
+
+  void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
+    add(
+        EventRecord.newBuilder()
+            .setKind(kind)
+            .setDrain(drain.getName())
+            .setHost(host)
             .setReason(reason));
   }
 

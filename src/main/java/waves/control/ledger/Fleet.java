@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
+import waves.control.proto.Attempt;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Journey;
@@ -37,6 +38,7 @@ import waves.site.Vm;
  */
 public final class Fleet {
   private final Drains drains = new Drains();
+  private final HostDrains hostDrains = new HostDrains(drains);
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
   private final Map<String, VmState> byName = new HashMap<>();
@@ -132,12 +134,21 @@ public final class Fleet {
     return Stream.concat(some.stream().filter(vm -> vm.group().isEmpty()), mates).toList();
   }
 
+  /** The VMs that run on these hosts, and the other members of their groups. */
+  List<VmState> withMatesOn(Collection<String> hosts) {
+    return withMates(hosts.stream().flatMap(host -> get(residents(host)).stream()).toList());
+  }
+
   FleetIndex index() {
     return index;
   }
 
   Drains drains() {
     return drains;
+  }
+
+  public HostDrains hostDrains() {
+    return hostDrains;
   }
 
   Splits groups() {
@@ -190,6 +201,12 @@ public final class Fleet {
         .toList();
   }
 
+  /** Whether any VM has a move ahead of it, for the evacuation or for a host drain. */
+  public boolean hasWork() {
+    return index.vmsLeft + index.drainedOnly > 0;
+  }
+
+  /** Those of the evacuation. */
   public int vmsLeft() {
     return index.vmsLeft;
   }
@@ -247,6 +264,22 @@ public final class Fleet {
     observe(vm, row -> change.accept(row.getJourneyBuilder()));
   }
 
+  /**
+   * Changes the journey for the evacuation, for the host drains, or both, as the attempt serves.
+   */
+  void changeJourney(Attempt attempt, Consumer<Journey.Builder> change) {
+    observe(
+        attempt.getVm(),
+        row -> {
+          if (!attempt.getDrainsOnly()) {
+            change.accept(row.getJourneyBuilder());
+          }
+          if (!Collections.disjoint(attempt.getDrainsList(), row.getMovedForList())) {
+            change.accept(row.getDrainJourneyBuilder());
+          }
+        });
+  }
+
   void request(String vm, Consumer<RequestedVm.Builder> change) {
     VmState old = get(vm);
     RequestedVm.Builder row = old.request().toBuilder().setId(old.id());
@@ -267,14 +300,33 @@ public final class Fleet {
     return next;
   }
 
-  /** After a change of the hosts that are to be empty, which these VMs must keep off. */
-  void refreshAskedBack() {
+  /** After a change of the hosts that the evacuation empties, which other moves keep off. */
+  void followScopes() {
     get(index.askedBack).forEach(this::refresh);
+    refreshOn(hostDrains.out());
+  }
+
+  /** After a change of the drains that have these hosts out. */
+  void refreshOn(Collection<String> hosts) {
+    List<VmState> affected = withMatesOn(hosts);
+    affected.stream().map(VmState::group).distinct().forEach(splits::followRequests);
+    affected.forEach(vm -> refresh(get(vm.name())));
+  }
+
+  /** Says whether that may have changed a goal. */
+  boolean setBeforeStart(boolean isBefore) {
+    boolean before = isBefore && !hostDrains.out().isEmpty();
+    if (hostDrains.beforeStart == before) {
+      return false;
+    }
+    hostDrains.beforeStart = before;
+    refreshOn(hostDrains.out());
+    return true;
   }
 
   VmState derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
     GroupState group = splits.of(listed.affinityGroup());
-    return VmStates.derive(declared, listed, observed, request, files, drains, group);
+    return VmStates.derive(declared, listed, observed, request, this, group);
   }
 
   private void replace(VmState next) {

@@ -48,6 +48,7 @@ final class FleetIndex {
   final Set<String> offRow = new TreeSet<>();
 
   int vmsLeft;
+  int drainedOnly;
   long bytesLeft;
 
   private final ToLongFunction<String> ids;
@@ -73,6 +74,8 @@ final class FleetIndex {
       place(next, true);
     }
     vmsLeft += (next != null && next.due() ? 1 : 0) - (old != null && old.due() ? 1 : 0);
+    drainedOnly +=
+        (next != null && next.drainsOnly() ? 1 : 0) - (old != null && old.drainsOnly() ? 1 : 0);
     bytesLeft += dueBytes(next) - dueBytes(old);
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
     list(offRow, name, next != null && isOffRow(next));

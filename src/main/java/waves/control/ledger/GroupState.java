@@ -1,7 +1,10 @@
 package waves.control.ledger;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.SplitState;
 
@@ -12,11 +15,19 @@ import waves.control.proto.SplitState;
  * @param isSplit it has members that run in each hall
  * @param isCrossing moves have left it split, or would have if its awaited members ran
  * @param absentees the first in each hall
+ * @param halls those in which its members run, if they are several
+ * @param claims those of host drains on any member, oldest first
  */
 record GroupState(
-    @Nullable SplitState split, boolean isSplit, boolean isCrossing, List<Absentee> absentees) {
+    @Nullable SplitState split,
+    boolean isSplit,
+    boolean isCrossing,
+    List<Absentee> absentees,
+    Set<String> halls,
+    List<Claim> claims) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
-  static final GroupState WHOLE = new GroupState(null, false, false, List.of());
+  static final GroupState WHOLE =
+      new GroupState(null, false, false, List.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -31,10 +42,25 @@ record GroupState(
     return isSplit && split != null && split.getRetreating() ? split.getFromHall() : null;
   }
 
-  /** The member that a move to this hall would leave behind. A group that is split goes on. */
-  @Nullable Absentee absenteeOutside(String hall) {
+  /** The hall to which it is going on or back, if a host drain has split it. */
+  @Nullable String drainedTo() {
+    if (!mustGoOn() || split == null || split.getToHall().isEmpty()) {
+      return null;
+    }
+    return split.getRetreating() ? split.getFromHall() : split.getToHall();
+  }
+
+  /** The member that a move from these halls would leave behind. A group that is split goes on. */
+  @Nullable Absentee absenteeIn(Predicate<String> left) {
     return split != null || absentees.isEmpty()
         ? null
-        : absentees.stream().filter(one -> !one.hall().equals(hall)).findFirst().orElse(null);
+        : absentees.stream().filter(one -> left.test(one.hall())).findFirst().orElse(null);
+  }
+
+  /** A group lands in one hall, so it joins a member that runs in one of those allowed. */
+  List<String> narrow(List<String> allowed) {
+    return halls.isEmpty()
+        ? allowed
+        : allowed.stream().filter(halls::contains).findFirst().map(List::of).orElse(allowed);
   }
 }

@@ -10,15 +10,18 @@ import waves.control.proto.Outcome;
 import waves.site.Host;
 
 /**
- * The moves into the hall that is being emptied which can still begin with no further command.
- * There are two kinds. A VM that was asked back may go to any host. A declared group that is split
- * may turn back by itself, but {@link #mayEnter} keeps that to hosts which were never called empty.
+ * The moves into the hall that is being emptied which can still begin with no further command. A VM
+ * that was asked back may go to any host, and one of a host drain to any that is not being emptied.
+ * A declared group that is split may turn back by itself, but {@link #mayEnter} keeps that to hosts
+ * which were never called empty.
  *
  * @param returning the first of the VMs that were asked back and may yet need a host, if any
  * @param groupByHost the hosts that are kept for a group's way back
+ * @param drainByHost the hosts to which a host drain may send guests
  */
-public record Inbound(@Nullable VmState returning, Map<String, String> groupByHost) {
-  public static final Inbound NONE = new Inbound(null, Map.of());
+public record Inbound(
+    @Nullable VmState returning, Map<String, String> groupByHost, Map<String, String> drainByHost) {
+  public static final Inbound NONE = new Inbound(null, Map.of(), Map.of());
 
   /** A commit may yet be reverted, which renews its VM's request and splits its group. */
   public static Inbound of(Ledger ledger) {
@@ -42,10 +45,12 @@ public record Inbound(@Nullable VmState returning, Map<String, String> groupByHo
     Map<String, String> groupByHost = new TreeMap<>();
     for (String group : groups) {
       fleet.get(fleet.members(group)).stream()
-          .filter(vm -> !vm.host().hall().equals(hall) && !vm.leftHost().isEmpty())
+          .filter(vm ->
+              fleet.hostDrains().out().contains(vm.leftHost())
+                  || (!vm.host().hall().equals(hall) && !vm.leftHost().isEmpty()))
           .forEach(vm -> groupByHost.put(vm.leftHost(), group));
     }
-    return new Inbound(returning, groupByHost);
+    return new Inbound(returning, groupByHost, fleet.hostDrains().reserved(fleet.files()));
   }
 
   /**
@@ -60,12 +65,16 @@ public record Inbound(@Nullable VmState returning, Map<String, String> groupByHo
 
   /**
    * A VM that nobody asked back may return only to the host that it left, or to one that has been
-   * in use all along.
+   * in use all along. A host that a drain has out takes only a group that turns back to it.
    */
   public static boolean mayEnter(Ledger ledger, VmState vm, Host host) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.files().fromHall();
+    if (fleet.hostDrains().out().contains(host.name())) {
+      return fleet.groups().isAway(vm) && host.name().equals(vm.leftHost());
+    }
     return !host.hall().equals(hall)
+        || (vm.drainsOnly() && fleet.hostDrains().reserved(fleet.files()).containsKey(host.name()))
         || isAskedInto(fleet, vm, hall)
         || host.name().equals(vm.leftHost())
         || fleet.residents(host.name()).stream().anyMatch(other -> neverLeft(fleet.get(other)));

@@ -29,7 +29,7 @@ public final class Intake {
 
     /** Whether it goes on with the same evacuation. */
     boolean keepsHalls() {
-      return old.fromHall().equals(next.fromHall()) && old.toHall().equals(next.toHall());
+      return old.hasHallsOf(next);
     }
   }
 

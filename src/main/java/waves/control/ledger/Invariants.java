@@ -96,7 +96,7 @@ public final class Invariants {
     fleet.groups().open().forEach(split -> groups.add(split.getGroup()));
     for (String group : groups) {
       GroupState state = fleet.groups().of(group);
-      if (state.isSplit() != fleet.groups().runsInBothHalls(group)
+      if (state.isSplit() != fleet.groups().runsInBothHalls(group, state.split())
           || !state.equals(fleet.groups().derive(group, state.split()))) {
         breaches.add("the state of group %s does not follow from its members".formatted(group));
       }

@@ -76,7 +76,7 @@ final class InventoryChange {
       }
       fleet.groups().review(group, epochMs);
     }
-    fleet.refreshAskedBack();
+    fleet.followScopes();
     hosts.takeIn(newcomers);
     before.forEach((name, old) -> told.ofFiles(old.orElse(null), fleet.find(name)));
     return note;
@@ -142,9 +142,9 @@ final class InventoryChange {
     observed.setHost(known.host().name());
     if (listed && filesKnowBetter(known, row)) {
       // If it is now in the other hall, it was moved cold, and a return takes it home.
-      boolean leftCold = known.seen() && next.hasHostIn(next.toHall(), row.host());
+      boolean leftCold = known.seen() && next.toHalls().contains(next.host(row.host()).hall());
       observed.setHost(row.host()).clearPresence().clearAwaitedUntilEpochMs();
-      observed.setSeen(known.journey().getSwitchedEpochMs() != 0).setPresumed(true);
+      observed.setSeen(known.switchedEpochMs() != 0).setPresumed(true);
       observed.getJourneyBuilder().setHome(leftCold ? known.home() : "");
     } else if (!listed && (known.missing() || !hasHost)) {
       // To leave a VM out is the operator's word that it is not there.

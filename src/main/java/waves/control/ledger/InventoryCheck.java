@@ -23,7 +23,10 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
   void run() throws Refusal {
     List<Attempt> underWay = OffHosts.underWay(ledger);
     if (!change.keepsHalls()) {
-      requireOver(underWay);
+      requireOver(
+          underWay.stream()
+              .filter(one -> !one.getDrainsOnly() || !MoveRecords.isInHall(ledger.fleet(), one))
+              .toList());
     }
     for (Attempt attempt : underWay) {
       requireKept(attempt.getSource());
@@ -53,6 +56,9 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
       throw new Refusal(
           "VMs are still to move between %s and %s; wait for them or cancel them"
               .formatted(change.old().fromHall(), change.old().toHall()));
+    } else if (ledger.fleet().groups().open().stream()
+        .anyMatch(split -> !split.getToHall().isEmpty())) {
+      throw new Refusal("a drain has split a group; wait until it is whole");
     } else if (!underWay.isEmpty()) {
       Attempt last = underWay.getFirst();
       String host = last.getDestinationSettled() ? last.getSource() : last.getDestination();

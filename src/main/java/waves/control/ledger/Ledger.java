@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
-import waves.control.proto.Drain;
 import waves.control.proto.Entry;
 import waves.control.proto.Era;
 import waves.control.proto.Reply;
@@ -22,6 +21,7 @@ import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.planner.Backlog;
 import waves.planner.Controls;
+import waves.planner.Goal;
 import waves.site.Host;
 
 /**
@@ -157,7 +157,8 @@ public final class Ledger {
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
-    if (fleet.groups().takeGoalsChanged()) {
+    boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());
+    if (fleet.groups().takeGoalsChanged() || started) {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");
     }
@@ -275,8 +276,10 @@ public final class Ledger {
    * suspended it is held, and goes on by itself if its member runs again.
    */
   public boolean holds(VmState vm, long epochMs) {
-    Drain drain = fleet.drains().get(vm.assignment().getDrain());
-    long startMs = drain.getId() == 0 ? settings.getStartEpochMs() : drain.getStartEpochMs();
+    long startMs =
+        vm.goal() instanceof Goal goal
+            ? controls.termsOf(goal).startEpochMs()
+            : settings.getStartEpochMs();
     return !fleet.groups().of(vm.group()).mustGoOn()
         && (epochMs < startMs || (settings.getPaused() && !isSeenSplit(vm.group())));
   }
@@ -302,7 +305,6 @@ public final class Ledger {
 
   void setClock(EvacuationClock clock) {
     changeSettings(clock::writeTo);
-    fleet.drains().reschedule(clock.startEpochMs(), clock.deadlineEpochMs());
   }
 
   void putAgent(AgentState agent) {
@@ -335,8 +337,17 @@ public final class Ledger {
             new TreeSet<>(settings.getStagingGroupsList()),
             controls.off(),
             settings.getStagingAll(),
-            settings.getAcknowledgedEpochMs());
+            settings.getAcknowledgedEpochMs(),
+            controls.drains(),
+            controls.emptied(),
+            controls.emptiedLater());
     revision++;
+  }
+
+  /** After any change of the requests or the files. */
+  void followDrains() {
+    controls = fleet.hostDrains().into(controls);
+    revise();
   }
 
   void revise() {

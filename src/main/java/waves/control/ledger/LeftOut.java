@@ -29,7 +29,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
   static boolean matters(VmState vm) {
-    return vm.due() || vm.observed().getTried() || isSingledOut(vm);
+    return vm.due() || !vm.drains().isEmpty() || vm.observed().getTried() || isSingledOut(vm);
   }
 
   private static boolean isSingledOut(VmState vm) {
@@ -41,8 +41,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   /** Whether it runs or may, a command has named it, or this evacuation's record needs it. */
   boolean keeps(VmState vm) {
-    SiteIndex now = ledger.fleet().files();
-    boolean goesOn = now.fromHall().equals(files.fromHall()) && now.toHall().equals(files.toHall());
+    boolean goesOn = ledger.fleet().files().hasHallsOf(files);
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
         || !ledger.attempts().ofVm(vm.name()).isEmpty()

@@ -2,16 +2,21 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState.Absentee;
+import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Abort;
 import waves.control.proto.Admitted;
 import waves.control.proto.AgentState;
 import waves.control.proto.Allowance;
+import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
@@ -51,29 +56,60 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       return;
     }
     put(
-        Attempt.newBuilder()
-            .setId(id)
-            .setVm(tracked.name())
-            .setMemoryBytes(tracked.vm().memoryBytes())
-            .setBootBytes(move.getBootBytes())
-            .setVcpus(tracked.vm().vcpus())
-            .setSource(tracked.host().name())
-            .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
-            .setDestination(destination.name())
-            .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
-            .setStaged(staged));
+        enlist(
+            Attempt.newBuilder()
+                .setId(id)
+                .setVm(tracked.name())
+                .setMemoryBytes(tracked.vm().memoryBytes())
+                .setBootBytes(move.getBootBytes())
+                .setVcpus(tracked.vm().vcpus())
+                .setSource(tracked.host().name())
+                .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
+                .setDestination(destination.name())
+                .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
+                .setStaged(staged)));
     told.ofMove(Kind.ADMITTED, changed.getLast(), "");
-    fleet.observe(
-        tracked.name(),
-        row -> {
-          // From here on, files alone no longer say where it is.
-          Journey.Builder journey =
-              row.setHost(tracked.host().name()).setTried(true).getJourneyBuilder();
-          journey.setAttempts(journey.getAttempts() + 1);
-          if (journey.getStartedEpochMs() == 0) {
-            journey.setStartedEpochMs(epochMs);
-          }
-        });
+    // From here on, files alone no longer say where it is.
+    fleet.observe(tracked.name(), row -> row.setHost(tracked.host().name()).setTried(true));
+    fleet.changeJourney(
+        changed.getLast(),
+        journey ->
+            journey
+                .setAttempts(journey.getAttempts() + 1)
+                .setStartedEpochMs(orNow(journey.getStartedEpochMs())));
+  }
+
+  private long orNow(long earlierEpochMs) {
+    return earlierEpochMs != 0 ? earlierEpochMs : epochMs;
+  }
+
+  /** Notes which requests the attempt serves. That may change between its start and its commit. */
+  private Attempt.Builder enlist(Attempt.Builder attempt) {
+    Fleet fleet = ledger.fleet();
+    VmState vm = fleet.get(attempt.getVm());
+    attempt.clearDrains().addAllDrains(vm.drains()).setDrainsOnly(vm.drainsOnly());
+    List<Long> before = vm.observed().getMovedForList();
+    if (!before.containsAll(vm.drains())) {
+      Journey kept =
+          Collections.disjoint(before, vm.drains())
+              ? Journey.getDefaultInstance()
+              : vm.observed().getDrainJourney();
+      fleet.observe(
+          vm.name(), row -> row.clearMovedFor().addAllMovedFor(vm.drains()).setDrainJourney(kept));
+    }
+    fleet
+        .hostDrains()
+        .count(
+            attempt.build(),
+            drain -> drain.setFirstMoveEpochMs(orNow(drain.getFirstMoveEpochMs())));
+    return attempt;
+  }
+
+  static boolean isInHall(Fleet fleet, Attempt attempt) {
+    return fleet
+        .host(attempt.getSource())
+        .hall()
+        .equals(fleet.host(attempt.getDestination()).hall());
   }
 
   void allow(Allowance allowance) {
@@ -118,15 +154,16 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       abort(Abort.newBuilder().addAllAttempts(commit.getAttemptsList()).setReason(reason).build());
       return;
     }
-    Set<String> groups = new TreeSet<>();
+    named.replaceAll(attempt -> enlist(attempt.toBuilder()).build());
+    Map<String, Attempt> groups = new TreeMap<>();
     for (int i = 0; i < named.size(); i++) {
       Attempt attempt = named.get(i);
       put(Costs.noting(attempt, commit.getAttempts(i)).setOutcome(Outcome.COMMITTED));
       Costs.charge(ledger.fleet(), attempt, commit.getAttempts(i));
       switchOver(attempt, commit);
-      groups.add(fleet.get(attempt.getVm()).group());
+      groups.putIfAbsent(fleet.get(attempt.getVm()).group(), attempt);
     }
-    groups.forEach(group -> review(group, named.getFirst()));
+    groups.forEach(this::review);
   }
 
   /** Gives the VM to the attempt's destination. */
@@ -136,17 +173,10 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     boolean leaves =
         fleet.files().isBeingEmptied(attempt.getSource())
             && fleet.groups().of(vm.group()).retreatsTo() == null;
-    fleet.observe(
-        vm.name(),
-        row -> {
-          row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
-          Journey.Builder journey = row.setSeen(true).clearPresumed().getJourneyBuilder();
-          if (journey.getSwitchedEpochMs() == 0) {
-            journey.setFirstHost(vm.home());
-          }
+    fleet.changeJourney(
+        attempt,
+        journey -> {
           journey
-              .setHome(leaves ? attempt.getSource() : vm.home())
-              .setLeftHost(attempt.getSource())
               .setEarlierSwitchedEpochMs(journey.getSwitchedEpochMs())
               .setSwitchedEpochMs(epochMs)
               .clearFinalCopyS();
@@ -154,6 +184,35 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
             journey.setFinalCopyS(commit.getFinalCopyS());
           }
         });
+    fleet.observe(
+        vm.name(),
+        row -> {
+          row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
+          Journey.Builder journey = row.setSeen(true).clearPresumed().getJourneyBuilder();
+          if (attempt.getDrainsOnly()) {
+            journey.setTurnedUp(true);
+          } else if (vm.journey().getSwitchedEpochMs() == 0) {
+            journey.setFirstHost(vm.home());
+          }
+          if (attempt.getDrainsCount() > 0 && row.getDrainJourney().getFirstHost().isEmpty()) {
+            row.getDrainJourneyBuilder().setFirstHost(attempt.getSource());
+          }
+          if (!isInHall(fleet, attempt)) {
+            journey
+                .setHome(leaves ? attempt.getSource() : vm.home())
+                .setLeftHost(attempt.getSource());
+          } else if (!vm.hasLeftAHost()) {
+            journey.clearLeftHost();
+          }
+        });
+    if (attempt.getDrainsOnly() && vm.standing() == Standing.MET && fleet.get(vm.name()).unmet()) {
+      // The host drain came later, so the evacuation does not fetch the VM again.
+      fleet.assign(vm.name(), Assignment.Builder::clearDrain);
+    }
+    fleet
+        .hostDrains()
+        .count(
+            attempt, drain -> drain.setMoved(drain.getMoved() + 1).setLastSwitchEpochMs(epochMs));
     told.ofMove(Kind.SWITCHOVER, attempt, "");
   }
 
@@ -187,7 +246,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     } else if (ledger.attempts().ofVm(attempt.getVm()).stream().noneMatch(Attempts::isLive)) {
       put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.COMMITTED));
       Fleet fleet = ledger.fleet();
-      fleet.changeJourney(attempt.getVm(), Journey.Builder::clearLastFailure);
+      fleet.changeJourney(attempt, Journey.Builder::clearLastFailure);
       switchOver(attempt, Commit.getDefaultInstance());
       review(fleet.get(attempt.getVm()).group(), attempt);
       ledger.revise();
@@ -209,18 +268,19 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
 
   private boolean keepsGroupsWhole(List<Attempt> named) {
     Fleet fleet = ledger.fleet();
-    Set<String> crossing = new HashSet<>();
-    named.forEach(attempt -> crossing.add(attempt.getVm()));
+    Map<String, String> crossing = new HashMap<>();
+    named.forEach(one -> crossing.put(one.getVm(), fleet.host(one.getDestination()).hall()));
     Set<String> checked = new HashSet<>();
     for (Attempt attempt : named) {
       String group = fleet.get(attempt.getVm()).group();
-      if (attempt.getStaged() || !checked.add(group)) {
+      if (attempt.getStaged() || isInHall(fleet, attempt) || !checked.add(group)) {
         continue;
       }
       String hall = fleet.host(attempt.getDestination()).hall();
       for (String name : fleet.members(group)) {
         VmState mate = fleet.get(name);
-        if (mate.inPlay() && !crossing.contains(name) && !mate.host().hall().equals(hall)) {
+        boolean counts = attempt.getDrainsOnly() ? mate.present() : mate.inPlay();
+        if (counts && !hall.equals(crossing.getOrDefault(name, mate.host().hall()))) {
           return false;
         }
       }
@@ -260,7 +320,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     put(attempt.setOutcome(Outcome.ABORTED));
     told.ofMove(Kind.ABORTED, changed.getLast(), reason);
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
-    ledger.fleet().changeJourney(attempt.getVm(), journey -> journey.setLastFailure(brief));
+    ledger.fleet().changeJourney(attempt.build(), journey -> journey.setLastFailure(brief));
   }
 
   /** Aborts every attempt that a change of requests or settings has left unwanted. */
@@ -350,15 +410,15 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     if (noCopy || off) {
       new Presences(ledger, told, epochMs).lose(fleet.get(attempt.getVm()), Presence.LOST, !off);
     }
-    fleet.observe(
-        attempt.getVm(),
-        row ->
-            row.setHost(host)
-                .setUnlanded(noCopy)
-                .getJourneyBuilder()
-                .setSwitchedEpochMs(row.getJourney().getEarlierSwitchedEpochMs())
+    fleet.observe(attempt.getVm(), row -> row.setHost(host).setUnlanded(noCopy));
+    fleet.changeJourney(
+        attempt,
+        journey ->
+            journey
+                .setSwitchedEpochMs(journey.getEarlierSwitchedEpochMs())
                 .clearFinalCopyS()
                 .setLastFailure(reason));
+    fleet.hostDrains().count(attempt, drain -> drain.setMoved(drain.getMoved() - 1));
     told.ofMove(Kind.REVERTED, attempt, reason);
     review(fleet.get(attempt.getVm()).group(), attempt);
     ledger.revise();
@@ -386,7 +446,15 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
 
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
-    fleet.groups().reviewMoved(group, fleet.host(cause.getSource()).hall(), epochMs);
+    String toHall =
+        cause.getDrainsOnly() && !isInHall(fleet, cause)
+            ? fleet.host(cause.getDestination()).hall()
+            : "";
+    fleet.groups().reviewMoved(group, fleet.host(cause.getSource()).hall(), toHall, epochMs);
+    if (fleet.get(cause.getVm()).goal() != null) {
+      // No plan has the move that it now has ahead of it.
+      ledger.revise();
+    }
     if (cause.getStaged() && !fleet.isSplit(group)) {
       abortUnwanted("its group is whole again");
     }

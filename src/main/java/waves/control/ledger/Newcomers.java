@@ -114,7 +114,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
       }
     }
     if (cancelled) {
-      fleet.groups().followCancel(vms.getFirst().group());
+      fleet.groups().followRequests(vms.getFirst().group());
     }
   }
 }

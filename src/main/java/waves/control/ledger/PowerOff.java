@@ -20,11 +20,18 @@ import waves.site.Host;
  *
  * @param hall the one that is being emptied
  * @param settling the hosts that have their own side of an attempt to carry out
+ * @param drained the hosts that a host drain has out
  * @param closed these are the facts of an earlier evacuation, which say nothing of now
  */
 public record PowerOff(
-    String hall, Set<String> settling, Inbound inbound, Set<String> cordoned, boolean closed) {
-  public static final PowerOff NONE = new PowerOff("", Set.of(), Inbound.NONE, Set.of(), false);
+    String hall,
+    Set<String> settling,
+    Inbound inbound,
+    Set<String> cordoned,
+    Set<String> drained,
+    boolean closed) {
+  public static final PowerOff NONE =
+      new PowerOff("", Set.of(), Inbound.NONE, Set.of(), Set.of(), false);
 
   /** As the API's state of a host. */
   public enum State {
@@ -81,6 +88,7 @@ public record PowerOff(
         settling(ledger.attempts().all()),
         Inbound.of(ledger),
         ledger.controls().cordoned(),
+        ledger.controls().emptied(),
         closed);
   }
 
@@ -134,7 +142,13 @@ public record PowerOff(
 
   /** The hosts that it treats apart from the rest of their hall. */
   public Stream<String> named() {
-    return Stream.of(settling, cordoned, inbound.groupByHost().keySet()).flatMap(Set::stream);
+    return Stream.of(
+            settling,
+            cordoned,
+            drained,
+            inbound.groupByHost().keySet(),
+            inbound.drainByHost().keySet())
+        .flatMap(Set::stream);
   }
 
   /** What keeps the whole hall open to guests, if anything does. */
@@ -149,10 +163,14 @@ public record PowerOff(
   }
 
   private @Nullable String reservation(Host host) {
-    if (!host.hall().equals(hall) || cordoned.contains(host.name())) {
+    boolean out = drained.contains(host.name());
+    if (!(out || host.hall().equals(hall)) || cordoned.contains(host.name())) {
       return null;
+    } else if (inbound.groupByHost().get(host.name()) instanceof String group) {
+      return "group " + group + " may turn back";
+    } else if (inbound.drainByHost().get(host.name()) instanceof String drain) {
+      return "drain " + drain + " may send guests";
     }
-    String group = inbound.groupByHost().get(host.name());
-    return group == null ? hallReservation() : "group " + group + " may turn back";
+    return out ? null : hallReservation();
   }
 }

@@ -39,7 +39,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** Its host does not list it. */
   void vanished(VmState vm) {
-    long switchedMs = vm.journey().getSwitchedEpochMs();
+    long switchedMs = vm.switchedEpochMs();
     boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
     boolean lost = justMoved || vm.unwatched();
     lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);

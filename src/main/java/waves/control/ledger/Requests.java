@@ -82,8 +82,7 @@ record Requests(Ledger ledger, Fleet fleet) {
    * waits until it is included. Returns them as they then are.
    */
   List<VmState> ask(List<VmState> vms, Drain.Builder asked) {
-    EvacuationClock clock = ledger.clock();
-    asked.setStartEpochMs(clock.startEpochMs()).setDeadlineEpochMs(clock.deadlineEpochMs());
+
     Drain drain = fleet.drains().open(asked);
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
@@ -101,7 +100,7 @@ record Requests(Ledger ledger, Fleet fleet) {
                 next.setDrain(drain.getId()).clearCancelled().setWindowsFromEpochMs(windowsFromMs));
       }
     }
-    fleet.refreshAskedBack();
+    fleet.followScopes();
     return fleet.get(assigned);
   }
 
@@ -113,6 +112,7 @@ record Requests(Ledger ledger, Fleet fleet) {
   }
 
   Reply.Builder move(MoveVms request) throws Refusal {
+    Evacuations.requireOne(fleet.files());
     List<VmState> named = lookUp(request.getVmsList());
     for (VmState vm : named) {
       if (vm.excluded()) {
@@ -124,9 +124,10 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
-    String hall = request.getBack() ? fleet.files().fromHall() : fleet.files().toHall();
+    List<String> halls =
+        request.getBack() ? List.of(fleet.files().fromHall()) : fleet.files().toHalls();
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
-    Drain.Builder drain = Drain.newBuilder().addToHalls(hall).setPriority(priority);
+    Drain.Builder drain = Drain.newBuilder().addAllToHalls(halls).setPriority(priority);
     return Reply.newBuilder().setVms(ask(named, drain).size());
   }
 
@@ -140,9 +141,9 @@ record Requests(Ledger ledger, Fleet fleet) {
     boolean stopsAny = false;
     for (VmState vm : named) {
       if (!fleet.groups().of(vm.group()).mustGoOn()) {
-        stopsAny |= vm.pending();
-        reply.setVms(reply.getVms() + (vm.due() ? 1 : 0));
-      } else if (vm.due() && reply.getContinuingCount() < MOST_NAMED) {
+        stopsAny |= vm.pending() || vm.drainsOnly();
+        reply.setVms(reply.getVms() + (vm.due() || vm.drainsOnly() ? 1 : 0));
+      } else if ((vm.due() || vm.drainsOnly()) && reply.getContinuingCount() < MOST_NAMED) {
         reply.addContinuing(vm.name());
       }
     }
@@ -157,9 +158,18 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
     if (request.getEverything()) {
       fleet.drains().stopEmptying();
+      fleet.followScopes();
     }
-    named.forEach(vm -> fleet.assign(vm.name(), next -> next.setCancelled(true)));
-    named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followCancel);
+    long through = request.getEverything() ? 0 : fleet.hostDrains().lastId();
+    for (VmState vm : named) {
+      fleet.request(
+          vm.name(),
+          row ->
+              row.setCancelledThrough(Math.max(through, row.getCancelledThrough()))
+                  .getAssignmentBuilder()
+                  .setCancelled(true));
+    }
+    named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followRequests);
     return reply;
   }
 

@@ -67,8 +67,18 @@ public final class SiteIndex {
     return inventory.getToHall();
   }
 
+  /** All the halls that the evacuation may fill. {@link #toHall} is the first. */
+  List<String> toHalls() {
+    return site.evacuation().targets();
+  }
+
   boolean isEitherHall(String hall) {
-    return hall.equals(fromHall()) || hall.equals(toHall());
+    return !hall.isEmpty() && (hall.equals(fromHall()) || toHalls().contains(hall));
+  }
+
+  /** Whether both describe the same evacuation. */
+  boolean hasHallsOf(SiteIndex other) {
+    return fromHall().equals(other.fromHall()) && toHalls().equals(other.toHalls());
   }
 
   @Nullable Host findHost(String name) {

@@ -37,6 +37,8 @@ public final class Snapshots {
         RequestedTable.newBuilder()
             .addAllDrains(fleet.drains().all())
             .setLastDrainId(fleet.drains().lastId())
+            .addAllHostDrains(fleet.hostDrains().all())
+            .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
     for (VmState vm : fleet.all()) {
       declared.addVms(vm.declared());
@@ -74,6 +76,7 @@ public final class Snapshots {
     in.getObserved().getAgentsList().forEach(ledger::putAgent);
     in.getObserved().getExcessBytesMap().forEach(ledger::setExcessBytes);
     ledger.changeSettings(settings -> settings.mergeFrom(in.getRequested().getSettings()));
+    ledger.followDrains();
     in.getAttemptsList().forEach(ledger.attempts()::put);
     ledger.attempts().setLastId(in.getLastAttempt());
     in.getAllowancesList().forEach(ledger.attempts()::allow);
@@ -88,6 +91,8 @@ public final class Snapshots {
   private static void restoreVms(Snapshot in, Fleet fleet) {
     RequestedTable requests = in.getRequested();
     fleet.drains().restore(requests.getDrainsList(), requests.getLastDrainId());
+    requests.getHostDrainsList().forEach(fleet.hostDrains()::put);
+    fleet.hostDrains().beforeStart = requests.getBeforeStart();
     fleet.setLastId(in.getDeclared().getLastVmId());
     var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
     var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);

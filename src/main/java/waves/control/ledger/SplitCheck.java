@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import waves.site.Constraint.Placed;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -38,16 +40,33 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
       throws Refusal {
     Fleet fleet = ledger.fleet();
     for (SplitState split : fleet.groups().open()) {
+      List<LinkPath> open =
+          Admissions.pathsWithBudget(ledger, split.getFromHall(), otherHall(fleet, split));
       if (fleet.isCrossing(split.getGroup())
           && epochMs < fleet.groups().endsEpochMs(split)
           && bytesPerS == 0
-          && fleet.site().crossings().stream()
-              .filter(link -> ledger.controls().budgetBytesPerS(fleet.site(), link) > 0)
-              .toList()
-              .equals(List.of(changed))) {
+          && !open.isEmpty()
+          && open.stream().allMatch(path -> path.links().contains(changed))) {
         throw refusal(split.getGroup(), "no link would have a budget left");
       }
     }
+  }
+
+  private static String otherHall(Fleet fleet, SplitState split) {
+    return fleet.get(fleet.members(split.getGroup())).stream()
+        .filter(vm -> Splits.takesPart(vm) && fleet.groups().isAway(vm))
+        .map(vm -> vm.host().hall())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** The links between the two halls of a split group. */
+  private List<Link> links(SiteIndex files, String group) {
+    SplitState split = requireNonNull(old.groups().of(group).split());
+    return files.site().paths(split.getFromHall(), otherHall(old, split)).stream()
+        .flatMap(path -> path.links().stream())
+        .distinct()
+        .toList();
   }
 
   private static boolean hasCrossed(Fleet fleet, VmState vm) {
@@ -100,7 +119,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
     Limits now = next.site().limits();
     if (now.maxSplitS() < was.maxSplitS()) {
       return "max_split_s";
-    } else if (budgetBytesPerS(next) < budgetBytesPerS(old.files())) {
+    } else if (budgetBytesPerS(next, group) < budgetBytesPerS(old.files(), group)) {
       return "the budgets of the links, as they are named now";
     } else if (now.streamBytesPerS() < was.streamBytesPerS()
         || now.rackBudgetBytesPerS() < was.rackBudgetBytesPerS()) {
@@ -141,8 +160,8 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
         return "lower the migration_cores of " + host;
       }
     }
-    List<Link> before = old.site().crossings();
-    List<Link> after = next.site().crossings();
+    List<Link> before = links(old.files(), group);
+    List<Link> after = links(next, group);
     for (AgentState agent : ledger.agents()) {
       if (old.findHost(agent.getHost()) != null
           && !agent.getOff()
@@ -173,9 +192,9 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** Of the links that are in use. Nothing says that the agents can reach one of a new name. */
-  private double budgetBytesPerS(SiteIndex files) {
-    List<String> inUse = old.site().crossings().stream().map(Link::name).toList();
-    return files.site().crossings().stream()
+  private double budgetBytesPerS(SiteIndex files, String group) {
+    List<String> inUse = links(old.files(), group).stream().map(Link::name).toList();
+    return links(files, group).stream()
         .filter(link -> inUse.contains(link.name()))
         .mapToDouble(link -> ledger.controls().budgetBytesPerS(files.site(), link))
         .sum();

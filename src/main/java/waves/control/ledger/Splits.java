@@ -1,15 +1,19 @@
 package waves.control.ledger;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
@@ -50,7 +54,23 @@ final class Splits {
   }
 
   private Stream<VmState> takingPart(String group) {
-    return fleet.members(group).stream().map(fleet::get).filter(Splits::takesPart);
+    return takingPart(group, of(group).split());
+  }
+
+  private Stream<VmState> takingPart(String group, @Nullable SplitState split) {
+    return fleet.get(fleet.members(group)).stream()
+        .filter(
+            vm -> (vm.present() || vm.awaited()) && counts(vm.host().hall(), fleet.files(), split));
+  }
+
+  /**
+   * Whether members in this hall count. Those elsewhere were never the group's to keep together.
+   */
+  static boolean counts(String hall, SiteIndex files, @Nullable SplitState split) {
+    return files.isEitherHall(hall)
+        || (split != null
+            && !split.getToHall().isEmpty()
+            && List.of(split.getFromHall(), split.getToHall()).contains(hall));
   }
 
   /** Whether it has crossed, and the rest of its group has not. */
@@ -69,7 +89,7 @@ final class Splits {
   boolean crossedInThisSplit(VmState vm) {
     return isAway(vm)
         && of(vm.group()).split() instanceof SplitState split
-        && vm.journey().getSwitchedEpochMs() >= split.getSinceEpochMs();
+        && vm.switchedEpochMs() >= split.getSinceEpochMs();
   }
 
   /**
@@ -96,18 +116,21 @@ final class Splits {
    * Follows a move of the group's members.
    *
    * @param fromHall the hall that it is leaving, should this be the start of a split
+   * @param toHall where it is going if that is for a host drain alone, or else empty
    */
-  void reviewMoved(String group, String fromHall, long epochMs) {
+  void reviewMoved(String group, String fromHall, String toHall, long epochMs) {
     SplitState split = of(group).split();
-    update(
-        group,
-        split != null || !runsInBothHalls(group)
-            ? split
-            : SplitState.newBuilder()
-                .setGroup(group)
-                .setSinceEpochMs(epochMs)
-                .setFromHall(fromHall)
-                .build());
+    SplitState begun =
+        SplitState.newBuilder()
+            .setGroup(group)
+            .setSinceEpochMs(epochMs)
+            .setFromHall(fromHall)
+            .setToHall(toHall)
+            .build();
+    if (split != null && !toHall.isEmpty() && split.getToHall().isEmpty()) {
+      split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
+    }
+    update(group, split != null || !runsInBothHalls(group, begun) ? split : begun);
   }
 
   /**
@@ -115,10 +138,10 @@ final class Splits {
    * the hosts that they left, which may have been called safe since.
    */
   void review(String group, long epochMs) {
-    if (of(group).split() == null && runsInBothHalls(group)) {
+    if (of(group).split() == null && runsInBothHalls(group, null)) {
       closeWayBack(group);
     }
-    reviewMoved(group, fleet.files().fromHall(), epochMs);
+    reviewMoved(group, fleet.files().fromHall(), "", epochMs);
   }
 
   void closeWayBack(String group) {
@@ -129,8 +152,13 @@ final class Splits {
 
   /** Turns a split group back, unless it is on its way nowhere. Says whether it did. */
   boolean retreat(String group) {
-    Optional<VmState> due = takingPart(group).filter(VmState::due).findFirst();
-    if (!fleet.mayRetreat(group) || due.isEmpty()) {
+    Optional<VmState> due =
+        takingPart(group)
+            .filter(of(group).drainedTo() == null ? VmState::due : VmState::drainsOnly)
+            .findFirst();
+    if (!fleet.mayRetreat(group)
+        || due.isEmpty()
+        || (due.get().drainsOnly() && of(group).retreatsTo() != null)) {
       return false;
     }
     // A later request may have changed the hall that it is to leave.
@@ -145,7 +173,7 @@ final class Splits {
     }
   }
 
-  void followCancel(String group) {
+  void followRequests(String group) {
     update(group, of(group).split());
   }
 
@@ -164,29 +192,40 @@ final class Splits {
 
   /** The record lapses once the group is whole, or is apart only by a member that no move left. */
   GroupState derive(String group, @Nullable SplitState split) {
+    List<VmState> members = fleet.get(fleet.members(group));
+    long cancelled =
+        members.stream().mapToLong(vm -> vm.request().getCancelledThrough()).max().orElse(0);
     Map<String, Absentee> absentees = new TreeMap<>();
-    for (VmState vm : fleet.get(fleet.members(group))) {
-      if (vm.keepsPlace() && vm.inEitherHall()) {
+    Set<String> halls = new TreeSet<>();
+    Set<Claim> claims = new TreeSet<>(comparingLong(Claim::drain).thenComparing(Claim::crosses));
+    for (VmState vm : members) {
+      if (vm.present()) {
+        halls.add(vm.host().hall());
+        claims.addAll(fleet.hostDrains().claims(vm.host(), cancelled));
+      } else if (vm.keepsPlace()) {
         absentees.merge(
             vm.host().hall(),
             new Absentee(vm.name(), vm.host().hall(), vm.missing()),
             (first, other) -> other.unknown() && !first.unknown() ? other : first);
       }
     }
-    boolean isSplit = split != null && runsInBothHalls(group);
+    boolean isSplit = split != null && runsInBothHalls(group, split);
     boolean isCrossing =
         split != null
-            && spansHalls(takingPart(group))
-            && takingPart(group).anyMatch(VmState::hasLeftAHost);
-    if (split == null || !(isSplit || isCrossing)) {
-      return new GroupState(null, false, false, List.copyOf(absentees.values()));
+            && spansHalls(takingPart(group, split))
+            && takingPart(group, split).anyMatch(VmState::hasLeftAHost);
+    SplitState kept = null;
+    if (split != null && (isSplit || isCrossing)) {
+      boolean mayRetreat = isSplit && (isCrossing || isFreeToTurn(group));
+      kept = mayRetreat ? split : split.toBuilder().clearRetreating().build();
     }
-    boolean mayRetreat = isSplit && (isCrossing || isFreeToTurn(group));
     return new GroupState(
-        mayRetreat ? split : split.toBuilder().clearRetreating().build(),
+        kept,
         isSplit,
         isCrossing,
-        List.copyOf(absentees.values()));
+        List.copyOf(absentees.values()),
+        halls.size() > 1 ? halls : Set.of(),
+        List.copyOf(claims));
   }
 
   /** A group that was found split turns back only under no cancel, and to members that are seen. */
@@ -195,8 +234,8 @@ final class Splits {
         && spansHalls(takingPart(group).filter(vm -> vm.present() && vm.confirmed()));
   }
 
-  boolean runsInBothHalls(String group) {
-    return spansHalls(takingPart(group).filter(VmState::present));
+  boolean runsInBothHalls(String group, @Nullable SplitState split) {
+    return spansHalls(takingPart(group, split).filter(VmState::present));
   }
 
   static boolean spansHalls(Stream<VmState> vms) {

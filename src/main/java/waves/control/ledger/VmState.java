@@ -22,10 +22,13 @@ import waves.site.Vm;
  * @param listed its declared row
  * @param vm that row on its owner, with all that commands have changed of its limits and rules
  * @param host its owner, or its last. Of a host that files have dropped, only the name is known
- * @param inEitherHall whether that host is in one of the evacuation's two halls
- * @param askedHall where its drain sends it, or empty
+ * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
+ *     split
+ * @param askedHall the first hall to which the evacuation may send it, or empty
  * @param goal where it has to go now, which is back if its group has turned
  * @param heldBy the absent member for which its group waits
+ * @param drains the host drains that have yet to move it, whether or not it is held
+ * @param drainsOnly its goal is no part of the evacuation
  */
 public record VmState(
     DeclaredVm declared,
@@ -38,9 +41,11 @@ public record VmState(
     Standing standing,
     String askedHall,
     @Nullable Goal goal,
-    @Nullable Absentee heldBy) {
+    @Nullable Absentee heldBy,
+    List<Long> drains,
+    boolean drainsOnly) {
 
-  /** How far the VM's request has come. */
+  /** How far the evacuation's request for the VM has come. */
   public enum Standing {
     UNASKED,
     /** It is not where it was asked to be, though it may be gone or excluded. */
@@ -138,6 +143,34 @@ public record VmState(
     return observed.getJourney();
   }
 
+  /** Its last switchover, whatever it served, or 0. */
+  public long switchedEpochMs() {
+    return Math.max(
+        journey().getSwitchedEpochMs(), observed.getDrainJourney().getSwitchedEpochMs());
+  }
+
+  /** Whether it may move within its hall, which it does apart from its group. */
+  public boolean staysInHall() {
+    return drainsOnly && goal != null && goal.halls().contains(host.hall());
+  }
+
+  VmState heading(Vm inForce, @Nullable Goal next, @Nullable Absentee mate, boolean forDrains) {
+    return new VmState(
+        declared,
+        observed,
+        request,
+        listed,
+        inForce,
+        host,
+        inEitherHall,
+        standing,
+        askedHall,
+        next,
+        mate,
+        drains,
+        forDrains);
+  }
+
   /** The host that a return takes it to. */
   public String home() {
     return journey().getHome().isEmpty() ? host.name() : journey().getHome();
@@ -194,7 +227,7 @@ public record VmState(
     return inPlay() && !excluded() && !goalHall().isEmpty();
   }
 
-  /** Whether a request for it is still to be met. */
+  /** Whether the evacuation's request for it is still to be met. */
   public boolean due() {
     return requested() && pending();
   }

@@ -1,24 +1,36 @@
 package waves.control.ledger;
 
+import com.google.common.collect.Iterables;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Drain;
+import waves.control.proto.HostDrain;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.RequestedVm;
 import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /**
  * The one place where a VM's state is worked out. None of the result is stored in the log, so no
  * record has to keep it right.
  */
 final class VmStates {
+  private static final Comparator<HostDrain> URGENCY =
+      Comparator.comparingInt((HostDrain drain) -> -drain.getAsked().getPriority())
+          .thenComparing(drain -> drain.getAsked().getWithinS() == 0)
+          .thenComparingLong(HostDrains::deadlineEpochMs);
+
   private VmStates() {}
 
   /**
@@ -31,18 +43,20 @@ final class VmStates {
       Vm listed,
       ObservedVm observed,
       RequestedVm request,
-      SiteIndex files,
-      Drains drains,
+      Fleet fleet,
       GroupState group) {
+    SiteIndex files = fleet.files();
+    Drains drains = fleet.drains();
     Host host = owner(listed, observed, files);
     Assignment assignment = request.getAssignment();
     Drain drain = drains.get(assignment.getDrain());
     String hall = drain.getToHallsCount() == 0 ? "" : drain.getToHalls(0);
 
+    List<String> halls = group.narrow(drain.getToHallsList());
     Standing standing;
     if (hall.isEmpty()) {
       standing = Standing.UNASKED;
-    } else if (Drains.isMetOn(drain, host) && !observed.getUnlanded()) {
+    } else if (halls.contains(host.hall()) && !observed.getUnlanded()) {
       standing = Standing.MET;
     } else if (assignment.getCancelled() && !group.mustGoOn()) {
       standing = Standing.CANCELLED;
@@ -53,10 +67,26 @@ final class VmStates {
     boolean askedBack = standing == Standing.PENDING && hall.equals(files.fromHall());
     Vm vm = inForce(listed, host, observed, request, declared.getSource());
     if (askedBack) {
-      vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain, files)));
+      vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain.getId(), files)));
     }
-    boolean inEitherHall = files.isEitherHall(host.hall());
-    var known =
+    boolean present = observed.getPresence() == Presence.PRESENT;
+    List<Claim> own =
+        present ? fleet.hostDrains().claims(host, request.getCancelledThrough()) : List.of();
+    List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
+    List<Long> wanting =
+        claims.isEmpty()
+            ? List.of()
+            : Stream.concat(
+                    own.stream(),
+                    claims.stream()
+                        .filter(claim ->
+                            claim.crosses() && !group.narrow(claim.halls()).contains(host.hall())))
+                .map(Claim::drain)
+                .distinct()
+                .sorted()
+                .toList();
+    boolean inEitherHall = Splits.counts(host.hall(), files, group.split());
+    var state =
         new VmState(
             declared,
             observed,
@@ -68,14 +98,92 @@ final class VmStates {
             standing,
             hall,
             null,
-            null);
-    if (!known.requested()) {
-      return known;
+            null,
+            wanting,
+            false);
+    if (state.requested() && group.drainedTo() == null) {
+      Absentee heldBy =
+          state.due()
+              ? group.absenteeIn(
+                  other -> files.isEitherHall(other) && !halls.equals(List.of(other)))
+              : null;
+      state =
+          state.heading(
+              vm, heldBy == null ? goal(state, drain, halls, group, files) : null, heldBy, false);
     }
-    Absentee heldBy = known.due() ? group.absenteeOutside(hall) : null;
-    Goal goal = heldBy == null ? goal(known, drain, group, files) : null;
-    return new VmState(
-        declared, observed, request, listed, vm, host, inEitherHall, standing, hall, goal, heldBy);
+    boolean drained = !claims.isEmpty() || group.drainedTo() != null;
+    return drained && present && !state.excluded()
+        ? drained(state, own, claims, group, fleet)
+        : state;
+  }
+
+  /**
+   * Weighs the host drains against the evacuation. A group that is split goes its way first. Then
+   * comes the latest drain to another hall, then the evacuation once it has started, and last a
+   * move within the hall. Whichever it is, the move is as urgent as the most urgent drain that it
+   * serves.
+   */
+  private static VmState drained(
+      VmState vm, List<Claim> own, List<Claim> claims, GroupState group, Fleet fleet) {
+    String here = vm.host().hall();
+    List<Claim> active = claims.stream().filter(Claim::active).toList();
+    HostDrain urgent =
+        active.stream()
+            .map(claim -> fleet.hostDrains().get(claim.drain()))
+            .min(URGENCY)
+            .orElse(null);
+    if (group.drainedTo() instanceof String hall) {
+      String home = group.retreatsTo() == null ? "" : vm.cameFrom();
+      return hall.equals(here) ? vm : sent(vm, List.of(hall), home, urgent, fleet);
+    } else if (urgent == null) {
+      return vm;
+    }
+    String name = urgent.getAsked().getName();
+    boolean free = !group.mustGoOn() && group.retreatsTo() == null;
+    Goal night = vm.goal();
+    Claim crossing = Iterables.getLast(Iterables.filter(active, Claim::crosses), null);
+    if (free && crossing != null) {
+      List<String> halls = group.narrow(crossing.halls());
+      List<String> shared =
+          halls.stream().filter(hall -> night != null && night.halls().contains(hall)).toList();
+      if (night != null && !shared.isEmpty()) {
+        var goal = new Goal(shared, night.home(), night.priority(), null, name);
+        return vm.heading(vm.vm(), goal, null, false);
+      } else if (!halls.contains(here)) {
+        Absentee mate = group.absenteeIn(other -> !halls.equals(List.of(other)));
+        return mate != null
+            ? vm.heading(vm.vm(), null, mate, false)
+            : sent(vm, halls, "", urgent, fleet);
+      }
+    } else if (night != null && !(free && fleet.hostDrains().beforeStart)) {
+      return vm.heading(vm.vm(), night.forRequest(name), null, false);
+    }
+    Claim within =
+        Iterables.getLast(Iterables.filter(own, claim -> claim.active() && !claim.crosses()), null);
+    if (!free || within == null) {
+      return free && crossing != null ? vm.heading(vm.vm(), null, null, false) : vm;
+    }
+    return sent(vm, vm.group().isEmpty() ? within.halls() : List.of(here), "", urgent, fleet);
+  }
+
+  /** With a goal that is no part of the evacuation. A group that is split may outlast its drain. */
+  private static VmState sent(
+      VmState vm, List<String> halls, String home, @Nullable HostDrain drain, Fleet fleet) {
+    VmRules listed = vm.listed().rules();
+    boolean intoHall = halls.contains(fleet.files().fromHall());
+    VmRules rules =
+        vm.vm()
+            .rules()
+            .withEmptiedHosts(intoHall ? fleet.drains().emptiedAfter(0, fleet.files()) : List.of());
+    if (drain != null) {
+      rules =
+          rules
+              .withWindow(listed.notBefore(), listed.notAfter())
+              .onTheClock(drain.getWindowsFromEpochMs());
+    }
+    var goal =
+        new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getAsked().getName());
+    return vm.heading(vm.vm().withRules(rules), goal, null, true);
   }
 
   /** What was observed outranks what was declared. A VM that is gone may outlast its host. */
@@ -106,7 +214,8 @@ final class VmStates {
     return vm.withOwnHosts(observed.getJourney().getHome(), assignment.getOriginalHost());
   }
 
-  private static @Nullable Goal goal(VmState vm, Drain drain, GroupState group, SiteIndex files) {
+  private static @Nullable Goal goal(
+      VmState vm, Drain drain, List<String> halls, GroupState group, SiteIndex files) {
     if (group.retreatsTo() instanceof String hall) {
       return hall.equals(vm.host().hall())
           ? null
@@ -118,7 +227,7 @@ final class VmStates {
     boolean outward = vm.askedHall().equals(files.toHall());
     String home =
         outward && assignment.hasOriginalHost() ? assignment.getOriginalHost() : vm.home();
-    var goal = new Goal(vm.askedHall(), home, drain.getPriority());
+    var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);
     return outward && assignment.hasPublished()
         ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())
         : goal;

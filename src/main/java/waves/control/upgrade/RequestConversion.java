@@ -95,8 +95,6 @@ final class RequestConversion {
         .addDrainsBuilder()
         .setId(table.getLastDrainId())
         .addToHalls(toHall)
-        .setStartEpochMs(old.settings().getStartEpochMs())
-        .setDeadlineEpochMs(old.settings().getDeadlineEpochMs())
         .setPriority(priority);
   }
 

@@ -20,6 +20,7 @@ import waves.control.proto.MoveVms;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
+import waves.report.Report;
 import waves.site.BadInput;
 import waves.site.Json;
 import waves.site.Site;
@@ -108,6 +109,21 @@ public final class ApiClient implements AutoCloseable {
   /** Those of the hall that is being emptied. There are none before the first inventory. */
   public List<RackStatus> racks() throws IOException {
     return List.of(get("/v1/racks", RackStatus[].class));
+  }
+
+  public List<DrainStatus> drains() throws IOException {
+    return List.of(get("/v1/drains", DrainStatus[].class));
+  }
+
+  public DrainStatus drain(String name) throws IOException {
+    return drains().stream()
+        .filter(drain -> drain.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new BadInput("There is no drain named " + name + "."));
+  }
+
+  public Report reportOfDrain(String name) throws IOException {
+    return get("/v1/report?vms=true&drain=" + URLEncoder.encode(name, UTF_8), Report.class);
   }
 
   public List<Action> actions() throws IOException {

@@ -1,19 +1,25 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.report.Notice;
 
 /**
  * One drain. All that {@code evacuate} or {@code return} asked for is the drain {@code evacuation},
  * and all that {@code move} did is {@code moves}. Those two list no hosts.
  *
- * @param reason why it is paused or blocked
+ * @param reason why it is paused or blocked, or what it left undone when it ended
  * @param moved its switchovers that stand
  * @param left the VMs that it has yet to move
  * @param blocked those of them that cannot move as things are
  * @param firstMoveEpochMs when its first move was admitted
  * @param forecastEpochMs when the VMs that can move now will have. A rolling drain's waiting hosts
  *     are reckoned at the pace of those that are back
+ * @param late its deadline is missed, or will be as things stand
  * @param toHalls empty if each guest stays in its hall
  * @param atOnce the most hosts that it has out, or 0 for all
  */
@@ -30,10 +36,12 @@ public record DrainStatus(
     @Nullable Long lastSwitchoverEpochMs,
     @Nullable Long forecastEpochMs,
     @Nullable Long deadlineEpochMs,
+    boolean late,
     List<String> toHalls,
     int atOnce,
     List<DrainedHost> hosts) {
 
+  /** Where a drain stands. */
   public enum State {
     /** Its start is still to come. */
     SCHEDULED,
@@ -44,7 +52,10 @@ public record DrainStatus(
     /** Nothing is left to move. Its hosts are kept empty until they are given back. */
     DONE,
     /** It has given all its hosts back. */
-    ENDED
+    ENDED,
+    /** Never sent. A client reads as this any value of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /**
@@ -54,13 +65,35 @@ public record DrainStatus(
    */
   public record DrainedHost(String host, Stage stage, @Nullable String reason) {}
 
+  /** Where a host of a drain stands. */
   public enum Stage {
     /** Its turn has not come. It may still be given guests that fit nowhere else. */
     WAITING,
+    @JsonEnumDefaultValue
     EMPTYING,
     /** It holds no guest, and gets none until the drain gives it back. */
     EMPTY,
     BACK
+  }
+
+  /** Whether it has work left, and will not finish that in time by itself. */
+  public boolean needsAttention() {
+    return state == State.PAUSED
+        || state == State.BLOCKED
+        || (state == State.RUNNING && (late || blocked > 0));
+  }
+
+  /** Its state in a word or two. */
+  public String stateWords() {
+    return state.name().toLowerCase(Locale.ROOT) + (late ? ", late" : "");
+  }
+
+  /** Its hosts by stage, in one line. */
+  public String hostWords() {
+    return Stream.of(Stage.values())
+        .filter(stage -> !hostsAt(stage).isEmpty())
+        .map(stage -> stage.name().toLowerCase(Locale.ROOT) + ": " + Notice.names(hostsAt(stage)))
+        .collect(Collectors.joining("; "));
   }
 
   /** The names of the hosts at this stage. */

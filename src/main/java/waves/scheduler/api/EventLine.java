@@ -25,6 +25,7 @@ public record EventLine(
     @Nullable String destination,
     @Nullable String hall,
     @Nullable String rack,
+    @Nullable String drain,
     @Nullable String reason) {
   public static final String CONTENT_TYPE = "application/x-ndjson";
 
@@ -46,6 +47,9 @@ public record EventLine(
     RACK_SAFE,
     RACK_UNSAFE,
     PROGRAM_FAILED,
+    DRAIN,
+    HOST_OUT,
+    HOST_BACK,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,
@@ -76,6 +80,7 @@ public record EventLine(
         Strings.emptyToNull(logged.getDestination()),
         Strings.emptyToNull(logged.getHall()),
         Strings.emptyToNull(logged.getRack()),
+        Strings.emptyToNull(logged.getDrain()),
         Strings.emptyToNull(logged.getReason()));
   }
 
@@ -86,6 +91,7 @@ public record EventLine(
         Objects.toString(place, null),
         kind,
         epochMs,
+        null,
         null,
         null,
         null,

@@ -31,6 +31,7 @@ import waves.site.Units;
  * @param stagingAhead that leave also holds for the next evacuate or return
  * @param failedPrograms the first of the guests for which an agent's resume program failed
  * @param warnings what holds up the whole evacuation, each with the way out
+ * @param drains the open drains of hosts. The other counts and times are those of the evacuation
  */
 public record Status(
     State state,
@@ -73,12 +74,15 @@ public record Status(
     int failedProgramCount,
     List<FailedProgram> failedPrograms,
     Hosts hosts,
-    Racks racks) {
+    Racks racks,
+    List<DrainStatus> drains) {
+
   public static final int MOST_LISTED = 100;
 
   /** A stored record may be from before the verdict or chatter was reported. */
   public Status {
     verdict = Objects.requireNonNullElse(verdict, Verdict.NONE);
+    drains = Objects.requireNonNullElse(drains, List.of());
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
   }
 

@@ -54,6 +54,8 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     UNCHECKED_HOSTS,
     /** Racks that are not safe to power off, for a reason that no other caveat gives. */
     UNSAFE_RACKS,
+    /** Drains of hosts that are paused, blocked or late. */
+    DRAINS,
     /** Never sent. A client reads as this any value of a later release. */
     @JsonEnumDefaultValue
     UNRECOGNIZED;

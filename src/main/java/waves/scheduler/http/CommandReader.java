@@ -3,7 +3,9 @@ package waves.scheduler.http;
 import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -11,6 +13,7 @@ import waves.control.proto.Inventory;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SteerDrain;
 import waves.site.BadInput;
 import waves.site.SiteCheck;
 
@@ -24,6 +27,9 @@ final class CommandReader {
   private static final long LAST_EPOCH_MS = 253_402_300_799_999L;
 
   private static final double MOST_DOWNTIME_S = 1e6;
+
+  private static final double MOST_WITHIN_S = 1e9;
+  private static final Pattern DRAIN_WORD = Pattern.compile("\\P{C}{0,255}");
 
   private CommandReader() {}
 
@@ -94,9 +100,29 @@ final class CommandReader {
     } else if (limits.getMaxDowntimeS() > MOST_DOWNTIME_S) {
       throw new BadInput("A pause limit may be a million seconds at most.");
     }
+    check(command.getDrain());
+    SteerDrain steer = command.getSteerDrain();
+    if (command.hasSteerDrain()
+        && !steer.getEnd()
+        && !steer.getResume()
+        && (steer.getDone() + steer.getSkip() + steer.getPause()).isEmpty()) {
+      throw new BadInput("Give end, resume, a reason to pause, or a host that is done or to skip.");
+    }
     checkTime(schedule.getStartEpochMs());
     checkDeadline(schedule.hasDeadlineEpochMs(), schedule.getDeadlineEpochMs());
     checkTime(evacuate.getStartEpochMs());
+  }
+
+  private static void check(AskDrain drain) {
+    if (drain.getPriority() < 0 || drain.getAtOnce() < 0) {
+      throw new BadInput(
+          "A drain's priority and its hosts at once must be from 0 to 2,147,483,647.");
+    } else if (!(drain.getWithinS() >= 0 && drain.getWithinS() <= MOST_WITHIN_S)) {
+      throw new BadInput("A drain's deadline must be within a billion seconds from now.");
+    } else if (!DRAIN_WORD.matcher(drain.getName()).matches()
+        || !DRAIN_WORD.matcher(drain.getRunner()).matches()) {
+      throw new BadInput("A drain's name and runner may have 255 printable characters each.");
+    }
   }
 
   private static void checkTime(long epochMs) {

@@ -60,7 +60,11 @@ final class Lookups {
   }
 
   Report report(Context context) {
-    Report report = leader.snapshotOfRacks().report();
+    StatusSnapshot snapshot = leader.snapshotOfRacks();
+    Report report =
+        context.queryParam("drain") instanceof String drain
+            ? snapshot.reportOfDrain(drain)
+            : snapshot.report();
     return Boolean.parseBoolean(context.queryParam("vms")) ? report : report.withoutVms();
   }
 }

@@ -12,6 +12,7 @@ import waves.report.Report;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
@@ -90,6 +91,12 @@ final class Routes {
             RackStatus[].class,
             _ -> leader.snapshotOfRacks().racks()),
         read(
+            "/v1/drains",
+            "The evacuation, the open drains of hosts and the latest that have ended.",
+            reads,
+            DrainStatus[].class,
+            _ -> leader.snapshotOfRacks().drains()),
+        read(
             "/v1/actions",
             "The commands given, oldest first.",
             reads,
@@ -131,11 +138,13 @@ final class Routes {
             new Parameter("evacuation", int.class, false)),
         read(
             WebPage.REPORT_PATH,
-            "What the web page shows. It lists the VMs only if asked to.",
+            "What the web page shows, or the report of one drain. It lists the VMs only if asked"
+                + " to.",
             pages,
             Report.class,
             lookups::report,
-            new Parameter("vms", boolean.class, false)),
+            new Parameter("vms", boolean.class, false),
+            new Parameter("drain", String.class, false)),
         steer(
             "/v1/paths",
             "Has the agents try the paths between the halls.",

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import org.jspecify.annotations.Nullable;
 import waves.report.Report.Tone;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 
@@ -21,6 +22,7 @@ final class StatusMetrics {
     metrics.progress(status);
     metrics.trouble(status);
     status.links().forEach(metrics::link);
+    status.drains().forEach(metrics::drain);
     try {
       return metrics.registry.scrape();
     } finally {
@@ -115,6 +117,28 @@ final class StatusMetrics {
           host.bytesPerS(),
           "host",
           host.host());
+    }
+  }
+
+  private void drain(DrainStatus drain) {
+    String[] tag = {"drain", drain.name()};
+    gauge("drain.moved.vms", "VMs that an open drain has moved", drain.moved(), tag);
+    gauge("drain.left.vms", "VMs that it has yet to move", drain.left(), tag);
+    gauge(
+        "drain.needs.attention",
+        "1 while it is paused, blocked or late",
+        drain.needsAttention() ? 1 : 0,
+        tag);
+    gauge("drain.finish.timestamp.seconds", "Its forecast", seconds(drain.forecastEpochMs()), tag);
+    for (DrainStatus.Stage stage : DrainStatus.Stage.values()) {
+      gauge(
+          "drain.hosts",
+          "Its hosts, by stage",
+          drain.hostsAt(stage).size(),
+          "drain",
+          drain.name(),
+          "stage",
+          stage.name());
     }
   }
 

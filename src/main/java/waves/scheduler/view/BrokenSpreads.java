@@ -55,7 +55,7 @@ final class BrokenSpreads {
   private static Optional<String> firstBreach(Collection<VmState> group) {
     var byRack = group.stream().collect(groupingBy(vm -> vm.host().rack()));
     return group.stream()
-        .filter(vm -> vm.journey().getSwitchedEpochMs() != 0)
+        .filter(vm -> vm.switchedEpochMs() != 0)
         .flatMap(vm ->
             byRack.getOrDefault(vm.host().rack(), List.of()).stream()
                 .filter(mate -> mate.id() != vm.id() && areTooNear(vm, mate))

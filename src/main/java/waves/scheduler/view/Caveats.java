@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.control.proto.Scope;
 import waves.report.Figures;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
@@ -56,8 +57,11 @@ final class Caveats {
   }
 
   /** {@code givenUp} of the VMs that stay were cancelled. */
-  List<Caveat> list(int givenUp, List<Status.Split> splits) {
+  List<Caveat> list(int givenUp, List<Status.Split> splits, List<DrainStatus> drains) {
     ofVms(givenUp, splits);
+    List<String> ailing =
+        drains.stream().filter(DrainStatus::needsAttention).map(DrainStatus::name).toList();
+    add(Kind.DRAINS, ailing.size(), "drain", "paused, blocked or late", false, ailing);
     List<String> brokenSpreads = index.brokenSpreads(facts.vms());
     add(Kind.BROKEN_SPREADS, brokenSpreads.size(), "spread rule", "broken", false, brokenSpreads);
     ofHosts();

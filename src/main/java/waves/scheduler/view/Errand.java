@@ -37,7 +37,8 @@ record Errand(
       }
     }
     Status.Counts counts = tally.counts();
-    Predicate<VmState> own = vm -> isOf(hosts, vm) && !vm.goalHall().equals(rows.fromHall());
+    Predicate<VmState> own =
+        vm -> isOf(hosts, vm) && !rows.isAside(vm) && !vm.goalHall().equals(rows.fromHall());
     boolean all = hosts.isEmpty() && counts.returning() == 0;
     boolean blocked =
         counts.blocked() > 0
@@ -62,7 +63,7 @@ record Errand(
     int givenUp = 0;
     for (VmState vm : vms) {
       if (isOf(hosts, vm)) {
-        State state = rows.state(vm);
+        State state = rows.isAside(vm) ? VmRows.atRest(vm) : rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());
         left += state.underWay() && !vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
         givenUp += state == State.CANCELLED && inHall ? 1 : 0;
@@ -74,7 +75,7 @@ record Errand(
     return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
   }
 
-  private static boolean isOf(Set<String> hosts, VmState vm) {
+  static boolean isOf(Set<String> hosts, VmState vm) {
     return hosts.isEmpty() || hosts.contains(vm.host().name()) || hosts.contains(vm.home());
   }
 }

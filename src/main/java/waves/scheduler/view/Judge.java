@@ -17,6 +17,7 @@ import waves.scheduler.api.Verdict.Outcome;
  * @param givenUp how many VMs a cancel has left in the hall
  * @param stopped how many guests have run nowhere for longer than their limit
  * @param held how many VMs wait for a person
+ * @param draining a drain of hosts has work left
  */
 record Judge(
     State state,
@@ -26,7 +27,8 @@ record Judge(
     int givenUp,
     int stopped,
     int held,
-    List<Caveat> caveats) {
+    List<Caveat> caveats,
+    boolean draining) {
   private record Headline(Tone tone, String words) {}
 
   Verdict verdict() {
@@ -65,7 +67,7 @@ record Judge(
   private Headline progress() {
     return switch (state) {
       case NO_INVENTORY -> new Headline(Tone.PLAIN, "No inventory");
-      case IDLE -> unlessLate(Tone.PLAIN, "Idle", "Idle, late");
+      case IDLE -> unlessLate(Tone.PLAIN, draining ? "Draining" : "Idle", "Idle, late");
       case SCHEDULED -> unlessLate(Tone.PLAIN, "Scheduled", "Scheduled; deadline at risk");
       case PAUSED -> unlessLate(Tone.WARNING, "Paused", "Paused; deadline at risk");
       case BLOCKED -> new Headline(Tone.ALARM, "Blocked");

@@ -21,9 +21,11 @@ import waves.report.Report.Happening;
 import waves.report.Report.Heading;
 import waves.report.Report.Remainder;
 import waves.report.Report.Source;
+import waves.report.Report.Tone;
 import waves.report.VmRow;
 import waves.report.Wave;
 import waves.scheduler.api.Action;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
@@ -41,11 +43,11 @@ public final class NightReport {
   private final long zeroEpochMs;
   private final boolean underWay;
 
-  private NightReport(Night night) {
+  private NightReport(Night night, long zeroEpochMs) {
     this.night = night;
     status = night.status();
     underWay = status.vms().moved() < status.vms().due();
-    zeroEpochMs = zeroEpochMs(night);
+    this.zeroEpochMs = zeroEpochMs;
   }
 
   /**
@@ -68,13 +70,80 @@ public final class NightReport {
   }
 
   public static Report of(Night night) {
-    return new NightReport(night).report();
+    return new NightReport(night, zeroEpochMs(night)).report();
+  }
+
+  /** The report of one drain of hosts, from a record that has only its VMs. */
+  static Report ofDrain(DrainStatus drain, Night own) {
+    return new NightReport(own, drain.askedEpochMs()).reportOf(drain);
+  }
+
+  private Report reportOf(DrainStatus drain) {
+    List<VmRow> vms = night.vms().stream().map(vm -> row(vm, "")).toList();
+    Report.Drain line = line(drain);
+    var heading =
+        new Heading(
+            Source.CLUSTER,
+            "drain " + drain.name(),
+            drain.toHalls().isEmpty() ? "other hosts" : String.join(", ", drain.toHalls()),
+            line.tone(),
+            Reason.sentence(line.state()),
+            status.epochMs(),
+            zeroEpochMs,
+            drain.left() > 0 ? since(status.epochMs()) : null,
+            null,
+            line.finishS(),
+            null,
+            line.deadlineS(),
+            drain.moved() + drain.left(),
+            drain.moved(),
+            drain.blocked(),
+            VmRow.blockedBytes(vms),
+            status.leader());
+    double wireBytes = night.vms().stream().mapToDouble(VmStatus::wireBytes).sum();
+    return new Report(
+        heading,
+        Figures.costs(vms, wireBytes),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        copies(night.vms()),
+        log(),
+        vms,
+        List.of(line));
+  }
+
+  private Report.Drain line(DrainStatus drain) {
+    Tone calm =
+        drain.late()
+            ? Tone.WARNING
+            : drain.state() == DrainStatus.State.DONE ? Tone.GOOD : Tone.PLAIN;
+    return new Report.Drain(
+        drain.name(),
+        drain.stateWords(),
+        drain.needsAttention() ? Tone.WARNING : calm,
+        drain.moved(),
+        drain.left(),
+        sinceOrNull(drain.left() == 0 ? drain.lastSwitchoverEpochMs() : drain.forecastEpochMs()),
+        sinceOrNull(drain.deadlineEpochMs()),
+        drain.hostWords() + (drain.reason() == null ? "" : ". " + drain.reason()));
+  }
+
+  private List<Happening> log() {
+    List<Action> actions = night.actions();
+    return actions.stream()
+        .skip(Math.max(0, actions.size() - MOST_ACTIONS))
+        .map(this::logged)
+        .toList();
   }
 
   private Report report() {
-    List<VmRow> vms = night.vms().stream().filter(this::takesPart).map(this::row).toList();
+    List<VmRow> vms =
+        night.vms().stream().filter(this::takesPart).map(vm -> row(vm, status.fromHall())).toList();
     long endMs = requireNonNullElse(status.finishEpochMs(), status.epochMs());
-    List<Action> actions = night.actions();
     return new Report(
         heading(vms),
         figures(vms),
@@ -84,12 +153,10 @@ public final class NightReport {
         links(),
         racks(vms),
         Wave.asRun(vms, since(endMs)),
-        copies(),
-        actions.stream()
-            .skip(Math.max(0, actions.size() - MOST_ACTIONS))
-            .map(this::logged)
-            .toList(),
-        vms);
+        copies(status.moving()),
+        log(),
+        vms,
+        status.drains().stream().map(this::line).toList());
   }
 
   private List<Report.Figure> figures(List<VmRow> vms) {
@@ -149,18 +216,18 @@ public final class NightReport {
   }
 
   /** A VM's state as the page and the CSV write it. */
-  static String stateWord(VmStatus vm, Status status) {
-    boolean back = vm.state() == VmStatus.State.MOVED && vm.hall().equals(status.fromHall());
+  static String stateWord(VmStatus vm, String fromHall) {
+    boolean back = vm.state() == VmStatus.State.MOVED && vm.hall().equals(fromHall);
     return back ? "returned" : vm.state().name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private VmRow row(VmStatus vm) {
+  private VmRow row(VmStatus vm, String fromHall) {
     VmStatus.Copy copy = vm.copy();
     boolean moved = vm.switchedEpochMs() != null || !vm.host().equals(vm.home());
     boolean arrived = VmRows.ARRIVED.text().equals(vm.reason());
     return new VmRow(
         vm.vm(),
-        stateWord(vm, status),
+        stateWord(vm, fromHall),
         vm.app(),
         vm.group(),
         vm.memoryBytes(),
@@ -174,7 +241,7 @@ public final class NightReport {
         vm.pauseS() instanceof Double pauseS && pauseS > 0 ? pauseS : null,
         vm.throttleS(),
         arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()),
-        vm.hall().equals(status.fromHall()) && !vm.host().equals(vm.home()) ? vm.host() : null,
+        vm.hall().equals(fromHall) && !vm.host().equals(vm.home()) ? vm.host() : null,
         unmeasured(vm));
   }
 
@@ -263,9 +330,9 @@ public final class NightReport {
             : List.of(PowerOff.onWord(rack.hostsTakenOnWord())));
   }
 
-  private List<Copying> copies() {
+  private static List<Copying> copies(List<VmStatus> vms) {
     List<Copying> copies = new ArrayList<>();
-    for (VmStatus vm : status.moving()) {
+    for (VmStatus vm : vms) {
       VmStatus.Copy copy = vm.copy();
       if (copy != null && copy.round() > 0) {
         copies.add(

@@ -78,7 +78,9 @@ final class StatusNotices {
             default -> false;
           };
       if (stays && vm.hall().equals(status.fromHall())) {
-        byKind.computeIfAbsent(NightReport.stateWord(vm, status), _ -> new ArrayList<>()).add(vm);
+        byKind
+            .computeIfAbsent(NightReport.stateWord(vm, status.fromHall()), _ -> new ArrayList<>())
+            .add(vm);
       }
     }
     byKind.forEach((kind, some) ->

@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
+import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
 import waves.planner.Compression;
@@ -102,7 +104,12 @@ public final class StatusReader {
 
     Fleet fleet = ledger.fleet();
     List<VmState> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
-    return rows(flights(name::equals), group).row(vm);
+    return rows(flights(name::equals), group)
+        .row(
+            vm,
+            vm.journey().getAttempts() == 0 && !vm.due() && vm.observed().hasDrainJourney()
+                ? vm.observed().getDrainJourney()
+                : vm.journey());
   }
 
   /** The rest of the work, for another thread. */
@@ -210,7 +217,8 @@ public final class StatusReader {
         new Withheld(leaderFacts.hosts()),
         view.impediments(),
         leaderFacts.waits(),
-        ledger.hasInventory() ? ledger.fleet().site().limits() : Limits.usual(1));
+        ledger.hasInventory() ? ledger.fleet().site().limits() : Limits.usual(1),
+        Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId));
   }
 
   /** By VM. An attempt that still holds its guest outranks a later one. */
@@ -248,7 +256,7 @@ public final class StatusReader {
     if (attempt.getOutcome() == Outcome.COMMITTED) {
       VmState vm = ledger.fleet().get(attempt.getVm());
       // A new leader has watched for less time than the log shows.
-      stoppedForS = Math.max(stoppedForS, (epochMs - vm.journey().getSwitchedEpochMs()) / 1000.0);
+      stoppedForS = Math.max(stoppedForS, (epochMs - vm.switchedEpochMs()) / 1000.0);
     } else if (stoppedForS > 0 && attempt.getStoppedEpochMs() != 0) {
       stoppedForS = Math.max(stoppedForS, (epochMs - attempt.getStoppedEpochMs()) / 1000.0);
     }

@@ -8,11 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.ledger.WayBack;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Journey;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;
@@ -20,12 +23,14 @@ import waves.planner.Goal;
 import waves.planner.Outlook;
 import waves.report.Report;
 import waves.scheduler.api.Action;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.VmStatus;
+import waves.site.BadInput;
 import waves.site.Site;
 
 /** The cluster at one moment. Any thread may read it, and readers that share one share the work. */
@@ -57,6 +62,7 @@ public final class StatusSnapshot {
   private final Facts facts;
   private final VmIndex index;
   private final Supplier<HostRows.Sheet> hosts = Suppliers.memoize(this::listHosts);
+  private final Supplier<DrainRows> drainRows = Suppliers.memoize(this::judgeDrains);
   private final Supplier<Status> status = Suppliers.memoize(this::summarise);
   private final Supplier<Report> report = Suppliers.memoize(() -> NightReport.of(night()));
 
@@ -97,6 +103,48 @@ public final class StatusSnapshot {
     return away.stream().allMatch(VmState::due)
         ? null
         : new WayBack(Inventories.encode(site), homes, homes.keySet());
+  }
+
+  /** The evacuation, the moves beside it, and then the drains of hosts, oldest first. */
+  public List<DrainStatus> drains() {
+    DrainRows judge = drainRows.get();
+    return Stream.concat(
+            judge.ofEvacuation(status()).stream(),
+            facts.rows().drains().values().stream().map(judge::row))
+        .toList();
+  }
+
+  /** The report of one drain of hosts. A VM is in that of the last drains to move it. */
+  public Report reportOfDrain(String name) {
+    HostDrain drain =
+        facts.rows().drains().values().stream()
+            .filter(one -> one.getAsked().getName().equals(name))
+            .findAny()
+            .orElseThrow(() ->
+                new BadInput(
+                    "There is no drain of hosts named %s. See: waves drains".formatted(name)));
+    List<VmStatus> vms =
+        facts.vms().stream()
+            .filter(vm ->
+                vm.drains().contains(drain.getId())
+                    || vm.observed().getMovedForList().contains(drain.getId()))
+            .map(vm ->
+                facts
+                    .rows()
+                    .row(
+                        vm,
+                        vm.observed().getMovedForList().contains(drain.getId())
+                            ? vm.observed().getDrainJourney()
+                            : Journey.getDefaultInstance()))
+            .toList();
+    List<Action> since =
+        actions().stream()
+            .filter(one ->
+                one.epochMs() >= drain.getAskedEpochMs()
+                    && (drain.getEndedEpochMs() == 0 || one.epochMs() <= drain.getEndedEpochMs()))
+            .toList();
+    return NightReport.ofDrain(
+        drainRows.get().row(drain), new Night(status(), vms, List.of(), List.of(), since, false));
   }
 
   public List<HostStatus> hosts() {
@@ -149,6 +197,10 @@ public final class StatusSnapshot {
         : index.hosts(site, facts.vms(), facts.hosts(), facts.powerOff());
   }
 
+  private DrainRows judgeDrains() {
+    return new DrainRows(facts, hosts());
+  }
+
   private Status summarise() {
     Site site = facts.site();
     Settings settings = facts.settings();
@@ -167,6 +219,11 @@ public final class StatusSnapshot {
         rows.splits().values().stream()
             .map(split -> ApiRecords.split(split, rows.epochMs(), maxSplitS))
             .toList();
+    List<DrainStatus> drains =
+        rows.drains().values().stream()
+            .filter(drain -> drain.getEndedEpochMs() == 0 && !facts.powerOff().closed())
+            .map(drainRows.get()::row)
+            .toList();
     var judge =
         new Judge(
             state,
@@ -176,7 +233,9 @@ public final class StatusSnapshot {
             errand.givenUp(),
             stopped.size(),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
-            new Caveats(facts, index, hosts.get(), state, counts).list(errand.givenUp(), splits));
+            new Caveats(facts, index, hosts.get(), state, counts)
+                .list(errand.givenUp(), splits, drains),
+            drains.stream().anyMatch(drain -> drain.state() != DrainStatus.State.DONE));
     return new Status(
         state,
         judge.verdict(),
@@ -223,7 +282,8 @@ public final class StatusSnapshot {
                     vm.name(), vm.host().name(), vm.observed().getProgramFailure()))
             .toList(),
         hostSummary(tally),
-        hosts.get().summary());
+        hosts.get().summary(),
+        drains);
   }
 
   private State state(Status.Counts counts) {

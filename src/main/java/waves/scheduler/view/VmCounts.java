@@ -167,6 +167,12 @@ final class VmCounts {
       cold.add(vm);
       list(coldMoves, vm);
     }
+    if (rows.isAside(vm)) {
+      if (state == VmStatus.State.STOPPED || state == VmStatus.State.IN_DOUBT) {
+        stopped(vm);
+      }
+      state = VmRows.atRest(vm);
+    }
     returningVms += state.underWay() && vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
     switch (state) {
       case WAITING, MOVING, STOPPED -> unheardVms += rows.unheard(vm) != null ? 1 : 0;
@@ -228,7 +234,7 @@ final class VmCounts {
         || unheard
         || stoppedForS(row) > row.maxDowntimeS()) {
       overstaying.add(row);
-    } else {
+    } else if (!rows.isAside(vm)) {
       moving.add(row);
     }
   }

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.GuestState;
+import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
 import waves.control.proto.Step;
 import waves.planner.Controls;
+import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
 import waves.planner.Obstacle;
@@ -31,6 +33,7 @@ import waves.site.Times;
  * @param flights by VM, its latest unsettled attempt
  * @param blocked by VM, the dispatcher's reason
  * @param splitVms the members of the groups that are split
+ * @param drains by id, oldest first
  */
 record VmRows(
     long epochMs,
@@ -44,7 +47,8 @@ record VmRows(
     Withheld withheld,
     Impediments impediments,
     Waits waits,
-    Limits siteLimits) {
+    Limits siteLimits,
+    Map<Long, HostDrain> drains) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
       new Reason("The start time has not come.", "waves schedule --start now");
@@ -91,16 +95,41 @@ record VmRows(
     } else if (flight != null && flight.undecided()) {
       // A copy that is parked may be blocked, and keep its attempt for what it has sent.
       return blocked.containsKey(vm.name()) ? State.BLOCKED : State.MOVING;
-    } else if (vm.due() || isRetreating(vm)) {
+    } else if (vm.due() || vm.drainsOnly() || vm.heldBy() != null || isRetreating(vm)) {
       return obstacle(vm) != null ? State.BLOCKED : State.WAITING;
+    } else if (!vm.drains().isEmpty() && !vm.excluded()) {
+      return vm.drains().getLast() <= vm.request().getCancelledThrough()
+          ? State.CANCELLED
+          : State.WAITING;
     }
     return atRest(vm);
   }
 
-  VmStatus row(VmState vm) {
+  /** Whether all that it is doing or waits for is for host drains, and none for the evacuation. */
+  boolean isAside(VmState vm) {
+    return flights.get(vm.name()) instanceof OpenAttempt flight
+            && (flight.undecided() || flight.stopped())
+        ? flight.attempt().getDrainsOnly()
+        : vm.drainsOnly() || (!vm.drains().isEmpty() && !vm.due());
+  }
 
+  VmStatus row(VmState vm) {
+    return row(vm, vm.journey());
+  }
+
+  /** With the figures of this journey of it. */
+  VmStatus row(VmState vm, Journey logged) {
     State state = state(vm);
+    boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
     Reason reason = withheld.explain(vm, reason(vm, state));
+    if (!vm.drains().isEmpty()) {
+      String name = requireNonNull(drains.get(vm.drains().getLast())).getAsked().getName();
+      reason =
+          new Reason(
+              "%s Drain %s is to move it.".formatted(reason.text(), name),
+              state == State.CANCELLED ? Shell.option("waves drain --resume", name) : reason.fix(),
+              reason.routine());
+    }
     if (vm.present() && silent.sighting(vm) instanceof String other) {
       reason =
           new Reason(
@@ -110,20 +139,21 @@ record VmRows(
     }
     boolean inQueue = state == State.WAITING && reason.routine();
     int wave = inQueue ? waits.wave().applyAsInt(vm.name()) : 0;
-    Journey logged = vm.journey();
     OpenAttempt flight = flights.get(vm.name());
     boolean flying = flight != null && (flight.undecided() || flight.stopped());
     return new VmStatus(
         vm.name(),
-        state,
+        drained ? State.MOVED : state,
         vm.host().name(),
         vm.host().hall(),
-        logged.getFirstHost().isEmpty() ? vm.home() : logged.getFirstHost(),
+        !logged.getFirstHost().isEmpty()
+            ? logged.getFirstHost()
+            : logged.getHome().isEmpty() ? vm.host().name() : logged.getHome(),
         vm.vm().app(),
         vm.group(),
         vm.vm().memoryBytes(),
         vm.vm().vcpus(),
-        vm.requested() ? vm.goalHall() : null,
+        vm.requested() ? (vm.due() ? vm.goalHall() : vm.host().hall()) : null,
         logged.getAttempts(),
         orNull(logged.getStartedEpochMs()),
         orNull(logged.getSwitchedEpochMs()),
@@ -138,7 +168,10 @@ record VmRows(
         vm.vm().maxThrottle(),
         flight != null && flying ? flight.copy() : null,
         reason.text(),
-        inQueue && waits.rest() == null && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
+        inQueue
+                && !vm.drainsOnly()
+                && waits.rest() == null
+                && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
             ? Shell.command("waves move --first", vm.name())
             : reason.fix(),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
@@ -158,7 +191,9 @@ record VmRows(
 
   VmStatus.@Nullable ColdMove coldMove(VmState vm) {
     Impediment known = impediments.guests().get(vm.name());
-    return known != null && vm.present() && (vm.due() || vm.host().hall().equals(fromHall))
+    return known != null
+            && vm.present()
+            && (vm.due() || vm.drainsOnly() || vm.host().hall().equals(fromHall))
         ? new VmStatus.ColdMove(
             known.obstacle().reason(),
             known.obstacle().fix(),
@@ -205,7 +240,18 @@ record VmRows(
     if (unheard != null) {
       return unheard;
     }
-    return controls.holds(epochMs) && !splits.containsKey(vm.group()) ? queued() : null;
+    for (long id : vm.goal() == null ? vm.drains() : List.<Long>of()) {
+      HostDrain drain = requireNonNull(drains.get(id));
+      if (!drain.getPaused().isEmpty()) {
+        return new Reason(
+            "Its drain is paused.",
+            Shell.option("waves drain --resume", drain.getAsked().getName()));
+      }
+    }
+    boolean hasOwnStart =
+        vm.goal() instanceof Goal goal && controls.drains().containsKey(goal.drain());
+    boolean holds = hasOwnStart ? controls.paused() : controls.holds(epochMs);
+    return holds && !splits.containsKey(vm.group()) ? queued() : null;
   }
 
   /**
@@ -291,7 +337,11 @@ record VmRows(
       case MOVED -> inHall ? new Reason("It was moved back.", move) : ARRIVED;
       default ->
           new Reason(
-              inHall ? "It is not due to move." : "It is not in the hall that is being emptied.",
+              vm.switchedEpochMs() != 0
+                  ? "A drain has moved it."
+                  : inHall || fromHall.isEmpty()
+                      ? "It is not due to move."
+                      : "It is not in the hall that is being emptied.",
               move);
     };
   }

@@ -21,18 +21,12 @@ public final class AskedVms {
             .withEvacuation(new Evacuation("a", "b", 1.0, null))
             .withHosts(List.of(host))
             .withVms(List.of());
-    var drains = new Drains();
+    var fleet = new Fleet();
+    fleet.setFiles(new SiteIndex(Inventories.encode(site)));
     var request = RequestedVm.newBuilder();
     request
         .getAssignmentBuilder()
-        .setDrain(drains.open(Drain.newBuilder().addToHalls("b")).getId());
-    return VmStates.derive(
-        DeclaredVm.getDefaultInstance(),
-        row,
-        observed,
-        request.build(),
-        new SiteIndex(Inventories.encode(site)),
-        drains,
-        GroupState.WHOLE);
+        .setDrain(fleet.drains().open(Drain.newBuilder().addToHalls("b")).getId());
+    return fleet.derive(DeclaredVm.getDefaultInstance(), row, observed, request.build());
   }
 }

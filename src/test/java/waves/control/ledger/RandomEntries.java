@@ -36,6 +36,7 @@ public final class RandomEntries {
 
   private long epochMs = 1_000_000;
   private int commands;
+  private boolean drains;
 
   /** It settles nothing, so its attempts stay while all else goes on. */
   private String silent = "";
@@ -43,6 +44,12 @@ public final class RandomEntries {
   public RandomEntries(long seed, Ledger ledger) {
     random = new SplittableRandom(seed);
     this.ledger = ledger;
+  }
+
+  /** From now on it draws drains of hosts too, and evacuations into two halls. */
+  RandomEntries withDrains() {
+    drains = true;
+    return this;
   }
 
   public Entry next() {
@@ -97,7 +104,10 @@ public final class RandomEntries {
       String vm = any(VMS);
       VmState known = ledger.fleet().find(vm);
       Goal goal = known == null ? null : known.goal();
-      String host = goal == null ? any(HOSTS) : goal.hall() + random.nextInt(1, 4);
+      String host =
+          goal == null
+              ? any(HOSTS)
+              : (drains ? any(goal.halls()) : goal.halls().getFirst()) + random.nextInt(1, 4);
       var move =
           entry
               .getAdmitBuilder()
@@ -181,7 +191,7 @@ public final class RandomEntries {
     Command.Builder command = entry.getCommandBuilder().setId("c" + id).setUser("ops");
     // Only a certificate of the first epoch is ever revoked, so most commands go on being taken.
     command.setUserIssuedEpochMs(oneIn(30) ? 0 : Long.MAX_VALUE);
-    switch (random.nextInt(22)) {
+    switch (random.nextInt(drains ? 32 : 22)) {
       case 0, 1, 2 -> command.setSurvey(inventory());
       case 3, 4, 5, 6, 7 -> evacuate(command);
       case 8, 9 -> command.getMoveBuilder().addVms(any(VMS)).setBack(oneIn(2)).setFirst(oneIn(2));
@@ -194,9 +204,37 @@ public final class RandomEntries {
       case 16 -> command.setResolveHostOff(oneIn(2) ? any(HOSTS) : ownerOfAnUnsettledVm());
       case 17 -> resolve(entry, any(VMS));
       case 18, 19 -> schedule(command);
-      default -> setting(command);
+      case 20, 21 -> setting(command);
+      default -> drain(command);
     }
     entry.setVeto(oneIn(40) ? "no" : "");
+  }
+
+  private void drain(Command.Builder command) {
+    String name = "d" + random.nextInt(3);
+    switch (random.nextInt(10)) {
+      case 0, 1 -> command.getSteerDrainBuilder().setName(name).setEnd(true);
+      case 2 -> command.getSteerDrainBuilder().setDone(any(HOSTS));
+      case 3 -> command.getSteerDrainBuilder().setName(name).setSkip(any(HOSTS));
+      case 4 -> command.getSteerDrainBuilder().setName(name).setPause("drawn");
+      case 5 -> command.getSteerDrainBuilder().setName(name).setResume(true);
+      default -> {
+        var drain =
+            command
+                .getDrainBuilder()
+                .setName(name)
+                .setAtOnce(random.nextInt(3))
+                .setPriority(random.nextInt(2));
+        String host = any(HOSTS);
+        if (oneIn(3)) {
+          drain.setHall(host.substring(0, 1)).addAllRacks(oneIn(2) ? List.of() : List.of("rack0"));
+        } else {
+          drain.addHosts(host);
+        }
+        drain.addAllToHalls(
+            any(List.of(List.of(), List.of(), List.of("a"), List.of("b"), List.of("a", "c"))));
+      }
+    }
   }
 
   private void resolve(Entry.Builder entry, String vm) {
@@ -278,7 +316,11 @@ public final class RandomEntries {
         new Site(
             List.of(new Link("ab", "a", "b", 5e9, 0), new Link("cb", "c", "b", 5e9, 0)),
             new Limits(0.7, 1e10, 1e9, 0.3, 0.99, 600, 4, oneIn(2)),
-            new Evacuation(from, from.equals("b") ? "a" : "b", 600.0, null),
+            new Evacuation(
+                from,
+                from.equals("b") ? (drains ? List.of("a", "c") : List.of("a")) : List.of("b"),
+                600.0,
+                null),
             hosts,
             vms,
             List.of()));

@@ -1,12 +1,16 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
+import waves.site.Host;
 
 /** What replay does, for logs of every kind of entry in any order. */
 class RandomLogsTest {
@@ -15,15 +19,39 @@ class RandomLogsTest {
   /** {@code -Dreplay.seeds=N} runs more. */
   @Test
   void theLedgerStaysWholeAndASnapshotLosesNothing() {
-    LongStream.range(0, Long.getLong("replay.seeds", 100)).forEach(RandomLogsTest::replayTwice);
+    LongStream.range(0, Long.getLong("replay.seeds", 100))
+        .forEach(seed -> replayTwice(seed, false));
   }
 
-  private static void replayTwice(long seed) {
+  @Test
+  void soItDoesWithDrainsOfHostsWhichGetNoGuestOnceEmpty() {
+    LongStream.range(0, Long.getLong("replay.seeds", 100)).forEach(seed -> replayTwice(seed, true));
+  }
+
+  /** The hosts that a read could call empty, of those that are out or in the hall to evacuate. */
+  private static Set<String> emptyHosts(Ledger ledger) {
+    if (!ledger.hasInventory()) {
+      return Set.of();
+    }
+    PowerOff rule = PowerOff.of(ledger, false);
+    var sight = new PowerOff.Sight(false, true, false, 0, "");
+    return ledger.fleet().site().hosts().stream()
+        .filter(host -> rule.drained().contains(host.name()) || host.hall().equals(rule.hall()))
+        .filter(host ->
+            rule.judge(host, sight, ledger.fleet().allOn(host.name()).size(), 0).reason() == null)
+        .map(Host::name)
+        .collect(toSet());
+  }
+
+  private static void replayTwice(long seed, boolean drains) {
     var ledger = new Ledger();
     var restored = new Ledger();
     var entries = new RandomEntries(seed, ledger);
+    entries = drains ? entries.withDrains() : entries;
+    Set<String> empty = new HashSet<>();
     for (int i = 0; i < ENTRIES; i++) {
       Entry entry = entries.next();
+      empty.addAll(emptyHosts(ledger));
       Intake intake = Intake.of(entry.getCommand());
       if (intake != null && ledger.hasInventory()) {
         intake.compareWith(ledger.fleet().files());
@@ -33,6 +61,15 @@ class RandomLogsTest {
       Ledger.Applied applied = ledger.apply(entry, intake);
       assertThat(applied.faults()).as("seed %d", seed).isEmpty();
       assertThat(Invariants.ofAll(ledger)).as("seed %d, %s", seed, entry).isEmpty();
+      if (entry.hasCommand() || entry.hasReconcile()) {
+        // Only a drain's hosts stay closed whatever else is asked for, and a tenant may boot
+        // anywhere.
+        empty.retainAll(ledger.controls().emptied());
+        empty.removeIf(host -> !ledger.fleet().allOn(host).isEmpty());
+      }
+      assertThat(ledger.attempts().undecided())
+          .as("seed %d, %s", seed, entry)
+          .noneMatch(attempt -> empty.contains(attempt.getDestination()));
       restored = i % 3 == 0 ? Snapshots.restore(before) : restored;
       assertThat(restored.apply(entry)).as("seed %d", seed).isEqualTo(applied);
       Snapshot after = Snapshots.take(ledger);
@@ -40,10 +77,17 @@ class RandomLogsTest {
       if (!endsAWait
           && applied.reply() != null
           && applied.reply().getResult() == Reply.Result.REFUSED) {
-        assertThat(after.toBuilder().clearActions().build())
+        assertThat(withoutTime(after))
             .as("seed %d: a refusal changes nothing", seed)
-            .isEqualTo(before.toBuilder().clearActions().build());
+            .isEqualTo(withoutTime(before));
       }
     }
+  }
+
+  /** Without what any command changes: the history, and whether the start has come. */
+  private static Snapshot withoutTime(Snapshot whole) {
+    Snapshot.Builder rest = whole.toBuilder().clearActions();
+    rest.getRequestedBuilder().clearBeforeStart();
+    return rest.build();
   }
 }

@@ -216,8 +216,9 @@ class VmRowsTest {
       var inbound =
           new Inbound(
               random.nextBoolean() ? null : vm("back", DESTINATION),
-              random.nextBoolean() ? Map.of() : Map.of(SOURCE.name(), "g"));
-      var rule = new PowerOff("a", inMove, inbound, cordoned, false);
+              random.nextBoolean() ? Map.of() : Map.of(SOURCE.name(), "g"),
+              Map.of());
+      var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
       HostRows.Sheet sheet = index.hosts(site, List.copyOf(vms), hosts, rule);
       assertThat(sheet).isEqualTo(new VmIndex().hosts(site, List.copyOf(vms), hosts, rule));
       assertThat(sheet.hosts().getFirst().vms())
@@ -238,7 +239,8 @@ class VmRowsTest {
         new Withheld(listed),
         Impediments.NONE,
         waits,
-        Limits.usual(1));
+        Limits.usual(1),
+        Map.of());
   }
 
   private static HostFacts facts(Host host, Random random) {

@@ -1,0 +1,261 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import waves.control.proto.AskDrain;
+import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Reply;
+import waves.control.proto.SteerDrain;
+import waves.planner.Goal;
+import waves.site.Host;
+import waves.site.Shell;
+import waves.site.Site;
+
+/** Applies the commands that open and steer the drains of hosts. */
+record DrainCommands(Ledger ledger, long epochMs) {
+  private static final int MOST_OPEN = 1_000;
+  private static final int MOST_REASON_CHARS = 400;
+
+  Reply.Builder ask(AskDrain given) throws Refusal {
+    AskDrain asked = completed(given);
+    HostDrain known = drains().find(asked.getName());
+    if (known != null && known.getEndedEpochMs() == 0) {
+      put(known.toBuilder().setAsked(repeated(known, asked)), "");
+      return reply(asked.getName(), "was asked for already");
+    } else if (drains().open().size() >= MOST_OPEN) {
+      throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
+    }
+    List<String> hosts = hostsOf(asked);
+    requireWayOut(asked, hosts);
+    long nightMs = ledger.fleet().vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;
+    put(
+        HostDrain.newBuilder()
+            .setId(drains().lastId() + 1)
+            .setAsked(asked)
+            .setAskedEpochMs(epochMs)
+            .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs)
+            .addAllWaiting(hosts),
+        "asked for");
+    List<String> halls = drains().halls(asked, ledger.fleet().host(hosts.getFirst()).hall());
+    return reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+  }
+
+  private Reply.Builder reply(String name, String what) {
+    Fleet fleet = ledger.fleet();
+    HostDrain drain = requireNonNull(drains().find(name));
+    long vms =
+        fleet.withMatesOn(drain.getOutList()).stream()
+                .filter(vm -> vm.drains().contains(drain.getId()))
+                .count()
+            + drain.getWaitingList().stream().mapToLong(host -> fleet.residents(host).size()).sum();
+    return Reply.newBuilder().setVms((int) vms).setMessage("drain %s %s".formatted(name, what));
+  }
+
+  /** Checks the names, and fills in the drain's own and the hall of its racks. */
+  private AskDrain completed(AskDrain given) throws Refusal {
+    Site site = ledger.fleet().site();
+    Set<String> unknown = new TreeSet<>(given.getToHallsList());
+    unknown.add(given.getHall());
+    unknown.removeAll(Sets.union(site.halls(), Set.of("")));
+    Set<String> racks = Set.copyOf(given.getRacksList());
+    List<Host> inRacks =
+        site.hosts().stream()
+            .filter(host -> racks.contains(host.rack()))
+            .filter(host -> given.getHall().isEmpty() || given.getHall().equals(host.hall()))
+            .toList();
+    unknown.addAll(Sets.difference(racks, inRacks.stream().map(Host::rack).collect(toSet())));
+    given.getHostsList().stream()
+        .filter(host -> ledger.fleet().findHost(host) == null)
+        .forEach(unknown::add);
+    String name = HostDrains.nameOf(given);
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          "the inventory has no such host, rack or hall: " + String.join(", ", unknown));
+    } else if (inRacks.stream().map(Host::hall).distinct().count() > 1) {
+      throw new Refusal("those racks are in several halls; name one with --hall");
+    } else if (name.equals(Goal.EVACUATION) || name.equals(Goal.MOVES)) {
+      throw new Refusal("the name %s is taken; give another with --name".formatted(name));
+    }
+    String hall = inRacks.isEmpty() ? given.getHall() : inRacks.getFirst().hall();
+    return given.toBuilder().setName(name).setHall(hall).build();
+  }
+
+  /** Those that it names, and then those of its racks or hall, in the order of the files. */
+  private List<String> hostsOf(AskDrain asked) {
+    boolean wholeHall = asked.getHostsCount() + asked.getRacksCount() == 0;
+    Set<String> racks = Set.copyOf(asked.getRacksList());
+    Stream<String> rest =
+        ledger.fleet().site().hosts().stream()
+            .filter(host ->
+                host.hall().equals(asked.getHall()) && (wholeHall || racks.contains(host.rack())))
+            .map(Host::name);
+    return Stream.concat(asked.getHostsList().stream(), rest)
+        .filter(host -> ledger.fleet().findHost(host) != null)
+        .distinct()
+        .toList();
+  }
+
+  private void requireWayOut(AskDrain asked, List<String> hosts) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    if (hosts.isEmpty()) {
+      throw new Refusal("name hosts, racks or a hall that has hosts");
+    }
+    boolean rolls = asked.getAtOnce() != 0 && asked.getAtOnce() < hosts.size();
+    Set<String> out = Sets.union(drains().out(), rolls ? Set.of() : Set.copyOf(hosts));
+    for (String hall : hosts.stream().map(host -> fleet.host(host).hall()).distinct().toList()) {
+      List<String> halls =
+          drains().halls(asked, hall).stream()
+              .filter(to -> !fleet.site().paths(hall, to).isEmpty())
+              .toList();
+      if (halls.isEmpty()) {
+        throw new Refusal("the site has no path there from " + hall);
+      } else if (fleet.site().hosts().stream()
+          .filter(host -> halls.contains(host.hall()) && !out.contains(host.name()))
+          .allMatch(host -> fleet.drains().emptying(host) != 0)) {
+        throw new Refusal(
+            "every host of %s is to be empty; name another hall with --to, take a few hosts at a time with --at-once, or end another of `waves drains`"
+                .formatted(String.join(" and ", halls)));
+      }
+    }
+  }
+
+  private static AskDrain repeated(HostDrain known, AskDrain asked) throws Refusal {
+    AskDrain was = known.getAsked();
+    String runner = asked.getRunner().isEmpty() ? was.getRunner() : asked.getRunner();
+    AskDrain next = was.toBuilder().setPriority(asked.getPriority()).setRunner(runner).build();
+    if (!next.equals(asked.toBuilder().setRunner(runner).build())) {
+      throw new Refusal(
+          "`%s` is open; repeat it as it is, end it, or give this one another --name"
+              .formatted(Details.drain(was)));
+    } else if (!was.getRunner().isEmpty()
+        && !runner.equals(was.getRunner())
+        && known.getPaused().isEmpty()) {
+      throw new Refusal(
+          "%s may be running a program on a host of this drain; once you know that it is not, `%s` and repeat this"
+              .formatted(was.getRunner(), Shell.option("waves drain --pause", was.getName())));
+    }
+    return next;
+  }
+
+  void steer(SteerDrain change) throws Refusal {
+    String host = change.hasDone() ? change.getDone() : change.getSkip();
+    HostDrain drain = lookUp(change.getName(), host);
+    if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
+      return;
+    } else if (drain.getEndedEpochMs() != 0) {
+      throw new Refusal("drain %s has ended".formatted(change.getName()));
+    }
+    HostDrain.Builder next = drain.toBuilder();
+    if (change.getEnd()) {
+      next.setGivenUp(drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList()));
+      put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
+    } else if (change.getResume()) {
+      Fleet fleet = ledger.fleet();
+      for (VmState vm : fleet.withMatesOn(hostsOf(drain.getAsked()))) {
+        if (vm.request().getCancelledThrough() >= drain.getId()) {
+          fleet.request(vm.name(), row -> row.setCancelledThrough(drain.getId() - 1));
+        }
+      }
+      put(next.clearPaused(), "resumed");
+      fleet.refreshOn(drain.getOutList());
+    } else if (!change.getPause().isEmpty()) {
+      pause(drain, change.getPause());
+    } else {
+      requireBack(drain, host, change.hasDone());
+      next.setGivenUp(drain.getGivenUp() + occupied(List.of(host)));
+      put(
+          next.clearOut()
+              .addAllOut(Iterables.filter(drain.getOutList(), other -> !other.equals(host)))
+              .addBack(host),
+          "");
+    }
+  }
+
+  private int occupied(List<String> hosts) {
+    return (int) hosts.stream().filter(host -> !ledger.fleet().residents(host).isEmpty()).count();
+  }
+
+  private void requireBack(HostDrain drain, String host, boolean mustBeEmpty) throws Refusal {
+    if (!drain.getOutList().contains(host)) {
+      throw new Refusal(
+          "drain %s does not have %s out".formatted(drain.getAsked().getName(), host));
+    } else if (mustBeEmpty && !ledger.fleet().residents(host).isEmpty()) {
+      throw new Refusal(
+          "%s is not empty; to give it back all the same, run `%s`"
+              .formatted(host, Shell.option("waves drain --skip", host)));
+    }
+  }
+
+  private HostDrain lookUp(String name, String host) throws Refusal {
+    List<HostDrain> having = drains().havingOut(host);
+    if (drains().find(name) instanceof HostDrain named) {
+      return named;
+    } else if (!name.isEmpty() || host.isEmpty()) {
+      throw new Refusal("there is no drain of hosts named %s; see `waves drains`".formatted(name));
+    } else if (having.size() != 1) {
+      throw new Refusal(
+          having.isEmpty()
+              ? "no drain has %s out".formatted(host)
+              : "several drains have %s out; say which with --name".formatted(host));
+    }
+    return having.getFirst();
+  }
+
+  void pause(HostDrain drain, String why) {
+    put(
+        drain.toBuilder().setPaused(Ascii.truncate(why, MOST_REASON_CHARS, "...")),
+        "paused: " + why);
+  }
+
+  /** A drain takes the hosts that new files put in its racks, and waits for none that they drop. */
+  void followFiles() {
+    for (HostDrain drain : drains().open()) {
+      Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getAsked()));
+      Iterables.concat(drain.getOutList(), drain.getBackList()).forEach(waiting::remove);
+      put(drain.toBuilder().clearWaiting().addAllWaiting(waiting), "");
+    }
+  }
+
+  /** Stores the drain, with as many hosts out as it may have. With none left, it ends. */
+  private void put(HostDrain.Builder next, String news) {
+    AskDrain asked = next.getAsked();
+    List<String> waiting = List.copyOf(next.getWaitingList());
+    int free = asked.getAtOnce() == 0 ? waiting.size() : asked.getAtOnce() - next.getOutCount();
+    int going = next.getPaused().isEmpty() ? Math.min(free, waiting.size()) : 0;
+    next.addAllOut(waiting.subList(0, going))
+        .clearWaiting()
+        .addAllWaiting(waiting.subList(going, waiting.size()));
+    boolean ends = next.getOutCount() + next.getWaitingCount() == 0;
+    HostDrain old =
+        requireNonNullElse(drains().find(asked.getName()), HostDrain.getDefaultInstance());
+    drains().put(next.setEndedEpochMs(ends ? epochMs : 0).build());
+    if (old.getId() != next.getId()) {
+      drains().forgetOldest();
+    }
+    Set<String> was = new TreeSet<>(old.getOutList());
+    Set<String> now = new TreeSet<>(next.getOutList());
+    boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
+    ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
+    var told = new EventRecords(ledger, epochMs);
+    Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, asked, host, ""));
+    if (ends || !news.isEmpty()) {
+      told.ofDrain(Kind.DRAIN, asked, "", ends ? "ended" : news);
+    }
+    Sets.difference(now, was).forEach(host -> told.ofDrain(Kind.HOST_OUT, asked, host, ""));
+  }
+
+  private HostDrains drains() {
+    return ledger.fleet().hostDrains();
+  }
+}

@@ -1,0 +1,201 @@
+package waves.control.ledger;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Attempt;
+import waves.control.proto.HostDrain;
+import waves.planner.Controls;
+import waves.planner.DrainTerms;
+import waves.site.Host;
+
+/**
+ * The drains of hosts. Each claims the VMs that are on the hosts which it has out, so any number
+ * may overlap each other and the evacuation, and to end one leaves the other requests as they were.
+ */
+public final class HostDrains {
+  private static final int MOST_ENDED = 100;
+
+  /**
+   * One drain's claim on a VM.
+   *
+   * @param crosses the VM's hall is not among those, so its whole group goes
+   * @param active the drain is not paused, and the VM not cancelled
+   */
+  record Claim(long drain, List<String> halls, boolean crosses, boolean active) {}
+
+  private final Drains evacuation;
+  private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
+  private final Map<String, Long> byName = new HashMap<>();
+  private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
+  private @Nullable Map<String, String> reserved;
+
+  /** Whether the evacuation's start lay ahead at the last entry. */
+  boolean beforeStart;
+
+  HostDrains(Drains evacuation) {
+    this.evacuation = evacuation;
+  }
+
+  /** Its own name, or else that of the first thing that it empties, with a count of the rest. */
+  public static String nameOf(AskDrain asked) {
+    int more = asked.getRacksCount() + asked.getHostsCount() - 1;
+    String first =
+        Iterables.getFirst(
+            Iterables.concat(asked.getRacksList(), asked.getHostsList()), asked.getHall());
+    return !asked.getName().isEmpty() ? asked.getName() : first + (more > 0 ? "+" + more : "");
+  }
+
+  public static long deadlineEpochMs(HostDrain drain) {
+    double withinS = drain.getAsked().getWithinS();
+    return withinS == 0 ? 0 : drain.getAskedEpochMs() + Math.round(withinS * 1e3);
+  }
+
+  /** Oldest first, with the latest that have ended. */
+  public List<HostDrain> all() {
+    return List.copyOf(byId.values());
+  }
+
+  List<HostDrain> open() {
+    return byId.values().stream().filter(drain -> drain.getEndedEpochMs() == 0).toList();
+  }
+
+  HostDrain get(long id) {
+    return requireNonNull(byId.get(id));
+  }
+
+  @Nullable HostDrain find(String name) {
+    return byId.get(byName.getOrDefault(name, 0L));
+  }
+
+  long lastId() {
+    return byId.isEmpty() ? 0 : byId.lastKey();
+  }
+
+  /** The hosts that take no guests. */
+  Set<String> out() {
+    return byOutHost.keySet();
+  }
+
+  List<HostDrain> havingOut(String host) {
+    return byOutHost.get(host).stream().map(this::get).toList();
+  }
+
+  /** Oldest first, those on a VM of this host. */
+  List<Claim> claims(Host host, long cancelledThrough) {
+    if (!byOutHost.containsKey(host.name())) {
+      return List.of();
+    }
+    return havingOut(host.name()).stream()
+        .map(drain -> {
+          List<String> halls = halls(drain.getAsked(), host.hall());
+          boolean active = drain.getPaused().isEmpty() && drain.getId() > cancelledThrough;
+          return new Claim(drain.getId(), halls, !halls.contains(host.hall()), active);
+        })
+        .toList();
+  }
+
+  /** Where the drain sends the guests of a hall. */
+  List<String> halls(AskDrain asked, String hall) {
+    Stream<List<String>> others =
+        byId.values().stream()
+            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(other.getAsked(), hall))
+            .map(other -> other.getAsked().getToHallsList());
+    return Stream.concat(Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall)), others)
+        .filter(halls -> !halls.isEmpty())
+        .findFirst()
+        .orElse(List.of(hall));
+  }
+
+  static boolean emptiesAll(AskDrain asked, String hall) {
+    return asked.getHall().equals(hall)
+        && asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() == 0;
+  }
+
+  /** By host of the hall being evacuated, a drain that may send it a guest. */
+  Map<String, String> reserved(SiteIndex files) {
+    if (reserved == null) {
+      reserved = new TreeMap<>();
+      HostDrain first = Iterables.find(open(), drain -> mayFillHall(drain, files), null);
+      for (Host host : first == null ? List.<Host>of() : files.racksToEmpty().values()) {
+        if (evacuation.emptying(host) == 0 && !out().contains(host.name())) {
+          reserved.put(host.name(), requireNonNull(first).getAsked().getName());
+        }
+      }
+    }
+    return reserved;
+  }
+
+  private static boolean mayFillHall(HostDrain drain, SiteIndex files) {
+    List<String> halls = drain.getAsked().getToHallsList();
+    return halls.contains(files.fromHall())
+        || (halls.isEmpty()
+            && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
+                .anyMatch(files::isBeingEmptied));
+  }
+
+  /** The controls with these drains. Call it after any change of them, the files or the scopes. */
+  Controls into(Controls controls) {
+    reserved = null;
+    Map<String, DrainTerms> terms = new TreeMap<>();
+    Set<String> later = new TreeSet<>();
+    for (HostDrain drain : open()) {
+      AskDrain asked = drain.getAsked();
+      terms.put(asked.getName(), new DrainTerms(asked.getPriority(), 0, deadlineEpochMs(drain)));
+      later.addAll(drain.getWaitingList());
+    }
+    return controls.withDrains(terms, new TreeSet<>(out()), later);
+  }
+
+  /** It takes the place of one with its id or its name. */
+  void put(HostDrain drain) {
+    if (find(drain.getAsked().getName()) instanceof HostDrain old) {
+      remove(old);
+    }
+    byId.put(drain.getId(), drain);
+    byName.put(drain.getAsked().getName(), drain.getId());
+    drain.getOutList().forEach(host -> byOutHost.put(host, drain.getId()));
+  }
+
+  /** Call it only once a drain has been opened, so that the highest id is kept. */
+  void forgetOldest() {
+    all().stream()
+        .filter(drain -> drain.getEndedEpochMs() != 0)
+        .sorted(comparingLong(HostDrain::getEndedEpochMs).reversed())
+        .skip(MOST_ENDED)
+        .forEach(this::remove);
+  }
+
+  private void remove(HostDrain drain) {
+    byId.remove(drain.getId());
+    byName.remove(drain.getAsked().getName());
+    drain.getOutList().forEach(host -> byOutHost.remove(host, drain.getId()));
+  }
+
+  /** Changes the figures of the drains that the attempt serves. */
+  void count(Attempt attempt, Consumer<HostDrain.Builder> change) {
+    for (long id : attempt.getDrainsList()) {
+      byId.computeIfPresent(
+          id,
+          (_, drain) -> {
+            HostDrain.Builder next = drain.toBuilder();
+            change.accept(next);
+            return next.build();
+          });
+    }
+  }
+}

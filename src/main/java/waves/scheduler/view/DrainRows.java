@@ -1,0 +1,227 @@
+package waves.scheduler.view;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.HostDrains;
+import waves.control.ledger.VmState;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Scope;
+import waves.planner.Goal;
+import waves.scheduler.api.Action;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.DrainStatus.DrainedHost;
+import waves.scheduler.api.DrainStatus.Stage;
+import waves.scheduler.api.DrainStatus.State;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
+
+/** Says where each drain stands. Nothing else calls a drain done, or one of its hosts empty. */
+final class DrainRows {
+  private final StatusSnapshot.Facts facts;
+  private final VmRows rows;
+  private final Map<String, HostStatus> hosts;
+  private final Map<String, String> doubts = new HashMap<>();
+  private final ListMultimap<Long, VmState> wanted = ArrayListMultimap.create();
+
+  DrainRows(StatusSnapshot.Facts facts, List<HostStatus> allHosts) {
+    this.facts = facts;
+    rows = facts.rows();
+    boolean anyOpen = !rows.controls().drains().isEmpty();
+    hosts = Maps.uniqueIndex(anyOpen ? allHosts : List.of(), HostStatus::host);
+    if (anyOpen) {
+      facts.vms().forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
+      for (HostFacts host : facts.hosts()) {
+        if (host.doubt() instanceof String doubt) {
+          doubts.put(host.host().name(), doubt);
+        }
+      }
+    }
+  }
+
+  DrainStatus row(HostDrain drain) {
+    List<VmState> vms = wanted.get(drain.getId());
+    List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
+    List<DrainedHost> out = drain.getOutList().stream().map(this::judge).toList();
+    long empty = out.stream().filter(host -> host.stage() == Stage.EMPTY).count();
+    int later =
+        drain.getWaitingList().stream()
+            .mapToInt(host -> requireNonNull(hosts.get(host)).vms())
+            .sum();
+    int left = vms.size() + later;
+    boolean rolls = drain.getWaitingCount() > 0;
+    String reason = stuck.isEmpty() ? null : words(rows.row(stuck.getFirst()));
+    State state = State.RUNNING;
+    if (drain.getEndedEpochMs() != 0) {
+      state = State.ENDED;
+      reason =
+          drain.getGivenUp() == 0
+              ? null
+              : "it did not empty %,d of its hosts".formatted(drain.getGivenUp());
+    } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && (rolls || left > 0))) {
+      state = State.PAUSED;
+      reason =
+          drain.getPaused().isEmpty() ? "all moves wait for `waves resume`" : drain.getPaused();
+    } else if (left == 0 && !rolls && empty == out.size()) {
+      state = State.DONE;
+    } else if (!stuck.isEmpty() && stuck.size() == vms.size() && !(rolls && empty > 0)) {
+      state = State.BLOCKED;
+    }
+    Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
+    long deadline = HostDrains.deadlineEpochMs(drain);
+    long endMs =
+        left == 0 ? drain.getLastSwitchEpochMs() : requireNonNullElse(forecast, rows.epochMs());
+    return new DrainStatus(
+        drain.getAsked().getName(),
+        state,
+        reason,
+        drain.getMoved(),
+        left,
+        stuck.size(),
+        drain.getAsked().getPriority(),
+        drain.getAskedEpochMs(),
+        VmRows.orNull(drain.getFirstMoveEpochMs()),
+        VmRows.orNull(drain.getLastSwitchEpochMs()),
+        forecast,
+        VmRows.orNull(deadline),
+        deadline != 0 && (endMs > deadline || !stuck.isEmpty()),
+        List.copyOf(drain.getAsked().getToHallsList()),
+        drain.getAsked().getAtOnce(),
+        Stream.of(
+                at(Stage.BACK, drain.getBackList()), out, at(Stage.WAITING, drain.getWaitingList()))
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  private static String words(VmStatus vm) {
+    return vm.vm() + ": " + vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix());
+  }
+
+  private boolean isStuck(VmState vm) {
+    VmStatus.State state = rows.state(vm);
+    return state == VmStatus.State.BLOCKED || !state.underWay();
+  }
+
+  private static List<DrainedHost> at(Stage stage, List<String> names) {
+    return names.stream().map(host -> new DrainedHost(host, stage, null)).toList();
+  }
+
+  /** A host is judged as for powering off its rack, but for the disks that it may serve. */
+  private DrainedHost judge(String name) {
+    HostStatus host = hosts.get(name);
+    String reason = host == null ? "the inventory no longer has " + name : host.reason();
+    if (host != null && (reason == null || reason.equals(host.serves()))) {
+      reason = doubts.get(name);
+    }
+    return new DrainedHost(name, reason == null ? Stage.EMPTY : Stage.EMPTYING, reason);
+  }
+
+  private @Nullable Long forecastEpochMs(HostDrain drain, List<VmState> vms) {
+    double leftS = 0;
+    for (VmState vm : vms) {
+      if (vm.goal() instanceof Goal goal && !isStuck(vm)) {
+        Double planS = facts.outlook().requestsS().get(goal.drain());
+        if (planS == null || !Double.isFinite(planS) || rows.unheard(vm) != null) {
+          return null;
+        }
+        leftS = Math.max(leftS, planS);
+      }
+    }
+    long emptyMs = rows.epochMs() + Math.round(leftS * 1e3);
+    if (drain.getWaitingCount() > 0 && drain.getBackCount() == 0) {
+      // Nothing yet says how long the operator keeps a host.
+      return null;
+    }
+    int begun = drain.getBackCount() + drain.getOutCount();
+    return emptyMs + (emptyMs - drain.getAskedEpochMs()) * drain.getWaitingCount() / begun;
+  }
+
+  /** The evacuation and the moves beside it, as far as either was asked for. */
+  List<DrainStatus> ofEvacuation(Status status) {
+    Scope emptying = facts.emptying();
+    Set<String> named = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
+    boolean asked = status.acknowledgedEpochMs() != null;
+    List<VmState> own = new ArrayList<>();
+    List<VmState> others = new ArrayList<>();
+    for (VmState vm : facts.vms()) {
+      if (vm.requested()) {
+        boolean isOwn = asked && Errand.isOf(named, vm) && !vm.goalHall().equals(rows.fromHall());
+        (isOwn ? own : others).add(vm);
+      }
+    }
+    List<DrainStatus> both = new ArrayList<>();
+    if (asked) {
+      both.add(ofRequest(Goal.EVACUATION, own, status));
+    }
+    if (!others.isEmpty()) {
+      both.add(ofRequest(Goal.MOVES, others, status));
+    }
+    return both;
+  }
+
+  private DrainStatus ofRequest(String name, List<VmState> vms, Status status) {
+    var tally = new VmCounts(rows);
+    vms.forEach(tally::count);
+    Status.Counts counts = tally.counts();
+    int left = counts.due() - counts.moved();
+    boolean isNight = name.equals(Goal.EVACUATION);
+    boolean keepsHosts =
+        isNight && (facts.emptying().getWholeHall() || facts.emptying().getHostsCount() > 0);
+    State state =
+        switch (status.state()) {
+          case PAUSED -> State.PAUSED;
+          case SCHEDULED -> State.SCHEDULED;
+          default -> left == counts.blocked() ? State.BLOCKED : State.RUNNING;
+        };
+    long firstMs =
+        vms.stream()
+            .mapToLong(vm -> vm.journey().getStartedEpochMs())
+            .filter(ms -> ms != 0)
+            .min()
+            .orElse(0);
+    Double leftS = facts.outlook().requestsS().get(name);
+    long beginsMs = Math.max(rows.epochMs(), facts.settings().getStartEpochMs());
+    Long planned =
+        leftS == null || !Double.isFinite(leftS) ? null : beginsMs + Math.round(leftS * 1e3);
+    Long forecast = isNight ? status.finishEpochMs() : planned;
+    return new DrainStatus(
+        name,
+        left > 0 ? state : keepsHosts ? State.DONE : State.ENDED,
+        tally.blocked.isEmpty() ? null : words(tally.blocked.getFirst()),
+        counts.moved(),
+        left,
+        counts.blocked(),
+        0,
+        isNight ? facts.settings().getAcknowledgedEpochMs() : lastMoveEpochMs(),
+        VmRows.orNull(firstMs),
+        VmRows.orNull(tally.lastSwitchEpochMs),
+        left > 0 ? forecast : null,
+        isNight ? status.deadlineEpochMs() : null,
+        isNight && status.late(),
+        isNight
+            ? requireNonNull(facts.site()).evacuation().targets()
+            : vms.stream().map(VmState::goalHall).distinct().toList(),
+        0,
+        List.of());
+  }
+
+  private long lastMoveEpochMs() {
+    return facts.actions().reversed().stream()
+        .map(ApiRecords::action)
+        .filter(action -> action.accepted() && action.kind().equals("move"))
+        .mapToLong(Action::epochMs)
+        .findFirst()
+        .orElse(facts.settings().getAcknowledgedEpochMs());
+  }
+}

@@ -1,0 +1,243 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.GIB;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.assertRefused;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Outcome;
+import waves.control.proto.Reply;
+import waves.control.proto.SteerDrain;
+import waves.planner.Goal;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Link;
+import waves.site.Site;
+
+/** Drains of hosts, beside each other and beside an evacuation, in three halls. */
+class HostDrainsTest {
+  private static final Site SITE =
+      LedgerFixture.SITE
+          .withLinks(
+              List.of(
+                  new Link("ab", "a", "b", 5e9, 0),
+                  new Link("ac", "a", "c", 5e9, 0),
+                  new Link("bc", "b", "c", 5e9, 0)))
+          .withEvacuation(new Evacuation("a", "b", 3600.0, null))
+          .withHosts(
+              Stream.of("a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2")
+                  .map(HostDrainsTest::host)
+                  .toList());
+  private static final Site NO_EVACUATION = SITE.withEvacuation(Evacuation.NONE);
+  private static final Site INTO_TWO =
+      SITE.withEvacuation(new Evacuation("a", List.of("b", "c"), 3600.0, null));
+
+  private LedgerFixture log = surveyed(SITE);
+
+  private static Host host(String name) {
+    return new Host(name, name.substring(0, 1), "rack-" + name.charAt(0), 32 * GIB, 8, 3e9);
+  }
+
+  private static LedgerFixture surveyed(Site site) {
+    LedgerFixture log = LedgerFixture.surveyed(site);
+    site.hosts().forEach(host -> log.restart(host.name()));
+    return log;
+  }
+
+  private static AskDrain.Builder of(String... hosts) {
+    return AskDrain.newBuilder().addAllHosts(List.of(hosts));
+  }
+
+  private static SteerDrain.Builder named(String name) {
+    return SteerDrain.newBuilder().setName(name);
+  }
+
+  private Reply drain(AskDrain.Builder asked) {
+    return log.command(Command.newBuilder().setDrain(asked));
+  }
+
+  private Reply steer(SteerDrain.Builder change) {
+    return log.command(Command.newBuilder().setSteerDrain(change));
+  }
+
+  private HostDrain row(String name) {
+    return requireNonNull(log.ledger.fleet().hostDrains().find(name));
+  }
+
+  private String goal(String vm) {
+    return log.get(vm).goal() instanceof Goal goal ? goal.drain() + goal.halls() : "";
+  }
+
+  @Test
+  void aMemberMovesAloneWithinItsHallAndTheEvacuationKnowsNothingOfIt() {
+    assertThat(drain(of("a1")).getVms()).isEqualTo(2);
+    assertThat(List.of(goal("lone"), goal("db1"), goal("db2")))
+        .containsExactly("a1[a]", "a1[a]", "");
+    assertThat(log.admit("lone", "b1", false)).isZero();
+    log.cross("db1", "a3", true);
+    log.cross("lone", "a2", false);
+    assertThat(row("a1").getMoved()).isEqualTo(2);
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+    assertThat(log.get("lone").journey().getSwitchedEpochMs()).isZero();
+  }
+
+  @Test
+  void aHostThatIsOutLosesTheMovesBoundForItAndGetsNoneUntilItIsBack() {
+    log.evacuate(SITE);
+    long copying = log.admit("lone", "b1", false);
+    long committed = log.admit("spare", "b1", false);
+    log.commit(committed);
+    assertAccepted(drain(of("b1").setPriority(9)));
+    assertThat(log.outcome(copying)).isEqualTo(Outcome.ABORTED);
+    log.settle(copying, "a1", "b1");
+    log.settle(committed, "b1", "a2");
+    assertThat(log.admit("lone", "b1", false)).isZero();
+    assertRefused(steer(named("").setDone("b1")), "not empty");
+    log.cross("spare", "b2", false);
+    assertAccepted(steer(named("").setDone("b1")));
+    assertThat(log.admit("lone", "b1", false)).isPositive();
+  }
+
+  @Test
+  void aHostOfTwoDrainsIsBackOnceBothHaveGivenItBack() {
+    drain(of("a3"));
+    drain(of("a3", "a1").setName("both"));
+    assertRefused(steer(named("").setDone("a3")), "--name");
+    assertAccepted(steer(named("both").setDone("a3")));
+    assertThat(log.admit("lone", "a3", false)).isZero();
+    steer(named("a3").setEnd(true));
+    log.cross("lone", "a3", false);
+  }
+
+  @Test
+  void aRollingDrainTakesTheNextHostOnlyForOneThatIsBackAndNotWhilePaused() {
+    AskDrain.Builder patch = of().addRacks("rack-a").setAtOnce(1).setRunner("ops@here");
+    drain(patch);
+    log.cross("lone", "a3", false);
+    log.cross("db1", "a3", false);
+    assertThat(goal("spare")).isEmpty();
+    assertAccepted(drain(patch));
+    assertRefused(drain(patch.setRunner("ops@there")), "ops@here");
+    steer(named("rack-a").setPause("it failed"));
+    assertAccepted(drain(patch));
+    steer(named("rack-a").setDone("a1"));
+    assertThat(row("rack-a").getOutList()).isEmpty();
+    steer(named("rack-a").setResume(true));
+    assertAccepted(steer(named("rack-a").setDone("a1")));
+    assertThat(row("rack-a").getOutList()).containsExactly("a2");
+    log.cross("spare", "a1", false);
+    log.survey(LedgerFixture.with(SITE, host("a4")));
+    assertThat(row("rack-a").getWaitingList()).containsExactly("a3", "a4");
+  }
+
+  @Test
+  void aDrainToOtherHallsTakesWholeGroupsToOneOfThem() {
+    log = surveyed(NO_EVACUATION);
+    drain(of("a1").addToHalls("b").addToHalls("c"));
+    assertThat(List.of(goal("db2"), goal("spare"))).containsExactly("a1[b, c]", "");
+    long first = log.admit("db1", "c1", false);
+    assertThat(log.admit("db2", "b1", false)).isZero();
+    log.commit(first);
+    assertThat(log.outcome(first)).isEqualTo(Outcome.UNDECIDED);
+    log.commit(first, log.admit("db2", "c2", false));
+    assertThat(row("a1").getMoved()).isEqualTo(2);
+  }
+
+  @Test
+  void aGroupThatADrainHasSplitKeepsItsWayBackAndGoesOnAfterTheEnd() {
+    log = surveyed(NO_EVACUATION.withStaging());
+    drain(of("a1").addToHalls("b").addToHalls("c"));
+    log.cross("db1", "c1", true);
+    assertThat(Inbound.of(log.ledger).groupByHost()).containsEntry("a1", "db");
+    log.apply(Entry.newBuilder().setRetreat("db"));
+    long back = log.admit("db1", "a1", true);
+    assertThat(back).isPositive();
+    log.apply(Entry.newBuilder().setAdvance("db"));
+    steer(named("a1").setEnd(true));
+    assertThat(goal("db2")).endsWith("[c]");
+    log.cross("db2", "c2", true);
+    assertThat(log.ledger.fleet().splits()).isEmpty();
+  }
+
+  @Test
+  void aVmThatTheNightWantsTooGoesWithItAndFallsBackToItWhenTheDrainEnds() {
+    log.evacuate(Evacuate.newBuilder().addHosts("a1"));
+    drain(of("a1").setPriority(5));
+    assertThat(List.of(goal("lone"), goal("db2"))).containsOnly("a1[b]");
+    drain(of("a2"));
+    assertThat(log.admit("spare", "a1", false)).isZero();
+    steer(named("a1").setEnd(true));
+    assertThat(log.admit("spare", "a1", false)).isZero();
+    assertThat(goal("lone")).isEqualTo("evacuation[b]");
+  }
+
+  @Test
+  void aDrainDoesNotWaitForANightThatIsOnlyScheduled() {
+    log.evacuate(Evacuate.newBuilder().addHosts("a1").setStartEpochMs(100_000));
+    drain(of("a1"));
+    log.cross("lone", "a3", false);
+    log.pass(100_000);
+    log.restart("c1");
+    assertThat(List.of(goal("lone"), goal("db1"))).containsExactly("evacuation[b]", "a1[b]");
+  }
+
+  @Test
+  void aCancelHoldsAgainstEarlierDrainsOnly() {
+    drain(of("a1"));
+    long attempt = log.admit("lone", "a3", false);
+    assertThat(log.cancel("lone").getVms()).isOne();
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
+    drain(of("a1").setName("later"));
+    assertThat(goal("lone")).isEqualTo("later[a]");
+    log.cancel();
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+    assertThat(log.ledger.controls().takesVms("a1")).isFalse();
+    steer(named("a1").setResume(true));
+    assertThat(goal("lone")).isEqualTo("a1[a]");
+  }
+
+  @Test
+  void aNightIntoTwoHallsIsReturnedFromBothAndCanBeRepeated() {
+    log = surveyed(INTO_TWO);
+    for (int night = 0; night < 2; night++) {
+      assertThat(log.evacuate(INTO_TWO).getVms()).isEqualTo(4);
+      log.cross("lone", "b1", false);
+      log.cross("spare", "c1", false);
+      log.cancel("db1");
+      assertThat(log.evacuate(Evacuate.newBuilder().setBack(true)).getVms()).isEqualTo(2);
+      assertThat(requireNonNull(log.get("spare").goal()).home()).isEqualTo("a2");
+      log.cross("lone", "a1", false);
+      log.cross("spare", "a2", false);
+    }
+  }
+
+  @Test
+  void whatCannotBeDoneIsRefused() {
+    log = surveyed(NO_EVACUATION);
+    assertRefused(log.evacuate(NO_EVACUATION), "no `evacuate`");
+    assertRefused(log.move("lone", false), "no `evacuate`");
+    assertRefused(drain(of()), "name hosts");
+    assertRefused(drain(of("a9").addToHalls("z")), "a9, z");
+    assertRefused(drain(of().setHall("a")), "--to", "--at-once");
+    drain(of("a1"));
+    assertRefused(drain(of("a1").addToHalls("b")), "is open");
+  }
+
+  @Test
+  void endedDrainsAreForgotten() {
+    for (int i = 0; i < 120; i++) {
+      drain(of("a1").setName("d" + i));
+      steer(named("d" + i).setEnd(true));
+    }
+    assertThat(log.ledger.fleet().hostDrains().all()).hasSize(101);
+  }
+}
