@@ -96,6 +96,18 @@ class PlanAndNightTest {
   }
 
   @Test
+  void aGroupThatIsGivenUpBeforeItsWindowEndsIsNotToldThatItClosed() {
+    var drill = new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm), 0, 60)));
+    drill.evacuate().untilSeen(Event.Sending.class);
+    drill.ask(
+        Command.newBuilder()
+            .setSetBudget(SetBudget.newBuilder().setLink("link").setBytesPerS(Units.GBPS)));
+    drill.pass(40);
+    assertThat(drill.ledger().fleet().get("vm0").journey().getLastFailure())
+        .contains("leaves too little time for its copy, and for copying a lost member again");
+  }
+
+  @Test
   void thePlanCountsOnAThrottleThatKeepsAWindow() {
     World world =
         Drill.hall(

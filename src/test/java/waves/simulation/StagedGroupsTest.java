@@ -123,6 +123,31 @@ class StagedGroupsTest {
   }
 
   @Test
+  void membersThatCanNeverBeStoppedLeaveTheLinksToOtherVms() {
+    World hall =
+        Drill.hall(
+            7, vm -> vm.name().matches("vm[56]") ? vm : Drill.inGroup(vm).withLimits(0.3, 0));
+    World world =
+        Drill.writing(
+            hall.withSite(hall.site().withStaging()), 800, "vm0", "vm1", "vm2", "vm3", "vm4");
+    var drill = new Drill(world).evacuate();
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm5").addVms("vm6")));
+    drill.until(() -> drill.ledger().fleet().isSplit("group"));
+    for (Vm vm : world.site().vms().subList(0, 5)) {
+      if (drill.ledger().fleet().get(vm.name()).host().hall().equals("a")) {
+        var limits = SetVmLimits.newBuilder().setVm(vm.name()).setMaxDowntimeS(0.001);
+        assertThat(drill.ask(Command.newBuilder().setSetVmLimits(limits)).getResult())
+            .isEqualTo(Reply.Result.ACCEPTED);
+      }
+    }
+
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm5").addVms("vm6")));
+
+    drill.pass(12);
+    assertThat(List.of("vm5", "vm6")).allMatch(vm -> drill.runs(vm).getLast().startsWith("b"));
+  }
+
+  @Test
   void itTurnsRoundTooWhenItStallsOnItsWayHome() {
     var drill = new Drill(Drill.groupToStage()).evacuate();
     drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);

@@ -4,9 +4,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Feasibility;
 import waves.planner.Obstacle;
-import waves.planner.PauseBudget;
 import waves.site.Vm;
 
 /**
@@ -31,24 +31,29 @@ final class LongPath {
 
   /** Whether the path, as it was last measured, is too long for one of these VMs. */
   boolean isTooLongFor(List<Vm> vms) {
-    return vms.stream().anyMatch(vm -> !PauseBudget.canKeep(vm.maxDowntimeS(), roundTripS));
+    return obstacle(vms, roundTripS) != null;
   }
 
-  /** Whether the latest measurement leaves the group no commit, whichever members have begun. */
-  boolean rulesOut(CommitGroup group) {
-    return !group.isLone()
-        && group.members().stream()
-            .map(member -> member.vm().maxDowntimeS())
-            .anyMatch(
-                limitS -> PauseBudget.canKeep(limitS) && !PauseBudget.canKeep(limitS, latestS));
+  /**
+   * Why a member's pause limit leaves the group no commit, on the path as it was just measured;
+   * null if none does.
+   */
+  @Nullable Obstacle rulingOut(CommitGroup group) {
+    return obstacle(group.vms(), latestS);
   }
 
   /** Adds the unit's VMs, if the path as it was last measured is too long for one of them. */
   void block(List<Vm> unit, Map<String, Obstacle> blocked) {
-    unit.stream()
+    if (obstacle(unit, roundTripS) instanceof Obstacle obstacle) {
+      unit.forEach(vm -> blocked.putIfAbsent(vm.name(), obstacle));
+    }
+  }
+
+  private static @Nullable Obstacle obstacle(List<Vm> vms, double roundTripS) {
+    return vms.stream()
         .map(vm -> Feasibility.ofPause(vm, roundTripS))
         .filter(Objects::nonNull)
         .findFirst()
-        .ifPresent(obstacle -> unit.forEach(vm -> blocked.putIfAbsent(vm.name(), obstacle)));
+        .orElse(null);
   }
 }

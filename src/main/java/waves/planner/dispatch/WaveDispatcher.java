@@ -16,6 +16,7 @@ import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.LinkReading;
 import waves.planner.Move;
+import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Plan;
 import waves.planner.Restriction;
@@ -230,13 +231,16 @@ public final class WaveDispatcher implements Dispatcher {
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
-      } else if (group.abandoned() == null && !group.isStopping() && group.closesInS() < 0) {
-        abandon(group, "its window closed", false, nowS);
+      } else if (group.abandoned() == null
+          && !group.isStopping()
+          && windows.miss(group) instanceof Obstacle miss) {
+        abandon(group, miss.reason(), false, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);
-      } else if (group.abandoned() == null && !group.isStopping() && path.rulesOut(group)) {
-        putBack(
-            group, "the round trip between the halls is too long for a member's pause limit", nowS);
+      } else if (group.abandoned() == null
+          && !group.isStopping()
+          && path.rulingOut(group) instanceof Obstacle obstacle) {
+        putBack(group, obstacle.reason(), nowS);
       } else if (group.abandoned() == null && splits.givesUp(group, nowS)) {
         putBack(group, "its group could no longer cross within max_split_s", nowS);
       } else if (group.abandoned() == null && !group.isStopping() && groups.lacksAMember(group)) {

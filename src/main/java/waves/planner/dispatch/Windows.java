@@ -222,6 +222,13 @@ final class Windows {
         : Double.POSITIVE_INFINITY;
   }
 
+  /** Why a group under way may no longer be stopped; null while it may. */
+  @Nullable Obstacle miss(CommitGroup group) {
+    return group.closesInS() < 0 && queue.of(group.first().vm().name()) instanceof QueueEntry entry
+        ? WindowMisses.hopeless(usable(entry.unit, group.isStaged()), cluster.epochMs(), 0)
+        : null;
+  }
+
   /**
    * Whether a group under way could be copied twice over before it need begin. Held ready for so
    * long, it would resend its writes, perhaps under a throttle.
