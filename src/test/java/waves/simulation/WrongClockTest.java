@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
+import waves.world.Fault;
 import waves.world.World;
 
 /** A time that is logged by a wrong clock would stay wrong once the clock is mended. */
@@ -56,5 +58,19 @@ class WrongClockTest {
     var drill = new Drill(WINDOWED);
     drill.simulation.halls.host("a0").node.wallOffsetS = 3_600;
     assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "27, 5, REFUSED, clock differs",
+    "27, 60, REFUSED, no agent answers",
+    "0, 5, ACCEPTED, ''"
+  })
+  void silenceConfirmsNoClock(double aheadS, double silentS, Reply.Result result, String words) {
+    Drill drill = withSchedulersAhead(WINDOWED, aheadS).pass(3);
+    WINDOWED.site().hosts().forEach(host -> drill.fault(Fault.Action.PAUSE, host.name(), silentS));
+    Reply reply = evacuate(drill, Evacuate.newBuilder());
+    assertThat(reply.getResult()).isEqualTo(result);
+    assertThat(reply.getMessage()).contains(words);
   }
 }

@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,23 +24,29 @@ import waves.control.proto.ToAgent;
 final class WallClockCheck {
   private static final int MOST_ASKED = 7;
   private static final double PATIENCE_S = 1;
+
+  /**
+   * If none of the first has answered, all are asked, and again until this many rounds are over.
+   */
+  private static final int MOST_ROUNDS = 8;
+
   private static final long TOLERANCE_MS = 2_000;
 
   private static final class Poll {
     final Entry.Builder entry;
     final DoubleConsumer submit;
-    final double untilS;
+    double untilS;
+    int rounds;
 
-    /** By host, this leader's time of day when it asked. */
-    final Map<String, Long> askedEpochMs = new HashMap<>();
+    /** By host that has yet to answer, this leader's times of day when it asked. */
+    final SetMultimap<String, Long> askedEpochMs = HashMultimap.create();
 
     /** By host, how far its clock is known to be ahead, or behind if that is negative. */
     final Map<String, Long> aheadMs = new HashMap<>();
 
-    Poll(Entry.Builder entry, DoubleConsumer submit, double untilS) {
+    Poll(Entry.Builder entry, DoubleConsumer submit) {
       this.entry = entry;
       this.submit = submit;
-      this.untilS = untilS;
     }
   }
 
@@ -53,22 +61,31 @@ final class WallClockCheck {
     this.effects = effects;
   }
 
-  /** Submits the entry, with a veto if most of the agents that answer have another time. */
+  /**
+   * Submits the entry, with a veto if no agent answers, or most that do have another time. A
+   * cluster that has never had an agent has no second clock to ask.
+   */
   void whenChecked(Entry.Builder entry, DoubleConsumer submit, double nowS) {
-    if (!restsOnStamp(entry.getCommand())) {
+    if (!restsOnStamp(entry.getCommand())
+        || (ledger.agents().isEmpty() && registry.someConnected(1).isEmpty())) {
       submit.accept(nowS);
       return;
     }
-    var poll = new Poll(entry, submit, nowS + PATIENCE_S);
+    var poll = new Poll(entry, submit);
+    polls.add(poll);
+    ask(poll, MOST_ASKED, nowS);
+  }
+
+  private void ask(Poll poll, int most, double nowS) {
+    poll.rounds++;
+    poll.untilS = nowS + PATIENCE_S;
     long epochMs = effects.epochMs();
     ToAgent question =
         ToAgent.newBuilder().setTimeOfDay(TimeOfDay.newBuilder().setAskedEpochMs(epochMs)).build();
-    for (String host : registry.someConnected(MOST_ASKED)) {
+    for (String host : registry.someConnected(most)) {
       poll.askedEpochMs.put(host, epochMs);
       effects.send(host, question);
     }
-    polls.add(poll);
-    tick(nowS);
   }
 
   private boolean restsOnStamp(Command command) {
@@ -95,6 +112,7 @@ final class WallClockCheck {
     long aheadMs = theirs < asked ? theirs - asked : Math.max(0, theirs - effects.epochMs());
     for (Poll poll : polls) {
       if (poll.askedEpochMs.remove(host, asked)) {
+        poll.askedEpochMs.removeAll(host);
         poll.aheadMs.put(host, aheadMs);
       }
     }
@@ -103,21 +121,30 @@ final class WallClockCheck {
 
   void tick(double nowS) {
     for (Poll poll : List.copyOf(polls)) {
-      if (poll.askedEpochMs.isEmpty() || nowS >= poll.untilS) {
+      boolean heard = !poll.aheadMs.isEmpty();
+      if (nowS >= poll.untilS && !heard && poll.rounds < MOST_ROUNDS) {
+        ask(poll, Integer.MAX_VALUE, nowS);
+      } else if (nowS >= poll.untilS || (heard && poll.askedEpochMs.isEmpty())) {
         polls.remove(poll);
-        vetoIfOutvoted(poll);
+        vetoUnlessConfirmed(poll);
         poll.submit.accept(nowS);
       }
     }
   }
 
-  private static void vetoIfOutvoted(Poll poll) {
+  private static void vetoUnlessConfirmed(Poll poll) {
     List<Map.Entry<String, Long>> differing =
         poll.aheadMs.entrySet().stream()
             .filter(host -> Math.abs(host.getValue()) > TOLERANCE_MS)
             .sorted(Map.Entry.comparingByKey())
             .toList();
-    if (2 * differing.size() > poll.aheadMs.size()) {
+    if (poll.aheadMs.isEmpty()) {
+      poll.entry
+          .setDoesNotFit(false)
+          .setVeto(
+              "no agent answers, so the leader's clock cannot be checked, and the start or the"
+                  + " windows could be wrong. Repeat this once one is connected");
+    } else if (2 * differing.size() > poll.aheadMs.size()) {
       long aheadMs = differing.getFirst().getValue();
       poll.entry
           .setDoesNotFit(false)
