@@ -30,7 +30,12 @@ guests have not failed on a host that does. Losses after a commit close it as ea
 | Try every guest before closing | On a large hall that is thousands of pauses. |
 | Count only guests that then move elsewhere | An only destination, or a hall whose storage is down, would never be named. |
 
-Two cases cannot be told from a failing host, and are still called one: six faulty guests in a row, and a hall with only faulty guests. A host that breaks with under six guests left is not named, and they are blocked with its words.
+**Closing is not blaming.** Six faulty guests in a row, or a hall with only faulty guests, cannot be told from a failing host, and at first were called one.
+The host is still closed then, since that bounds the pauses. But it is named as `FAILING` only on evidence that parts the two: it lost a guest after its commit, or a guest that
+failed there landed elsewhere. Until then the blocked VMs say that the fault may be either's, and each trial takes six new guests instead of one. The price is that an only
+destination which is truly broken raises the alert for blocked VMs, and not the one for failing hosts.
+
+A host that breaks with under six guests left is not named, and they are blocked with its words.
 
 **Consoles.** Falling back to 127.0.0.1 would move every guest, and lose its console in silence. The same subnet alone fails where each hall has its own. So it is the same subnet, or else the
 interface of the same name, or else a refusal that `survey` reports.

@@ -87,8 +87,13 @@ public record Impediments(
    * One finding.
    *
    * @param onTrial it is given another try, and holds nothing back until that fails too
+   * @param atFault false for a host that is only spared, since the fault may be its guests'
    */
-  public record Impediment(Obstacle obstacle, boolean onTrial) {}
+  public record Impediment(Obstacle obstacle, boolean onTrial, boolean atFault) {
+    public Impediment(Obstacle obstacle, boolean onTrial) {
+      this(obstacle, onTrial, true);
+    }
+  }
 
   /** What keeps the VM from being tried, if anything does. */
   public @Nullable Obstacle holding(String vm) {

@@ -10,6 +10,7 @@ import static waves.world.Defects.Kind.UNMIGRATABLE;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,6 +248,18 @@ class ImmovableGuestsTest {
     }
     assertThat(status(drill).coldMoves()).extracting(VmStatus::vm).containsExactlyElementsOf(vms);
     assertThat(drill.finish().moved()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 6, 0", "1, 8, 4", "3, 8, 0", "3, 14, 2"})
+  void noNumberOfFaultyGuestsMakesASoundHostFailing(int destinations, int faulty, int sound) {
+    World world = withDestinations(Drill.hall(faulty + sound), destinations);
+    String[] vms = IntStream.range(0, faulty).mapToObj(i -> "vm" + i).toArray(String[]::new);
+    var drill = new Drill(with(world, MISMATCHED, POSITIVE_INFINITY, vms)).evacuate();
+    for (int second = 0; second < 200; second++) {
+      assertThat(status(drill.pass(1)).hosts().failing()).as("at %d s", second).isEmpty();
+    }
+    assertThat(status(drill).vms().moved()).isEqualTo(sound);
   }
 
   @Test

@@ -15,6 +15,9 @@ import waves.site.Shell;
  * Destinations that have failed since they last took a guest. A few failures may be the guests'
  * fault, so they only put a host in doubt: it is offered other guests, and is closed if many fail
  * too. If no other comes, it is closed only if it has never taken a guest.
+ *
+ * <p>No number of failures shows whose fault they are. So a closed host is called failing only once
+ * it has lost a guest, or one that failed there has landed elsewhere.
  */
 final class FailingHosts {
   private static final int GUESTS_TO_DOUBT = 3;
@@ -45,9 +48,25 @@ final class FailingHosts {
     final Probation probation = new Probation();
     int failures;
     boolean lostAGuest;
+    boolean landedElsewhere;
     boolean doubted;
     double headStartEndsAtS = Double.NEGATIVE_INFINITY;
     String reason = "";
+
+    boolean isAtFault() {
+      return lostAGuest || landedElsewhere;
+    }
+
+    Obstacle obstacle(String host) {
+      String words =
+          isAtFault()
+              ? "%s has failed to take a guest %d times running; the last time, %s; mend it, and"
+                  + " reopen it"
+              : "moves to %s have failed %d times running, by its fault or their guests'; the last"
+                  + " time, %s; it is tried again later, or when you reopen it";
+      return new Obstacle(
+          words.formatted(host, failures, reason), Shell.command("waves cordon --undo", host));
+    }
 
     boolean isConclusive() {
       return lostAGuest || vms.size() >= GUESTS_TO_CLOSE;
@@ -70,7 +89,8 @@ final class FailingHosts {
 
   /**
    * Notes a failure. One to start a guest ends the host's trial. One to load a guest that has
-   * failed there before does not, since that is more often the guest's fault.
+   * failed there before does not, since that is more often the guest's fault. A host that is not
+   * known to be at fault is tried on as many new guests as first closed it.
    *
    * @param receivesOthers the host has started another guest, which is still on its way
    */
@@ -84,7 +104,14 @@ final class FailingHosts {
     if (proven) {
       faulty.add(vm);
     }
-    boolean enough = streak.vms.add(vm) && streak.vms.size() >= GUESTS_TO_DOUBT;
+    boolean first = streak.vms.add(vm);
+    if (first
+        && streak.probation.onTrial()
+        && !streak.isAtFault()
+        && streak.vms.size() % GUESTS_TO_CLOSE != 0) {
+      return;
+    }
+    boolean enough = first && streak.vms.size() >= GUESTS_TO_DOUBT;
     boolean neverWorked =
         streak.failures >= MOST_FAILED_STARTS && !proven && !faulty.containsAll(streak.vms);
     if ((enough || (failure != Failure.LOAD && (streak.probation.onTrial() || neverWorked)))
@@ -100,6 +127,12 @@ final class FailingHosts {
     faulty.remove(vm);
     forget(destination);
     streaks.forEach((host, streak) -> {
+      if (streak.vms.contains(vm) && !streak.landedElsewhere) {
+        streak.landedElsewhere = true;
+        if (streak.probation.impediment() != null) {
+          onChange.run();
+        }
+      }
       if (streak.vms.contains(vm) && streak.failures >= MOST_FAILURES) {
         doubt(host, streak, nowS);
       }
@@ -124,11 +157,7 @@ final class FailingHosts {
   private void close(String host, Streak streak, double nowS) {
     streak.doubted = false;
     if (!streak.probation.inForce()) {
-      String reason =
-          "%s has failed to take a guest %d times running; the last time, %s; mend it, and reopen it"
-              .formatted(host, streak.failures, streak.reason);
-      var obstacle = new Obstacle(reason, Shell.command("waves cordon --undo", host));
-      streak.probation.impose(obstacle, Probation.SHORTEST_S, nowS);
+      streak.probation.impose(streak.obstacle(host), Probation.SHORTEST_S, nowS);
       onChange.run();
     }
   }
@@ -186,7 +215,13 @@ final class FailingHosts {
 
   Map<String, Impediment> impediments() {
     Map<String, Impediment> found = new TreeMap<>();
-    streaks.forEach((host, streak) -> found.compute(host, (_, _) -> streak.probation.impediment()));
+    streaks.forEach((host, streak) -> {
+      if (streak.probation.impediment() != null) {
+        found.put(
+            host,
+            new Impediment(streak.obstacle(host), streak.probation.onTrial(), streak.isAtFault()));
+      }
+    });
     return found;
   }
 }

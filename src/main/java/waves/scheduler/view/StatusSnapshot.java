@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -365,10 +366,7 @@ public final class StatusSnapshot {
 
   private List<Status.FailingHost> failingHosts() {
     List<Status.FailingHost> failing = new ArrayList<>();
-    facts
-        .rows()
-        .impediments()
-        .hosts()
+    Maps.filterValues(facts.rows().impediments().hosts(), known -> known.atFault())
         .forEach((host, known) ->
             failing.add(
                 new Status.FailingHost(
