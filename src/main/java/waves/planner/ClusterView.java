@@ -83,6 +83,11 @@ public interface ClusterView {
     return null;
   }
 
+  /** Whether any two agents have a {@link #streamMismatch}. */
+  default boolean hasMixedAgents() {
+    return false;
+  }
+
   /** False if the host is being emptied, and is not kept for this VM's way back. */
   default boolean mayEnter(String vm, String host) {
     return true;

@@ -8,6 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Standing;
 import waves.control.proto.ToScheduler;
+import waves.scheduler.api.Status;
+import waves.scheduler.view.StatusReader;
 import waves.world.Fault;
 
 /** A hall in mid-upgrade, where some agents have an older stream format. */
@@ -22,6 +24,9 @@ class MixedAgentsTest {
     assertThat(read.standing()).isEqualTo(Standing.WAITING);
     assertThat(read.reason()).containsPattern("the agent of " + oldHall + "\\d is too old");
     assertThat(drill.events(Event.Receiving.class)).isEmpty();
+    Status status = drill.look(StatusReader::snapshot).status();
+    assertThat(status.finishEpochMs()).isNull();
+    assertThat(status.late()).isTrue();
 
     isOld = _ -> false;
     drill.fault(Fault.Action.KILL, oldHall + 0, 1).fault(Fault.Action.KILL, oldHall + 1, 1);

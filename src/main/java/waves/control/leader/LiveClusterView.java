@@ -181,6 +181,12 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public boolean hasMixedAgents() {
+    return StreamFormats.areMixed(
+        ledger.fleet().site().hosts().stream().map(host -> registry.find(host.name())));
+  }
+
+  @Override
   public double loggedChatterBytesPerS() {
     var points = ledger.history().usage();
     return points.isEmpty() || points.getLast().getVmsLeft() == 0

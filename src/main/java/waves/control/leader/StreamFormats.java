@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Listing;
 
@@ -19,5 +20,14 @@ final class StreamFormats {
     boolean older = first.getStreamFormat() < second.getStreamFormat();
     return "the agent of %s is too old to share a stream with that of %s: upgrade it"
         .formatted(older ? one.host : other.host, older ? other.host : one.host);
+  }
+
+  static boolean areMixed(Stream<@Nullable Session> agents) {
+    return agents
+            .flatMap(agent -> Stream.ofNullable(agent == null ? null : agent.listing))
+            .map(Listing::getStreamFormat)
+            .distinct()
+            .count()
+        > 1;
   }
 }

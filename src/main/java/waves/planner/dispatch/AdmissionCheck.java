@@ -59,6 +59,7 @@ final class AdmissionCheck {
       return null;
     }
     entry.unheard = null;
+    entry.mismatch = null;
     if (windows.holds(entry, false, nowS)) {
       return null;
     }
@@ -223,6 +224,7 @@ final class AdmissionCheck {
       return "the agent of %s, the destination of %s, is not connected%s"
           .formatted(to.name(), vm.name(), looked ? ", and no other host has room" : "");
     } else if (to != null && cluster.streamMismatch(vm.host(), to.name()) instanceof String why) {
+      entry.mismatch = nowS - entry.homelessSinceS >= patienceS(entry, vm, book) ? why : null;
       return why;
     }
     return "no destination can take %s just now".formatted(vm.name());

@@ -21,6 +21,7 @@ final class CommitGroup {
 
   private boolean split;
   private boolean paused;
+  private boolean heldByOperator;
   private boolean early;
   private double dueInS = Double.POSITIVE_INFINITY;
   private boolean probing;
@@ -94,11 +95,18 @@ final class CommitGroup {
    * Takes in what the cluster says of it.
    *
    * @param apart its declared group is in both halls
-   * @param holding it may move only if that is so
+   * @param holding the operator lets it move only if that is so
+   * @param tooSlow so does the limit on a split
    */
-  void follow(boolean apart, boolean holding) {
+  void follow(boolean apart, boolean holding, boolean tooSlow) {
     split = apart;
-    paused = holding && !apart;
+    heldByOperator = holding && !apart;
+    paused = (holding || tooSlow) && !apart;
+  }
+
+  /** As of the last review, which may be older than a {@code resume} or the start time. */
+  boolean isHeldByOperator() {
+    return heldByOperator;
   }
 
   /** Its declared group is split, or about to be: it has first call on the links. */

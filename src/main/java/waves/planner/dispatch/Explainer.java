@@ -2,20 +2,24 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Blocked;
 import waves.planner.ClusterView;
+import waves.planner.Goal;
 import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Waits;
 import waves.planner.dispatch.Convergence.Hindrance;
 import waves.planner.room.ChatterGuard;
 import waves.planner.room.Rooms;
+import waves.site.Host;
 import waves.site.Vm;
 
 /** What the dispatcher tells the operator: the rest of the night, and what each VM waits for. */
@@ -94,10 +98,15 @@ final class Explainer {
         break;
       }
     }
+    String upgrade = awaitedUpgrade();
+    if (upgrade != null) {
+      warnings.add("there is no forecast, as " + upgrade);
+    }
+    boolean endless = stopped != null || upgrade != null;
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
-        stopped != null ? Double.POSITIVE_INFINITY : leftS,
-        stopped != null ? Map.of() : requestsS,
+        endless ? Double.POSITIVE_INFINITY : leftS,
+        endless ? Map.of() : requestsS,
         Math.min(waves, Math.max(1, wave)),
         waves,
         rooms.outlooks(chatter.bytesPerS(), nowS),
@@ -106,6 +115,37 @@ final class Explainer {
         warnings,
         new Outlook.Chatter(
             current == null ? 0 : current.cut().bytesPerS(), replanner.measuredChatterBytesPerS()));
+  }
+
+  /** Why some VM cannot move until an agent is upgraded, even if its turn has yet to come. */
+  private @Nullable String awaitedUpgrade() {
+    if (!cluster.hasMixedAgents()) {
+      return null;
+    }
+    Set<String> asked = new HashSet<>();
+    return Stream.concat(
+            queue.aside().stream().map(entry -> entry.mismatch),
+            unmoved().filter(vm -> asked.add(vm.host())).map(this::mismatchWithAll))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String mismatchWithAll(Vm vm) {
+    Goal goal = cluster.goal(vm.name());
+    String why = null;
+    for (Host host : cluster.inventory().hosts()) {
+      if (goal != null
+          && goal.halls().contains(host.hall())
+          && !host.name().equals(vm.host())
+          && cluster.reachable(host.name())) {
+        why = cluster.streamMismatch(vm.host(), host.name());
+        if (why == null) {
+          return null;
+        }
+      }
+    }
+    return why;
   }
 
   private static Obstacle shut(String subject, List<String> troubles) {
@@ -174,6 +214,8 @@ final class Explainer {
       return "its attempt is being given up, as " + group.abandoned();
     } else if (migration.isStopping()) {
       return "it is switching over";
+    } else if (group.isHeldByOperator()) {
+      return "it is no longer held, and is about to go on";
     } else if (group.isPaused()) {
       return "it waits until its whole group could cross within max_split_s";
     } else if (migration.isStalled() || migration.isUnanswered()) {

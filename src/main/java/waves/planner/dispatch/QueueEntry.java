@@ -70,6 +70,9 @@ final class QueueEntry {
   /** The silent destination that it is set aside for. */
   @Nullable String unheard;
 
+  /** Why its hosts' agents cannot share a stream, if it is set aside for that. */
+  @Nullable String mismatch;
+
   /** What its last attempt got over dips and calms together, if dips undid its work. */
   @Nullable WireRate meanRoom;
 

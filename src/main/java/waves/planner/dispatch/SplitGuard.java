@@ -85,7 +85,7 @@ final class SplitGuard {
     }
     for (CommitGroup group : groups.all()) {
       boolean apart = !split.isEmpty() && split.contains(group.first().vm().affinityGroup());
-      group.follow(apart, holding || (group.isStaged() && heldSinceS.containsKey(group.unit())));
+      group.follow(apart, holding, group.isStaged() && heldSinceS.containsKey(group.unit()));
     }
   }
 
