@@ -14,7 +14,8 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
-import waves.scheduler.api.Preview;
+import waves.scheduler.api.WhatIf;
+import waves.site.BadInput;
 import waves.site.Site;
 import waves.site.SiteReader;
 
@@ -56,23 +57,25 @@ final class EvacuateCommand extends SteeringCommand {
   record Outcome(@Nullable Ack ack, @Nullable Assessment plan) {}
 
   private final Evacuate.Builder request = Evacuate.newBuilder();
+  private boolean refused;
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
     output.oneLine = watch;
-    var known = anyway && like.file == null ? null : new Ahead<>(() -> Knowledge.of(client));
+    var known = anyway && like.file == null ? null : new Ahead<>(() -> WhatIf.fetch(client, 0));
     Site site = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
     var inventory = new Ahead<>(() -> Inventories.encode(site));
-    Preview preview = known == null ? null : known.get().appliedTo(site);
+    WhatIf whatIf = known == null ? null : known.get();
     request
-        .mergeFrom(like.request(preview == null ? site : preview.site()))
+        .mergeFrom(like.request(site, whatIf))
+        .setInventory(inventory.get())
         .addAllRacks(racks)
         .addAllHosts(hosts)
         .setAllowStaging(allowStaging);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
-    Assessment plan = anyway || preview == null ? null : preview.ofNewWork(request.build());
+    Assessment plan = anyway || whatIf == null ? null : planNewWork(whatIf);
     boolean fits = plan == null || plan.fits();
     // An id that was given may have an answer already, or be repeated: the log must decide.
     if (plan != null && !fits && givenId == null) {
@@ -84,7 +87,7 @@ final class EvacuateCommand extends SteeringCommand {
           });
       return Exit.DOES_NOT_FIT;
     }
-    request.setInventory(inventory.get()).setAnyway(fits);
+    request.setAnyway(fits && !refused);
     Ack ack = send(client);
     Assessment borneOut = fits == ack.accepted() ? plan : null;
     print(
@@ -103,6 +106,17 @@ final class EvacuateCommand extends SteeringCommand {
           .follow(() -> StatusCommand.frame(client.status()));
     }
     return exitStatus(ack);
+  }
+
+  /** Null if it adds no VM. A refusal is left for the cluster to give, and to keep on record. */
+  private @Nullable Assessment planNewWork(WhatIf whatIf) {
+    try {
+      WhatIf.Result night = whatIf.evacuate(request.build());
+      return night.addsVms() ? night.plan() : null;
+    } catch (BadInput _) {
+      refused = true;
+      return null;
+    }
   }
 
   @Override

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -13,6 +15,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import waves.control.proto.Evacuate;
 import waves.control.proto.PublishedMove;
+import waves.planner.Backlog;
+import waves.planner.Goal;
+import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;
 import waves.site.Json;
 import waves.site.Problems;
@@ -32,22 +37,29 @@ final class Like {
   @Nullable Path file;
 
   /** A request with the plan's moves of this site's VMs, and nothing else. */
-  Evacuate request(Site site) throws IOException {
+  Evacuate request(Site files) throws IOException {
+    return request(files, null);
+  }
+
+  /** The same, with the VMs where a cluster has them. */
+  Evacuate request(Site files, @Nullable WhatIf cluster) throws IOException {
     if (file == null) {
       return Evacuate.getDefaultInstance();
     }
+    Site site = cluster == null ? files : cluster.site(files);
     Set<String> leaving = new HashSet<>();
     site.moving().forEach(vm -> leaving.add(vm.name()));
     Set<String> hosts = new HashSet<>();
     site.hosts().stream()
-        .filter(host -> host.hall().equals(site.evacuation().to()))
+        .filter(host -> site.evacuation().targets().contains(host.hall()))
         .forEach(host -> hosts.add(host.name()));
     List<PublishedMove> moves =
         read(file).stream().filter(move -> leaving.contains(move.getVm())).toList();
     long kept = moves.stream().filter(move -> hosts.contains(move.getHost())).count();
     if (kept == 0 && !leaving.isEmpty()) {
       throw new BadInput(
-          "%s moves no VM of this site to %s".formatted(file, site.evacuation().to()));
+          "%s moves no VM of this site to %s"
+              .formatted(file, String.join(" or ", site.evacuation().targets())));
     }
     spec.commandLine()
         .getErr()
@@ -56,6 +68,16 @@ final class Like {
             file, moves.size(), leaving.size(), kept)
         .flush();
     return Evacuate.newBuilder().addAllLike(moves).build();
+  }
+
+  /** With no cluster to apply the request, the same work after the plan that it names. */
+  static Backlog follow(Backlog backlog, Evacuate request) {
+    Map<String, Goal> goals = new LinkedHashMap<>(backlog.goals());
+    for (PublishedMove move : request.getLikeList()) {
+      goals.computeIfPresent(
+          move.getVm(), (_, goal) -> goal.like(move.getHost(), move.getSwitchS()));
+    }
+    return backlog.withGoals(goals);
   }
 
   private static List<PublishedMove> read(Path file) throws IOException {

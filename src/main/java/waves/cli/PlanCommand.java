@@ -23,8 +23,9 @@ import waves.report.AppWindows;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
-import waves.scheduler.api.Preview;
+import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
+import waves.scheduler.api.WhatIf;
 import waves.site.Json;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -70,15 +71,15 @@ final class PlanCommand implements Callable<Integer> {
     Site read = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
     Site site = allowStaging ? read.withStaging() : read;
     long nowEpochMs = System.currentTimeMillis();
-    Preview preview = known == null ? null : known.get().appliedTo(site, roundTrip.seconds());
-    Evacuate.Builder request = like.request(preview == null ? site : preview.site()).toBuilder();
+    WhatIf whatIf = known == null ? null : known.get().whatIf();
+    Evacuate.Builder request = like.request(site, whatIf).toBuilder();
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }
     Assessment plan =
-        preview == null
+        whatIf == null
             ? Assessment.of(
-                Preview.like(
+                Like.follow(
                     Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs()))
                         .apart(roundTrip.seconds()),
                     request.build()),
@@ -86,7 +87,7 @@ final class PlanCommand implements Callable<Integer> {
                 Map.of(),
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
-            : preview.ofHall(request.build());
+            : whatIf.evacuate(site, request.build()).plan();
     List<String> doubts =
         known == null
             ? List.of()
@@ -111,10 +112,12 @@ final class PlanCommand implements Callable<Integer> {
     return plan.fits() ? Exit.OK : Exit.DOES_NOT_FIT;
   }
 
-  private Knowledge ask() throws IOException {
+  private record Known(Status status, WhatIf whatIf) {}
+
+  private Known ask() throws IOException {
     System.err.println("Planning from what the cluster of " + cluster.file + " knows.");
     try (ApiClient client = cluster.connect()) {
-      return Knowledge.of(client);
+      return new Known(client.status(), WhatIf.fetch(client, roundTrip.seconds()));
     }
   }
 }

@@ -31,6 +31,7 @@ import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -127,8 +128,8 @@ final class SurveyCommand extends SteeringCommand {
     // The leader now knows what the destinations lack, and the plan must too.
     Measurements latest =
         cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
-    var known = new Ahead<>(() -> Knowledge.of(client, latest, sampled));
-    var planning = new Ahead<>(() -> known.get().appliedTo(files).ofHall());
+    var known = new Ahead<>(() -> new Known(client.status(), client.vms(), latest));
+    var planning = new Ahead<>(() -> new WhatIf(client.ledger(), latest, sampled, 0).ofHall(files));
     Paths paths = trying.get();
     List<String> problems = problems(files, hosts, known.get());
     addColdMoves(problems, known.get().vms(), cpus);
@@ -237,7 +238,9 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
-  private static List<String> problems(Site files, List<HostStatus> all, Knowledge known) {
+  private record Known(Status status, List<VmStatus> vms, Measurements measurements) {}
+
+  private static List<String> problems(Site files, List<HostStatus> all, Known known) {
     Set<String> listed = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
     Measurements measured = known.measurements();
     List<HostStatus> hosts = all.stream().filter(host -> !host.off()).toList();

@@ -66,16 +66,6 @@ public record Backlog(
         site, others, inFlight, controls, epochMs, impediments, compressions, roundTripS);
   }
 
-  /** The same work, where the host that each VM prefers is the one that it began on. */
-  public Backlog goingHome() {
-    List<Vm> vms =
-        site.vms().stream()
-            .map(
-                vm -> goals.get(vm.name()) instanceof Goal goal ? vm.withOwnHosts(goal.home()) : vm)
-            .toList();
-    return withSite(site.withVms(vms));
-  }
-
   /** What a plan's times count from. */
   public long beginsEpochMs() {
     return Math.max(epochMs, controls.startEpochMs());

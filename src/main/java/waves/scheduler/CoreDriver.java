@@ -34,6 +34,7 @@ import waves.net.Revocations;
 import waves.planner.LinkReading;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -212,6 +213,12 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<Measurements>> measurements() {
     return read(view -> reader(view).measurements())
+        .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Optional<LedgerCopy>> ledger() {
+    return read(view -> reader(view).ledgerCopy())
         .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
   }
 

@@ -29,8 +29,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
 import waves.planner.Assessment;
-import waves.scheduler.api.Measurements;
-import waves.scheduler.api.Preview;
+import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
@@ -185,9 +184,12 @@ final class Drill {
   /** The plan after a minute's survey. */
   Assessment survey(Site site) {
     ask(Command.newBuilder().setSurvey(Inventories.encode(site)));
-    StatusSnapshot known = pass(60).look(StatusReader::snapshot);
-    Measurements measured = look(reader -> reader.measurements().get());
-    return new Preview(site, known.status(), known.vms(), measured).ofHall();
+    return pass(60).whatIf().ofHall(site);
+  }
+
+  WhatIf whatIf() {
+    return look(
+        reader -> new WhatIf(reader.ledgerCopy().get(), reader.measurements().get(), null, 0));
   }
 
   Drill pass(double spanS) {

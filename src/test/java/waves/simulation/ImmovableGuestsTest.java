@@ -25,7 +25,6 @@ import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
-import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
@@ -47,8 +46,7 @@ class ImmovableGuestsTest {
     var measured = drill.look(StatusReader::measurements).get();
     assertThat(measured.uncheckedHosts()).isZero();
     assertThat(snapshot.status().coldMoves()).extracting(VmStatus::vm).containsExactly("vm1");
-    Assessment plan =
-        new Preview(world.site(), snapshot.status(), snapshot.vms(), measured).ofHall();
+    Assessment plan = drill.whatIf().ofHall(world.site());
     assertThat(plan.fits()).isFalse();
     assertThat(plan.blocked()).extracting(Blocked::vm).containsExactly("vm1");
 

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -17,9 +16,7 @@ import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
-import waves.scheduler.api.Preview;
 import waves.scheduler.view.StatusReader;
-import waves.scheduler.view.StatusSnapshot;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -79,7 +76,7 @@ class NewFilesTest {
 
     var another = Evacuate.newBuilder().addRacks("r1").build();
 
-    assertThat(requireNonNull(preview(files).ofNewWork(another)).blocked())
+    assertThat(drill.whatIf().evacuate(files, another).plan().blocked())
         .extracting(Blocked::vm)
         .containsExactly("vm0");
   }
@@ -167,12 +164,6 @@ class NewFilesTest {
   }
 
   private Assessment plan(Site files) {
-    return preview(files).ofHall();
-  }
-
-  private Preview preview(Site files) {
-    StatusSnapshot known = drill.look(StatusReader::snapshot);
-    var measured = drill.look(StatusReader::measurements).get();
-    return new Preview(files, known.status(), known.vms(), measured);
+    return drill.whatIf().ofHall(files);
   }
 }

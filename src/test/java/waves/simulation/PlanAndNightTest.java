@@ -27,8 +27,6 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.SplitState;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
-import waves.scheduler.api.Measurements;
-import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
@@ -416,14 +414,12 @@ class PlanAndNightTest {
     drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks("r0")));
     for (String rack : List.of("r1", "r2")) {
       StatusSnapshot known = drill.pass(100).look(StatusReader::snapshot);
-      Measurements measured = drill.look(reader -> reader.measurements().get());
       Evacuate later =
           Evacuate.newBuilder()
               .addRacks(rack)
               .setStartEpochMs(known.status().epochMs() + 5000)
               .build();
-      var preview = new Preview(world.site(), known.status(), known.vms(), measured);
-      assertThat(requireNonNull(preview.ofNewWork(later)).blocked())
+      assertThat(drill.whatIf().evacuate(world.site(), later).plan().blocked())
           .singleElement()
           .matches(vm -> vm.vm().equals("vm0") && vm.reason().contains("has passed"));
       drill.ask(Command.newBuilder().setEvacuate(later));

@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,7 @@ import waves.control.proto.Exclude;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.planner.Assessment;
-import waves.scheduler.api.Preview;
-import waves.scheduler.view.StatusReader;
-import waves.scheduler.view.StatusSnapshot;
+import waves.scheduler.api.WhatIf;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -58,10 +57,7 @@ class PreviewAgreementTest {
     Site files = files(random, plain, told);
     Evacuate.Builder request = evacuate(random);
     told.add("last " + request.getRacksList());
-    StatusSnapshot known = drill.look(StatusReader::snapshot);
-    var measured = drill.look(reader -> reader.measurements().get());
-    Assessment plan =
-        new Preview(files, known.status(), known.vms(), measured).ofNewWork(request.build());
+    WhatIf whatIf = drill.whatIf();
     Set<String> before = due(drill);
     Reply reply =
         drill.ask(
@@ -70,10 +66,11 @@ class PreviewAgreementTest {
     Set<String> after = due(drill);
     if (reply.getResult() == Reply.Result.REFUSED) {
       assertThat(after).as("%s", told).isEqualTo(before);
-    } else if (plan == null) {
+      assertThatThrownBy(() -> whatIf.evacuate(request.build())).hasMessage(reply.getMessage());
+    } else if (!whatIf.evacuate(request.build()).addsVms()) {
       assertThat(after).as("%s", told).isSubsetOf(before);
     } else {
-      assertThat(planned(plan)).as("%s", told).isEqualTo(after);
+      assertThat(planned(whatIf.evacuate(request.build()).plan())).as("%s", told).isEqualTo(after);
     }
   }
 

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -18,13 +17,13 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
 import waves.planner.Assessment;
+import waves.planner.Goal;
 import waves.report.VmRow;
 import waves.scheduler.api.Measurements;
-import waves.scheduler.api.Preview;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
-import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
 import waves.site.Moment;
 import waves.site.Site;
@@ -184,12 +183,12 @@ class TrueStatusTest {
                     .setInventory(Inventories.encode(world.site()))
                     .addRacks("r0")));
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
-    Preview preview = preview(drill.pass(1), world.site());
+    WhatIf whatIf = drill.pass(1).whatIf();
     Assessment rack =
-        requireNonNull(preview.ofNewWork(Evacuate.newBuilder().addRacks("r2").build()));
+        whatIf.evacuate(world.site(), Evacuate.newBuilder().addRacks("r2").build()).plan();
     assertThat(rack.fits()).isTrue();
     assertThat(rack.timeS()).isLessThan(20);
-    assertThat(preview.ofHall().fits()).isFalse();
+    assertThat(whatIf.ofHall(world.site()).fits()).isFalse();
   }
 
   /** Status while the rack of vm0 is being emptied, and vm1 was asked to move as well. */
@@ -217,9 +216,9 @@ class TrueStatusTest {
     drill.survey(cold.site());
     drill.pass(1);
 
-    assertThat(preview(drill, cold.site()).ofHall().fits()).isFalse();
-    assertThat(preview(drill, withoutVm0(cold)).ofHall().fits()).isFalse();
-    assertThat(preview(drill, Drill.hall(2).site()).ofHall().fits()).isTrue();
+    assertThat(drill.whatIf().ofHall(cold.site()).fits()).isFalse();
+    assertThat(drill.whatIf().ofHall(withoutVm0(cold)).fits()).isFalse();
+    assertThat(drill.whatIf().ofHall(Drill.hall(2).site()).fits()).isTrue();
   }
 
   @Test
@@ -251,7 +250,7 @@ class TrueStatusTest {
     Drill drill = new Drill(world);
     drill.survey(world.site());
 
-    assertThat(preview(drill, withoutVm0(world)).ofHall().blocked()).hasSize(1);
+    assertThat(drill.whatIf().ofHall(withoutVm0(world)).blocked()).hasSize(1);
   }
 
   @Test
@@ -260,7 +259,7 @@ class TrueStatusTest {
     Drill drill = new Drill(world);
     drill.survey(world.site());
 
-    assertThat(preview(drill, withoutVm0(world)).ofHall().blocked()).hasSize(1);
+    assertThat(drill.whatIf().ofHall(withoutVm0(world)).blocked()).hasSize(1);
   }
 
   @Test
@@ -270,12 +269,13 @@ class TrueStatusTest {
     drill.ask(
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setBack(true).setStartEpochMs(later)));
-    assertThat(drill.look(StatusReader::snapshot).wayBack()).isNull();
+    Evacuate back = Evacuate.newBuilder().setBack(true).build();
+    assertThat(drill.whatIf().evacuate(back).addsVms()).isFalse();
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
 
-    assertThat(drill.look(StatusReader::snapshot).wayBack())
-        .isNotNull()
-        .satisfies(way -> assertThat(way.hosts().values()).containsExactly("a0", "a1"));
+    WhatIf.Result again = drill.whatIf().evacuate(back);
+    assertThat(again.addsVms()).isTrue();
+    assertThat(again.goals().values()).extracting(Goal::home).containsExactly("a0", "a1");
   }
 
   @Test
@@ -309,11 +309,6 @@ class TrueStatusTest {
 
   private static Site withoutVm0(World world) {
     return world.site().withVms(world.site().vms().subList(1, 2));
-  }
-
-  private static Preview preview(Drill drill, Site files) {
-    StatusSnapshot known = drill.look(StatusReader::snapshot);
-    return new Preview(files, known.status(), known.vms(), measured(drill));
   }
 
   private static Measurements measured(Drill drill) {

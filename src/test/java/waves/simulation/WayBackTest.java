@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,7 +12,6 @@ import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
-import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -23,12 +21,8 @@ import waves.control.proto.Reply;
 import waves.planner.Fit;
 import waves.report.Report;
 import waves.report.VmRow;
-import waves.scheduler.api.Measurements;
-import waves.scheduler.api.Preview;
 import waves.scheduler.view.NightReport;
 import waves.scheduler.view.PastNights;
-import waves.scheduler.view.StatusReader;
-import waves.scheduler.view.StatusSnapshot;
 import waves.site.Host;
 import waves.site.Moment;
 import waves.site.Site;
@@ -168,11 +162,7 @@ class WayBackTest {
   }
 
   private static Fit fitOfWayBack(Drill drill) {
-    StatusSnapshot known = drill.look(StatusReader::snapshot);
-    WayBack way = requireNonNull(known.wayBack());
-    Measurements measured = drill.look(reader -> reader.measurements().get());
-    return new Preview(Inventories.decode(way.inventory()), known.status(), known.vms(), measured)
-        .fitOfWayBack(way, Evacuate.getDefaultInstance());
+    return drill.whatIf().evacuate(Evacuate.newBuilder().setBack(true).build()).fit();
   }
 
   @Test

@@ -5,8 +5,7 @@ import waves.control.proto.Settings;
 import waves.site.Evacuation;
 
 /**
- * An evacuation's times, and how commands change them. The ledger and the check that a hall fits
- * both go by it. Each time is 0 until it is set.
+ * An evacuation's times, and how commands change them. Each time is 0 until it is set.
  *
  * @param deadlineGiven the operator set the deadline, so the site's own does not apply
  */
@@ -100,11 +99,6 @@ public record EvacuationClock(
             && (idle || nowEpochMs < startEpochMs);
     long deadline = follows ? site.deadlineEpochMs(begins) : deadlineEpochMs;
     return new EvacuationClock(acknowledgedEpochMs, start, deadline, deadlineGiven);
-  }
-
-  /** After a {@code schedule} that gives only a start. */
-  public EvacuationClock rescheduled(Evacuation site, long start, boolean idle, long nowEpochMs) {
-    return lapsed(nowEpochMs).withStart(site, start, idle, nowEpochMs);
   }
 
   EvacuationClock withDeadline(long deadline) {

@@ -14,7 +14,6 @@ import waves.control.proto.Reply;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
 import waves.site.Evacuation;
-import waves.site.Host;
 import waves.site.Vm;
 import waves.site.VmRules;
 
@@ -224,23 +223,19 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** The hosts that an evacuation empties. */
   private static Set<String> scope(SiteIndex files, Evacuate request) throws Refusal {
-    String from = files.fromHall();
-    Set<String> hosts = new TreeSet<>(request.getHostsList());
-    Set<String> racks = new TreeSet<>(request.getRacksList());
-    Set<String> unknown = new TreeSet<>(hosts);
-    unknown.addAll(racks);
-    boolean wholeHall = unknown.isEmpty();
-    Set<String> scope = new TreeSet<>();
-    for (Host host : files.site().hosts()) {
-      if (host.hall().equals(from)
-          && (wholeHall || hosts.contains(host.name()) || racks.contains(host.rack()))) {
-        scope.add(host.name());
-        unknown.remove(host.name());
-        unknown.remove(host.rack());
+    Set<String> scope = new TreeSet<>(request.getHostsList());
+    for (String host : scope) {
+      if (!files.isBeingEmptied(host)) {
+        throw new Refusal(files.fromHall() + " has no host " + host);
       }
     }
-    if (!unknown.isEmpty()) {
-      throw new Refusal("%s has no rack or host %s".formatted(from, String.join(", ", unknown)));
+    boolean wholeHall = scope.isEmpty() && request.getRacksCount() == 0;
+    for (String rack :
+        wholeHall ? files.racksToEmpty().keySet() : new TreeSet<>(request.getRacksList())) {
+      if (!files.racksToEmpty().containsKey(rack)) {
+        throw new Refusal(files.fromHall() + " has no rack " + rack);
+      }
+      files.racksToEmpty().get(rack).forEach(host -> scope.add(host.name()));
     }
     return scope;
   }

@@ -65,6 +65,17 @@ public final class Snapshots {
         .build();
   }
 
+  /** Only what a plan needs. Any reader of the API may see it. */
+  public static Snapshot forPlanning(Snapshot whole) {
+    Snapshot.Builder part =
+        whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
+    part.getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
+    part.getObservedBuilder()
+        .getAgentsBuilderList()
+        .forEach(agent -> agent.clearNonce().clearAddresses());
+    return part.build();
+  }
+
   public static Ledger restore(Snapshot in) {
     Ledger.requireFormat(in.getVersion(), "snapshot");
     Ledger ledger = new Ledger();

@@ -142,6 +142,10 @@ public final class ApiClient implements AutoCloseable {
     return get("/v1/measurements", Measurements.class);
   }
 
+  public LedgerCopy ledger() throws IOException {
+    return get("/v1/ledger", LedgerCopy.class);
+  }
+
   public SampledFlows traffic() throws IOException {
     return get("/v1/traffic", SampledFlows.class);
   }

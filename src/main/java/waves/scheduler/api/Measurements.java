@@ -32,13 +32,11 @@ public record Measurements(
     int outdatedGuests,
     List<CountedLink> countedLinks,
     List<Excess> excess,
-    Groundwork groundwork,
     List<Refused> refused) {
-  /** An earlier scheduler reports no excess, no groundwork and no refusals. */
+  /** An earlier scheduler reports no excess and no refusals. */
   public Measurements {
     excess = Objects.requireNonNullElse(excess, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
-    groundwork = Objects.requireNonNullElse(groundwork, Groundwork.NONE);
   }
 
   /** VMs that the same destinations have said that they cannot take. */

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param fix the command that would free it
  * @param coldMove set if it has yet to leave, or is due somewhere, and cannot move live
  * @param wave its wave in the present plan, while it waits
- * @param terms null if it has the site's limits and no rules
  */
 public record VmStatus(
     String vm,
@@ -51,8 +50,7 @@ public record VmStatus(
     @Nullable String fix,
     @Nullable String lastFailure,
     @Nullable ColdMove coldMove,
-    @Nullable Integer wave,
-    @Nullable Terms terms) {
+    @Nullable Integer wave) {
 
   /**
    * Why a VM has to be shut down and started elsewhere, unless the cause is removed.

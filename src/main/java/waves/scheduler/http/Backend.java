@@ -10,6 +10,7 @@ import waves.control.proto.Reply;
 import waves.net.Revocations;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
@@ -56,6 +57,8 @@ public interface Backend {
   EventSource events();
 
   CompletableFuture<Optional<Measurements>> measurements();
+
+  CompletableFuture<Optional<LedgerCopy>> ledger();
 
   CompletableFuture<Optional<SampledFlows>> traffic();
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import waves.control.proto.PastEvacuation;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
@@ -45,6 +46,10 @@ final class Leading {
 
   Measurements measurements() {
     return led(backend.measurements());
+  }
+
+  LedgerCopy ledger() {
+    return led(backend.ledger());
   }
 
   Cursor lastEvent() {

@@ -15,6 +15,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Paths;
@@ -123,6 +124,12 @@ final class Routes {
             listings,
             Measurements.class,
             _ -> leader.measurements()),
+        read(
+            "/v1/ledger",
+            "A copy of the ledger, from which `waves` of the same release plans.",
+            listings,
+            LedgerCopy.class,
+            _ -> leader.ledger()),
         read(
             "/v1/traffic",
             "Who talks to whom, as flow samples show it.",

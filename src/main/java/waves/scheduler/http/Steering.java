@@ -1,30 +1,28 @@
 package waves.scheduler.http;
 
-import com.google.common.collect.Maps;
+import static java.util.stream.Collectors.toSet;
+
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import waves.control.Veto;
-import waves.control.ledger.Inventories;
-import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
 import waves.net.Identity;
 import waves.planner.Fit;
+import waves.planner.Goal;
 import waves.report.Notice;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Paths;
-import waves.scheduler.api.Preview;
-import waves.scheduler.api.Status;
+import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
-import waves.site.Site;
 
 /** Takes an operator's commands. Only the log answers one, so a repeat gets the same answer. */
 final class Steering {
@@ -109,58 +107,40 @@ final class Steering {
     try (Quota.Share _ = plans.take(1)) {
       Evacuate asked = command.getEvacuate();
       StatusSnapshot snapshot = asked.getBack() ? leader.snapshotOfRacks() : leader.snapshot();
-      Site site = asked.hasInventory() ? Inventories.decode(asked.getInventory()) : snapshot.site();
-      if (site == null
-          || snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
+      if (snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
         return Veto.NONE;
-      } else if (asked.getBack()) {
-        return misfitOfWayBack(snapshot, asked);
       }
-      Fit plan = preview(site, snapshot).fitOfNewWork(asked);
-      return plan == null || plan.fits() ? Veto.NONE : new Veto(words(plan), true);
-    } catch (BadInput unknownPlace) {
-      return new Veto(String.valueOf(unknownPlace.getMessage()), false);
+      LedgerCopy copy = leader.ledger();
+      WhatIf.Result night =
+          new WhatIf(copy, leader.measurements(), copy.sampled() ? leader.traffic() : null, 0)
+              .evacuate(asked);
+      if (!night.addsVms()) {
+        return Veto.NONE;
+      }
+      List<String> silent = asked.getBack() ? silentHomes(snapshot, night) : List.of();
+      if (!silent.isEmpty()) {
+        return new Veto(
+            "original hosts do not answer: %s. Power them on, cordon them, or set \"anyway\", which sends their VMs elsewhere while they are silent. Either way, use a new id"
+                .formatted(Notice.names(silent)),
+            true);
+      }
+      Fit plan = night.fit();
+      return plan.fits() ? Veto.NONE : new Veto(words(plan), true);
+    } catch (BadInput refused) {
+      return new Veto(String.valueOf(refused.getMessage()), false);
     }
   }
 
   /**
    * Racks that were called safe may be without power, and their VMs would then go to other hosts.
    */
-  private Veto misfitOfWayBack(StatusSnapshot snapshot, Evacuate asked) {
-    WayBack way = snapshot.wayBack();
-    if (way == null || way.moving().isEmpty()) {
-      return Veto.NONE;
-    }
-    Set<String> wanted =
-        new HashSet<>(Maps.filterKeys(way.hosts(), way.moving()::contains).values());
-    List<String> silent =
-        snapshot.hosts().stream()
-            .filter(host ->
-                wanted.contains(host.host())
-                    && (!host.connected() || host.overdue())
-                    && !host.cordoned()
-                    && !host.off())
-            .map(HostStatus::host)
-            .toList();
-    if (!silent.isEmpty()) {
-      return new Veto(
-          "original hosts do not answer: %s. Power them on, cordon them, or set \"anyway\", which sends their VMs elsewhere while they are silent. Either way, use a new id"
-              .formatted(Notice.names(silent)),
-          true);
-    }
-    Fit plan = preview(Inventories.decode(way.inventory()), snapshot).fitOfWayBack(way, asked);
-    return plan.fits() ? Veto.NONE : new Veto(words(plan), true);
-  }
-
-  private Preview preview(Site files, StatusSnapshot snapshot) {
-    Status status = snapshot.status();
-    return new Preview(
-        files,
-        status,
-        snapshot.vms(),
-        leader.measurements(),
-        Preview.hasSamples(status) ? leader.traffic() : null,
-        0);
+  private static List<String> silentHomes(StatusSnapshot snapshot, WhatIf.Result wayBack) {
+    Set<String> homes = wayBack.goals().values().stream().map(Goal::home).collect(toSet());
+    return snapshot.hosts().stream()
+        .filter(host -> (!host.connected() || host.overdue()) && !host.cordoned() && !host.off())
+        .map(HostStatus::host)
+        .filter(homes::contains)
+        .toList();
   }
 
   private static String words(Fit plan) {

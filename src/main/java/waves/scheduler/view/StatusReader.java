@@ -2,11 +2,13 @@ package waves.scheduler.view;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,24 +17,28 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
+import waves.control.ledger.Snapshots;
 import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
+import waves.control.proto.Snapshot;
 import waves.control.proto.SplitState;
 import waves.planner.Compression;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
+import waves.planner.Impediments.Impediment;
 import waves.planner.LinkState;
 import waves.planner.Move;
 import waves.planner.Outlook;
 import waves.planner.Writes;
-import waves.scheduler.api.Groundwork;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Measurements.CountedLink;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
-import waves.site.Limits;
 import waves.site.Link;
 
 /**
@@ -118,19 +124,7 @@ public final class StatusReader {
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
       return () ->
-          new Measurements(
-              0,
-              List.of(),
-              List.of(),
-              0,
-              0,
-              0,
-              0,
-              0,
-              counted,
-              List.of(),
-              Groundwork.NONE,
-              List.of());
+          new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), List.of());
     }
     List<VmState> vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -147,7 +141,7 @@ public final class StatusReader {
         ledger.excessBytes().entrySet().stream()
             .map(each -> new Measurements.Excess(each.getKey(), each.getValue()))
             .toList();
-    Supplier<Groundwork> groundwork = GroundworkReport.of(view, leaderFacts.hosts());
+
     return () -> {
       Map<String, Writes> measured = known.get();
       Map<String, Compression> compressions = packed.get();
@@ -179,9 +173,55 @@ public final class StatusReader {
           outdated,
           counted,
           excess,
-          groundwork.get(),
           refused(impediments));
     };
+  }
+
+  /** The rest of the work, for another thread. */
+  public Supplier<LedgerCopy> ledgerCopy() {
+    Snapshot whole = Snapshots.take(ledger);
+    Map<String, Impediment> guests = new TreeMap<>(view.impediments().guests());
+    // The copy has what its files declare, and new files may take that back.
+    guests
+        .entrySet()
+        .removeIf(each ->
+            ledger.fleet().find(each.getKey()) instanceof VmState vm
+                && each.getValue().obstacle().equals(Impediments.declared(vm.listed())));
+    List<LedgerCopy.Outgrown> outgrown = outgrown(guests.keySet());
+    return () ->
+        new LedgerCopy(
+            epochMs,
+            Base64.getEncoder().encodeToString(Snapshots.forPlanning(whole).toByteArray()),
+            findings(guests),
+            findings(view.impediments().hosts()),
+            outgrown,
+            outlook.chatter().measuredBytesPerS() != null);
+  }
+
+  private static List<LedgerCopy.Finding> findings(Map<String, Impediment> byName) {
+    return byName.entrySet().stream()
+        .map(each -> new LedgerCopy.Finding(each.getKey(), each.getValue().obstacle()))
+        .toList();
+  }
+
+  private List<LedgerCopy.Outgrown> outgrown(Set<String> stuck) {
+    List<LedgerCopy.Outgrown> outgrown = new ArrayList<>();
+    for (HostFacts host : stuck.isEmpty() ? List.<HostFacts>of() : leaderFacts.hosts()) {
+      for (Guest guest :
+          host.listing() == null ? List.<Guest>of() : host.listing().getGuestsList()) {
+        if (stuck.contains(guest.getVm())
+            && guest.getState() == GuestState.RUNNING
+            && guest.getObstacle().isEmpty()
+            && ledger.fleet().find(guest.getVm()) instanceof VmState vm
+            && vm.host().name().equals(host.host().name())) {
+          var found = new LedgerCopy.Outgrown(vm.name(), guest.getMemoryBytes(), guest.getUuid());
+          if (!found.fits(vm.listed())) {
+            outgrown.add(found);
+          }
+        }
+      }
+    }
+    return outgrown;
   }
 
   private static List<Measurements.Refused> refused(Impediments impediments) {
@@ -217,7 +257,6 @@ public final class StatusReader {
         new Withheld(leaderFacts.hosts()),
         view.impediments(),
         leaderFacts.waits(),
-        ledger.hasInventory() ? ledger.fleet().site().limits() : Limits.usual(1),
         Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId));
   }
 

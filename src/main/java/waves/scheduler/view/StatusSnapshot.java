@@ -5,16 +5,13 @@ import static waves.scheduler.view.VmRows.orNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Inventories;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
-import waves.control.ledger.WayBack;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
 import waves.control.proto.Scope;
@@ -79,31 +76,6 @@ public final class StatusSnapshot {
   /** The latest inventory as it was given, or null before the first. */
   public @Nullable Site site() {
     return facts.site();
-  }
-
-  /** What a {@code return} would do now, or null if it would be refused or would add no VM. */
-  public @Nullable WayBack wayBack() {
-    Site site = facts.site();
-    if (site != null && WayBack.hasBegun(facts.vms())) {
-      return restOfWayBack(site);
-    }
-    return site == null || facts.vms().stream().anyMatch(VmState::due)
-        ? null
-        : WayBack.of(
-            Inventories.encode(site), facts.vms(), facts.settings(), facts.rows().epochMs());
-  }
-
-  private @Nullable WayBack restOfWayBack(Site site) {
-    List<VmState> away =
-        facts.vms().stream()
-            .filter(vm -> vm.assignment().hasOriginalHost() && vm.present() && !vm.excluded())
-            .filter(vm -> vm.host().hall().equals(site.evacuation().from()))
-            .toList();
-    Map<String, String> homes = new LinkedHashMap<>();
-    away.forEach(vm -> homes.put(vm.name(), vm.assignment().getOriginalHost()));
-    return away.stream().allMatch(VmState::due)
-        ? null
-        : new WayBack(Inventories.encode(site), homes, homes.keySet());
   }
 
   /** The evacuation, the moves beside it, and then the drains of hosts, oldest first. */

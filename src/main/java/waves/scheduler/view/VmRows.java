@@ -20,10 +20,8 @@ import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
 import waves.planner.Obstacle;
 import waves.planner.Waits;
-import waves.scheduler.api.Terms;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.VmStatus.State;
-import waves.site.Limits;
 import waves.site.Shell;
 import waves.site.Times;
 
@@ -47,7 +45,6 @@ record VmRows(
     Withheld withheld,
     Impediments impediments,
     Waits waits,
-    Limits siteLimits,
     Map<Long, HostDrain> drains) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
@@ -176,8 +173,7 @@ record VmRows(
             : reason.fix(),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
         coldMove(vm),
-        wave > 0 ? wave : null,
-        Terms.of(vm, siteLimits));
+        wave > 0 ? wave : null);
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */

@@ -239,7 +239,6 @@ class VmRowsTest {
         new Withheld(listed),
         Impediments.NONE,
         waits,
-        Limits.usual(1),
         Map.of());
   }
 

@@ -1,0 +1,54 @@
+package waves.scheduler.api;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.List;
+import waves.control.ledger.Census;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.Snapshots;
+import waves.control.proto.Snapshot;
+import waves.planner.Obstacle;
+import waves.site.BadInput;
+import waves.site.Vm;
+
+/**
+ * The ledger, and what only its leader knows against moves. It serves {@link WhatIf}, and its form
+ * may change with any release.
+ *
+ * @param ledger a snapshot with no history, in Base64
+ * @param outgrown the guests that cannot move live only because their rows do not describe them
+ * @param sampled there are flow samples to plan from
+ */
+public record LedgerCopy(
+    long epochMs,
+    String ledger,
+    List<Finding> guests,
+    List<Finding> hosts,
+    List<Outgrown> outgrown,
+    boolean sampled) {
+
+  /** Why a guest cannot move live, or a host takes none. */
+  public record Finding(String name, Obstacle obstacle) {}
+
+  /** A guest, and the memory and UUID that its hypervisor lists. */
+  public record Outgrown(String vm, long memoryBytes, String uuid) {
+    /** Whether the row is this guest's, and has room for it. */
+    public boolean fits(Vm row) {
+      return !Census.isLarger(memoryBytes, row) && !row.isOtherThan(uuid);
+    }
+  }
+
+  /** A ledger of the caller's own. */
+  Ledger open() {
+    try {
+      Snapshot snapshot = Snapshot.parseFrom(Base64.getDecoder().decode(ledger));
+      if (snapshot.getVersion() != Ledger.FORMAT_VERSION) {
+        throw new BadInput("To plan, use the same release of waves as the schedulers.");
+      }
+      return Snapshots.restore(snapshot);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

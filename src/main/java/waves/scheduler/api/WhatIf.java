@@ -1,0 +1,286 @@
+package waves.scheduler.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Inventories;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.VmState;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Reply;
+import waves.control.proto.SetSchedule;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.planner.Compression;
+import waves.planner.Fit;
+import waves.planner.Goal;
+import waves.planner.Impediments;
+import waves.planner.Impediments.Impediment;
+import waves.planner.LinkState;
+import waves.planner.Obstacle;
+import waves.planner.PastMoves;
+import waves.planner.Writes;
+import waves.site.BadInput;
+import waves.site.Site;
+
+/**
+ * Plans an {@code evacuate} or a {@code return} before it is given. It applies the command to a
+ * copy of the ledger, so the plan goes by the very rules that the night will. A command that the
+ * ledger refuses is {@link BadInput}.
+ *
+ * @param leastRoundTripS the halls are at least this far apart, whatever streams have measured
+ */
+public record WhatIf(
+    LedgerCopy copy,
+    Measurements measurements,
+    @Nullable SampledFlows traffic,
+    double leastRoundTripS) {
+
+  /** A command plans on its own machine, which spares the leader. */
+  public static WhatIf fetch(ApiClient client, double leastRoundTripS) throws IOException {
+    LedgerCopy copy = client.ledger();
+    return new WhatIf(
+        copy, client.measurements(), copy.sampled() ? client.traffic() : null, leastRoundTripS);
+  }
+
+  /** With these files as the request's inventory. */
+  public Result evacuate(Site files, Evacuate request) {
+    return evacuate(request.toBuilder().setInventory(Inventories.encode(files)).build());
+  }
+
+  public Result evacuate(Evacuate request) {
+    return new Result(request);
+  }
+
+  /** The site as the cluster will have it under these files, with each VM where it is now. */
+  public Site site(Site files) {
+    return evacuate(files, Evacuate.getDefaultInstance()).backlog.site();
+  }
+
+  /** The plan for emptying the whole hall from here. */
+  public Assessment ofHall(Site files) {
+    return evacuate(files, Evacuate.getDefaultInstance()).plan();
+  }
+
+  /** A forecast does not count on a retry's success. */
+  private static Map<String, Impediment> inForce(List<LedgerCopy.Finding> findings) {
+    Map<String, Impediment> byName = new HashMap<>();
+    findings.forEach(one -> byName.put(one.name(), new Impediment(one.obstacle(), false)));
+    return byName;
+  }
+
+  /** The evacuation as it would stand after one request. */
+  public final class Result {
+    private final Ledger ledger = copy.open();
+    private final List<VmState> before = ledger.fleet().copyOfAll();
+    private final Set<String> offBefore = ledger.controls().off();
+    private final boolean turnsHalls;
+    private final boolean isReturn;
+    private final Backlog backlog;
+
+    private Result(Evacuate request) {
+      String from = ledger.fleet().site().evacuation().from();
+      boolean movesNothing =
+          request.hasInventory() && request.getInventory().getFromHall().isEmpty();
+      Reply reply =
+          apply(
+              movesNothing
+                  ? Command.newBuilder().setSurvey(request.getInventory())
+                  : Command.newBuilder().setEvacuate(request));
+      if (reply.getResult() != Reply.Result.ACCEPTED && request.hasStartEpochMs()) {
+        // Only `schedule` can give another start to VMs that were all asked for already.
+        reply = apply(Command.newBuilder().setEvacuate(request.toBuilder().clearStartEpochMs()));
+        apply(
+            Command.newBuilder()
+                .setSetSchedule(
+                    SetSchedule.newBuilder().setStartEpochMs(request.getStartEpochMs())));
+      }
+      if (reply.getResult() != Reply.Result.ACCEPTED) {
+        throw new BadInput(reply.getMessage());
+      }
+      turnsHalls = !from.equals(ledger.fleet().site().evacuation().from());
+      isReturn = request.getBack();
+      backlog = backlog();
+    }
+
+    private Reply apply(Command.Builder command) {
+      var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(copy.epochMs());
+      return requireNonNull(ledger.apply(entry.setCommand(command).build()).reply());
+    }
+
+    /** By VM, for all that would then be due. */
+    public Map<String, Goal> goals() {
+      return backlog.goals();
+    }
+
+    /** Whether any of them is not due already. */
+    public boolean addsVms() {
+      return !before.stream()
+          .filter(VmState::due)
+          .filter(vm ->
+              ledger.fleet().find(vm.name()) instanceof VmState now
+                  && now.askedHall().equals(vm.askedHall()))
+          .map(VmState::name)
+          .collect(toSet())
+          .containsAll(goals().keySet());
+    }
+
+    public Assessment plan() {
+      return Assessment.of(backlog, writes(), links(), pastMoves());
+    }
+
+    /** The verdict alone of {@link #plan}, which is quicker. */
+    public Fit fit() {
+      return Fit.of(backlog, writes(), links(), pastMoves());
+    }
+
+    /**
+     * An unknown VM, or a group that waits for one, has no goal in the ledger, but has in the plan.
+     */
+    private Backlog backlog() {
+      Backlog all = ledger.backlog(ledger.clock().beginsEpochMs(copy.epochMs())).get();
+      var halls = all.site().evacuation();
+      Map<String, Impediment> stuck = stuckGuests();
+      Map<String, Goal> goals = new LinkedHashMap<>();
+      for (VmState vm : ledger.fleet().all()) {
+        boolean outward = !vm.askedHall().equals(halls.from());
+        boolean mayBeDue =
+            vm.due()
+                || (vm.missing() && !vm.excluded() && vm.standing() == VmState.Standing.PENDING);
+        if (mayBeDue && (outward || isReturn)) {
+          var own =
+              new Goal(
+                  outward ? halls.targets() : List.of(halls.from()),
+                  vm.home(),
+                  0,
+                  null,
+                  Goal.EVACUATION);
+          goals.put(vm.name(), vm.drainsOnly() ? own : all.goals().getOrDefault(vm.name(), own));
+        }
+        if (vm.heldBy() instanceof VmState.Absentee mate && mate.unknown()) {
+          stuck.put(vm.name(), new Impediment(mate.obstacle(), false));
+          stuck.put(mate.vm(), new Impediment(mate.obstacle(), false));
+        }
+      }
+      Map<String, Impediments.Refusal> refusals = new HashMap<>();
+      if (!turnsHalls) {
+        measurements
+            .refused()
+            .forEach(some -> some.vms().forEach(vm -> refusals.put(vm, some.by())));
+      }
+      Map<String, Compression> compressions = new HashMap<>();
+      measurements
+          .guests()
+          .forEach(guest -> compressions.compute(guest.vm(), (_, _) -> guest.compression()));
+      double roundTripS =
+          measurements.links().stream()
+              .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
+              .reduce(leastRoundTripS, Math::max);
+      Site site = countedOnce(traffic == null ? all.site() : traffic.appliedTo(all.site()));
+      return new Backlog(
+          Impediments.labelled(site, refusals),
+          goals,
+          Map.of(),
+          all.controls(),
+          all.epochMs(),
+          new Impediments(stuck, inForce(copy.hosts())),
+          compressions,
+          roundTripS);
+    }
+
+    private Map<String, Impediment> stuckGuests() {
+      Fleet fleet = ledger.fleet();
+      Map<String, Impediment> stuck = inForce(copy.guests());
+      for (LedgerCopy.Outgrown guest : copy.outgrown()) {
+        if (fleet.find(guest.vm()) instanceof VmState vm && guest.fits(vm.listed())) {
+          stuck.remove(guest.vm());
+        }
+      }
+      for (String host : Sets.difference(offBefore, ledger.controls().off())) {
+        String reason =
+            "these new files list it on %s, which was declared off; take it out of vms.csv, or start that host's agent"
+                .formatted(host);
+        fleet
+            .residents(host)
+            .forEach(vm -> stuck.put(vm, new Impediment(new Obstacle(reason, null), false)));
+      }
+      return stuck;
+    }
+
+    /** A host's next listing will take off its excess whatever the new rows now count. */
+    private Site countedOnce(Site site) {
+      if (ledger.excessBytes().isEmpty()) {
+        return site;
+      }
+      Map<String, Long> grown = new HashMap<>();
+      before.stream()
+          .filter(VmState::present)
+          .forEach(vm -> grown.merge(vm.host().name(), -vm.vm().memoryBytes(), Long::sum));
+      ledger.fleet().all().stream()
+          .filter(VmState::present)
+          .forEach(vm -> grown.merge(vm.host().name(), vm.vm().memoryBytes(), Long::sum));
+      return site.withHosts(
+          site.hosts().stream()
+              .map(host ->
+                  host.withMemory(
+                      host.memoryBytes()
+                          + Math.clamp(
+                              grown.getOrDefault(host.name(), 0L),
+                              0L,
+                              ledger.excessBytes().getOrDefault(host.name(), 0L))))
+              .toList());
+    }
+
+    private Map<String, Writes> writes() {
+      Map<String, Writes> writes = new HashMap<>();
+      for (Measurements.Guest guest : measurements.guests()) {
+        if (ledger.fleet().find(guest.vm()) instanceof VmState vm) {
+          double tailBytes = (double) vm.vm().memoryBytes() - guest.hotBytes();
+          writes.put(
+              vm.name(),
+              new Writes(
+                  guest.dirtyBytesPerS(), guest.hotBytes(), guest.tailBytesPerS(), tailBytes));
+        }
+      }
+      return writes;
+    }
+
+    private Map<String, LinkState> links() {
+      boolean inward = isReturn && (turnsHalls || backlog.site().evacuation().targets().size() > 1);
+      Map<String, LinkState> links = new HashMap<>();
+      backlog.site().links().forEach(link -> links.put(link.name(), LinkState.uncounted(link)));
+      for (Measurements.CountedLink counted : measurements.countedLinks()) {
+        links.put(
+            counted.link(),
+            inward ? requireNonNullElse(counted.back(), counted.state()) : counted.state());
+      }
+      return links;
+    }
+
+    private PastMoves pastMoves() {
+      List<PastMoves.Switchover> past =
+          before.stream()
+              .map(VmState::journey)
+              .filter(one -> one.getSwitchedEpochMs() != 0 && one.hasFinalCopyS())
+              .filter(one -> one.getPauseS() > 0 && !one.getPauseUnknown())
+              .map(one ->
+                  new PastMoves.Switchover(
+                      one.getSwitchedEpochMs(), one.getPauseS(), one.getFinalCopyS()))
+              .toList();
+      return PastMoves.of(
+          measurements.emptyShare(), measurements.startS(), measurements.sweepS(), past);
+    }
+  }
+}
