@@ -32,6 +32,7 @@ final class AffinityCheck {
                 .filter(one ->
                     night.groups.of(one.vm().name(), split.fromS(), split.toS()).contains(group))
                 .toList();
+        checkOneHall(night, group, members, split, findings);
         double beforeS = split.fromS() == night.startS ? earlier.getOrDefault(group, 0.0) : 0;
         double countedS = beforeS + countedS(night, members, split);
         if (countedS > limitS) {
@@ -46,6 +47,39 @@ final class AffinityCheck {
       }
     }
     return findings;
+  }
+
+  /** Members that leave a hall while the group is split are never in two others at once. */
+  private static void checkOneHall(
+      Night night, String group, List<GuestHistory> members, Split split, Findings findings) {
+    record Crossing(GuestHistory member, String from, String to, double atS) {}
+    List<Crossing> crossings =
+        members.stream()
+            .flatMap(member ->
+                member.pauses.stream()
+                    .map(move ->
+                        new Crossing(
+                            member,
+                            night.hall(move.from()),
+                            night.hall(move.to()),
+                            move.resumeS())))
+            .filter(one ->
+                !one.from.equals(one.to) && split.fromS() <= one.atS && one.atS <= split.toS())
+            .toList();
+    for (Crossing one : crossings) {
+      for (Crossing other : crossings) {
+        if (other.atS <= one.atS
+            && other.from.equals(one.from)
+            && !other.to.equals(one.to)
+            && night.hall(other.member.hostAt(one.atS)).equals(other.to)
+            && !other.member.wasDead(other.atS, one.atS)) {
+          findings.breach(
+              "by %.3f s %s had been sent to both %s and %s",
+              night.since(one.atS), group, other.to, one.to);
+          return;
+        }
+      }
+    }
   }
 
   private static double countedS(Night night, List<GuestHistory> members, Split split) {

@@ -42,11 +42,16 @@ public final class Audit {
     Map<String, Findings> checks = new LinkedHashMap<>();
     checks.put(Summary.ONE_HOST, oneHost.findings);
     checks.put("budget", budget.findings);
-    checks.put("durable", inEach(night, DurableCheck::check));
-    checks.put("progress", inEach(night, ProgressCheck::check));
+    checks.put(
+        "durable",
+        DrainsCheck.onEach(night, inEach(night, DurableCheck::check), DrainsCheck::durable));
+    checks.put(
+        "progress",
+        DrainsCheck.onEach(night, inEach(night, ProgressCheck::check), DrainsCheck::progress));
     checks.put("affinity", inEach(night, new AffinityCheck()::check));
     checks.put("tenants", TenantsCheck.check(night));
-    checks.put("safe-racks", inEach(night, SafeRacksCheck::check));
+    checks.put(
+        "safe-racks", SafeRacksCheck.withEmptyHosts(night, inEach(night, SafeRacksCheck::check)));
     checks.put("placement", PlacementCheck.check(night));
     checks.put("windows", inEach(night, WindowsCheck::check));
     Map<String, Verdict> verdicts = new LinkedHashMap<>();

@@ -1,6 +1,7 @@
 package waves.audit;
 
 import java.util.List;
+import waves.audit.GuestHistory.Pause;
 import waves.audit.GuestHistory.Run;
 import waves.audit.evidence.Event.Standing;
 import waves.audit.evidence.Event.StatusRead;
@@ -15,6 +16,11 @@ final class DurableCheck {
       findings.doubt("no client recorded an acknowledged request");
     }
     night.guests().forEach(guest -> ObedienceCheck.check(night, guest, findings));
+    for (GuestHistory guest : night.guests()) {
+      if (guest.pauses.stream().anyMatch(Pause::moved) && !night.behind(guest.vm().host())) {
+        guest.reads.forEach(read -> checkHost(night, guest, read, findings));
+      }
+    }
     for (GuestHistory guest : night.due()) {
       Setting wanted = night.steering.wanted(guest.vm());
       for (StatusRead read : guest.reads) {
@@ -30,12 +36,20 @@ final class DurableCheck {
     return findings;
   }
 
+  private static void checkHost(
+      Night night, GuestHistory guest, StatusRead read, Findings findings) {
+    if (!guest.runs.isEmpty() && !mayHaveOwned(night, guest, read)) {
+      findings.lack(
+          "at %.3f s status put %s on %s, where it was not",
+          night.since(read.sentS()), read.vm(), read.host());
+    }
+  }
+
   private static void checkRead(
       Night night, GuestHistory guest, Setting wanted, StatusRead read, Findings findings) {
     double atS = night.since(read.sentS());
-    if (!guest.runs.isEmpty() && !mayHaveOwned(night, guest, read)) {
-      findings.lack("at %.3f s status put %s on %s, where it was not", atS, read.vm(), read.host());
-    } else if (read.standing() == Standing.MOVED && night.behind(read.host())) {
+    checkHost(night, guest, read, findings);
+    if (read.standing() == Standing.MOVED && night.behind(read.host())) {
       findings.breach("at %.3f s status said that %s had moved, and it had not", atS, read.vm());
     } else if (read.standing() == Standing.UNREQUESTED
         && night.behind(read.host())

@@ -4,8 +4,10 @@ import com.google.common.math.Quantiles;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
@@ -26,6 +28,7 @@ final class Figures {
   Figures(Night night) {
     this.night = night;
     lastSwitchS = night.startS;
+    night.guests().forEach(this::countMoves);
     night.due().forEach(this::count);
   }
 
@@ -45,10 +48,12 @@ final class Figures {
                 * 1000);
     double siteS = night.site.evacuation().deadlineEpochMs(startMs) / 1000.0;
     double deadlineS =
-        round(
-            night.steering.deadlineS(siteS).most(Math.nextUp(endS), endS)
-                - Math.round(night.startS * 1000) / 1000.0,
-            3);
+        !night.site.hasEvacuation()
+            ? 0
+            : round(
+                night.steering.deadlineS(siteS).most(Math.nextUp(endS), endS)
+                    - Math.round(night.startS * 1000) / 1000.0,
+                3);
     return new Summary(
         moved,
         left,
@@ -57,9 +62,9 @@ final class Figures {
         hasFloor ? round(timeS / floorS, 4) : null,
         deadlineS,
         moved > 0 && timeS > deadlineS,
-        moved == 0 ? null : round(sentBytes / movedBytes, 4),
+        movedBytes == 0 ? null : round(sentBytes / movedBytes, 4),
         round(sentBytes / 1e9, 2),
-        moved == 0 ? null : round(linkBytes / movedBytes, 4),
+        movedBytes == 0 ? null : round(linkBytes / movedBytes, 4),
         round(linkBytes / 1e9, 2),
         pauseMs(50),
         pauseMs(99),
@@ -77,24 +82,99 @@ final class Figures {
         night.peakMoves,
         round(peakBudgetShare, 4),
         night.bytesPerRealByte,
+        drains(),
         promises,
         oneHost,
         findings);
   }
 
-  private void count(GuestHistory guest) {
+  private List<Summary.Drain> drains() {
+    List<Summary.Drain> all = new ArrayList<>();
+    var drains = new Drains(night);
+    if (Double.isFinite(night.firstEvacuatedS)) {
+      all.add(
+          drain(
+              "evacuation",
+              night.startS,
+              left,
+              (guest, move) ->
+                  night.behind(move.from())
+                      && !night.behind(move.to())
+                      && night.steering.wanted(guest.vm()).most(move.stopS(), move.resumeS()) > 0));
+    }
+    for (DrainHistory drain : night.drains) {
+      List<Summary.Blocked> stay =
+          night.guests().stream()
+              .filter(guest ->
+                  !guest.died() && drain.surelyHasOut(guest.host(), night.endS, night.endS))
+              .map(guest -> new Summary.Blocked(guest.vm().name(), whyLeft(guest)))
+              .toList();
+      all.add(
+          drain(
+              drain.name,
+              drain.asked.atS(),
+              stay,
+              (guest, move) ->
+                  drains
+                      .mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
+                      .anyMatch(drain::equals)));
+    }
+    return all;
+  }
+
+  /** A copy is tested as a move that lasts as long. One that was under way serves it at once. */
+  private Summary.Drain drain(
+      String name,
+      double askedS,
+      List<Summary.Blocked> blocked,
+      BiPredicate<GuestHistory, Pause> serves) {
+    var copies = new DoubleSummaryStatistics();
+    var switchovers = new DoubleSummaryStatistics();
+    for (GuestHistory guest : night.guests()) {
+      guest.transfers.stream()
+          .map(copy ->
+              new Pause(copy.fromS(), copy.toS(), copy.host(), guest.destinationAt(copy.fromS())))
+          .filter(copy -> serves.test(guest, copy))
+          .forEach(copy -> copies.accept(night.since(Math.max(askedS, copy.stopS()))));
+      guest.pauses.stream()
+          .filter(move -> move.moved() && serves.test(guest, move))
+          .forEach(move -> switchovers.accept(night.since(move.resumeS())));
+    }
+    return new Summary.Drain(
+        name,
+        round(night.since(askedS), 2),
+        copies.getCount() == 0 ? null : round(copies.getMin(), 2),
+        switchovers.getCount() == 0 ? null : round(switchovers.getMax(), 2),
+        (int) switchovers.getCount(),
+        blocked);
+  }
+
+  private void countMoves(GuestHistory guest) {
     int switchovers = 0;
     for (Pause pause : guest.pauses) {
       pausesMs.add(pause.lengthS() * 1000);
       longPauses += pause.lengthS() > OneHostCheck.limitS(night, guest, pause) ? 1 : 0;
       if (pause.moved()) {
         switchovers++;
-        lastSwitchS = Math.max(lastSwitchS, pause.resumeS());
+        Setting wanted =
+            night.behind(pause.to())
+                ? night.steering.wantedBack(guest.vm())
+                : night.steering.wanted(guest.vm());
+        if (night.drains.isEmpty()
+            || (night.behind(pause.from()) != night.behind(pause.to())
+                && wanted.most(pause.stopS(), pause.resumeS()) > 0)) {
+          lastSwitchS = Math.max(lastSwitchS, pause.resumeS());
+        } else if (!night.behind(pause.from()) || night.behind(pause.to())) {
+          movedBytes += guest.vm().memoryBytes();
+        }
       }
     }
     aborts += Math.max(0, guest.attempts - switchovers);
     sentBytes += guest.sentBytes;
     throttleS += guest.throttleS();
+  }
+
+  private void count(GuestHistory guest) {
     if (night.behind(guest.host())) {
       left.add(new Summary.Blocked(guest.vm().name(), whyLeft(guest)));
     } else {

@@ -68,11 +68,18 @@ final class Hindsight {
                 && judge(toMove(unit, hall), hall));
   }
 
-  /** Those of the unit that are not in that hall, or all of it for a move within the hall. */
+  /**
+   * Those of the unit that are not in that hall, or if all are, those on the hosts that drains
+   * empty.
+   */
   List<GuestHistory> toMove(List<GuestHistory> unit, String hall) {
     List<GuestHistory> outside =
         unit.stream().filter(guest -> !night.hall(guest.host()).equals(hall)).toList();
-    return outside.isEmpty() ? unit : outside;
+    return outside.isEmpty()
+        ? unit.stream()
+            .filter(guest -> new Drains(night).mayClose(guest.host(), night.endS, night.endS))
+            .toList()
+        : outside;
   }
 
   private boolean isSplit(List<GuestHistory> unit) {
@@ -153,7 +160,9 @@ final class Hindsight {
 
   private @Nullable Host place(Vm vm, String hall, ListMultimap<String, Vm> placed) {
     return night.site.hosts().stream()
+        .filter(host -> !night.behind(host.name()) || night.firstEvacuatedS > night.endS)
         .filter(host -> host.hall().equals(hall))
+        .filter(host -> !new Drains(night).mayClose(host.name(), sinceS, night.endS))
         .filter(host -> takes(host, vm, placed))
         .filter(host -> !failed(host))
         .filter(host ->

@@ -114,7 +114,10 @@ record LinkHistory(
     double bytes = 0;
     for (double atS = fromS; atS < toS; ) {
       double untilS = Math.min(atS + 1, room.nextChangeS(atS));
-      bytes += Math.max(0, forth.bytes(atS, untilS) - (room.upTo(untilS) - room.upTo(atS)));
+      double roomBytes = room.upTo(untilS) - room.upTo(atS);
+      bytes +=
+          Math.max(0, forth.bytes(atS, untilS) - roomBytes)
+              + Math.max(0, back.bytes(atS, untilS) - roomBytes);
       atS = untilS;
     }
     return bytes;

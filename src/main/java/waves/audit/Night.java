@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
@@ -42,6 +43,13 @@ public final class Night {
   final Groups groups;
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
+  final List<Event.DrainsRead> drainsReads;
+
+  /** The drains of hosts, which outlast a change of halls. */
+  final List<DrainHistory> drains;
+
+  /** When an evacuation or a move may first have been asked for. */
+  final double firstEvacuatedS;
 
   /** By the host that was dialled. */
   final ListMultimap<String, Event.Relayed> connections = ArrayListMultimap.create();
@@ -91,6 +99,17 @@ public final class Night {
     List<Event.FaultBegan> began = only(Event.FaultBegan.class, events);
     requests = only(Event.Request.class, events);
     racksReads = only(Event.RacksRead.class, events);
+    drainsReads = only(Event.DrainsRead.class, events);
+    drains = run == null ? DrainHistory.of(requests, drainsReads) : run.drains;
+    firstEvacuatedS =
+        requests.stream()
+            .filter(request -> request.outcome() != Event.Outcome.REFUSED)
+            .filter(request ->
+                Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS, Action.MOVE)
+                    .contains(request.action()))
+            .mapToDouble(Event.Request::sentS)
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
     List<Event.Unwitnessed> unwitnessed = only(Event.Unwitnessed.class, events);
     gaps = run == null ? new Gaps(records, runs, began, unwitnessed) : run.gaps;
     faults = new Faults(began, only(Event.FaultEnded.class, events), hosts.keySet());
@@ -102,9 +121,14 @@ public final class Night {
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
     spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();
     endS = events.isEmpty() ? 0 : events.getLast().atS();
-    OptionalDouble evacuated = firstS(requests, Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS));
     OptionalDouble asked =
-        evacuated.isPresent() ? evacuated : firstS(requests, Set.of(Action.MOVE));
+        Stream.of(
+                Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS),
+                site.hasEvacuation()
+                    ? Set.of(Action.MOVE, Action.DRAIN)
+                    : Set.of(Action.HALLS, Action.DRAIN))
+            .flatMapToDouble(actions -> firstS(only(Event.Request.class, events), actions).stream())
+            .findFirst();
     acknowledged = asked.isPresent() || (run != null && run.acknowledged);
     DoubleStream unseen =
         unwitnessed.stream()
@@ -190,7 +214,7 @@ public final class Night {
             .toList());
   }
 
-  private List<GuestHistory> named(Collection<String> vms) {
+  List<GuestHistory> named(Collection<String> vms) {
     return vms.stream().map(guests::get).filter(Objects::nonNull).toList();
   }
 

@@ -2,6 +2,7 @@ package waves.audit;
 
 import com.google.common.collect.Range;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
@@ -60,18 +61,45 @@ final class ObedienceCheck {
         Splits.perhapsKnown(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();
     double out = steering.wanted(vm).most(fromS, toS);
     double back = steering.wantedBack(vm).most(fromS, toS);
-    boolean asked = (night.behind(to) ? back : out) > 0;
+    var drains = new Drains(night);
+    List<String> sources = possibleSources(guest, fromS, toS);
+    boolean drained =
+        sources.stream()
+                .anyMatch(from -> drains.mayAsk(guest, from, to, fromS, toS).findAny().isPresent())
+            || (!splits.isEmpty() && drains.mayHoldAMate(vm.name(), fromS, toS));
+    boolean asked =
+        night.behind(to)
+            ? back > 0 && !sources.stream().allMatch(night::behind)
+            : out > 0
+                && sources.stream().anyMatch(night::behind)
+                && night.site.evacuation().targets().contains(night.hall(to));
     boolean mayTurnRound = !splits.isEmpty();
     if (splits.stream().anyMatch(split -> split.crossingFromS() < toS) || mateCrossed) {
       return null;
-    } else if (!asked && !(mayTurnRound && out + back > 0)) {
+    } else if (drains.surelyCloses(to, fromS, toS)) {
+      return "a drain had its destination out";
+    } else if (!drained && !asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
     } else if (splits.isEmpty() && steering.paused().least(fromS, toS) > 0) {
       return "the evacuation was paused";
-    } else if (isBeforeStart(night, fromS, toS)) {
+    } else if (!drained && isBeforeStart(night, fromS, toS)) {
       return "the start time had not come";
     }
     return null;
+  }
+
+  /** Where it ran in this span. The cluster may know one that was booted by any earlier host. */
+  private static List<String> possibleSources(GuestHistory guest, double fromS, double toS) {
+    boolean booted =
+        guest.boots.stream().anyMatch(boot -> boot.atS() <= toS) || guest.wasDead(fromS, toS);
+    Stream<String> others =
+        booted
+            ? guest.stays.stream().filter(stay -> stay.fromS < toS).map(stay -> stay.host)
+            : guest.runs.stream()
+                .map(run -> run.start)
+                .filter(start -> fromS < start.atS() && start.atS() < toS)
+                .map(Event.Running::host);
+    return Stream.concat(Stream.of(guest.hostAt(fromS)), others).toList();
   }
 
   /**

@@ -1,8 +1,13 @@
 package waves.audit;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.StatusRead;
 
@@ -25,22 +30,23 @@ final class ProgressCheck {
     if (!night.acknowledged) {
       findings.doubt("no client recorded an acknowledged request");
     }
-    if (night.steering.paused().most(night.endS, night.endS) > 0
-        || night.steering.startS().least(night.endS, night.endS) > night.endS) {
+    if (night.steering.paused().most(night.endS, night.endS) > 0) {
       return findings;
     }
     var hindsight = new Hindsight(night);
     var chatter = new ChatterLoad(night);
     boolean stalled = stalled(night);
     double calmSinceS = calmSinceS(night);
-    for (GuestHistory guest : night.due()) {
+    for (GuestHistory guest : night.guests()) {
+      List<String> halls = dueIn(night, guest);
+      if (halls == null) {
+        continue;
+      }
       List<GuestHistory> unit =
           night.unitOf(guest, night.endS, night.endS).stream()
               .filter(mate -> mate.equals(guest) || !mate.deleted())
               .toList();
-      if (!night.behind(guest.host())
-          || night.steering.wanted(guest.vm()).least(night.endS, night.endS) == 0
-          || unit.stream().anyMatch(GuestHistory::died)) {
+      if (unit.stream().anyMatch(GuestHistory::died)) {
         continue;
       }
       String vm = guest.vm().name();
@@ -54,7 +60,7 @@ final class ProgressCheck {
         findings.doubt("%s has not moved, and no client read why", vm);
         continue;
       }
-      List<String> halls = night.site.evacuation().targets();
+
       Supplier<Stream<String>> open =
           () -> halls.stream().filter(hall -> hindsight.couldHaveMoved(unit, hall));
       switch (last.standing()) {
@@ -75,7 +81,7 @@ final class ProgressCheck {
             findings.lack(
                 "%s was tried %d times in the last %.0f s, and is neither moved nor blocked",
                 vm, attempts, night.endS - calmSinceS);
-          } else if (stalled && chatter.fillsLinks(guest, halls)) {
+          } else if (stalled && !halls.isEmpty() && chatter.fillsLinks(guest, halls)) {
             findings.lack("chatter has filled the links, and %s is neither moved nor blocked", vm);
           } else if (stalled && open.get().findAny().isPresent()) {
             findings.lack("%s could move, and nothing was sent in the last %.0f s", vm, STALL_S);
@@ -86,6 +92,45 @@ final class ProgressCheck {
       }
     }
     return findings;
+  }
+
+  /**
+   * The halls that are surely open to a guest that is still to move, or null if it need not move.
+   * There are none where requests differ, or its windows may count from either's time.
+   */
+  private static @Nullable List<String> dueIn(Night night, GuestHistory guest) {
+    var drains = new Drains(night);
+    double endS = night.endS;
+    List<Set<String>> wishes = new ArrayList<>();
+    Setting wanted = night.steering.wanted(guest.vm());
+    boolean due =
+        night.behind(guest.vm().host())
+            && night.behind(guest.host())
+            && wanted.least(endS, endS) > 0
+            && night.steering.startS().least(endS, endS) <= endS;
+    if (!due && (night.closed || drains.stillAsk(guest).isEmpty())) {
+      return null;
+    }
+    List<GuestHistory> unit = night.unitOf(guest, endS, endS);
+    for (GuestHistory mate : unit) {
+      if (night.behind(mate.host()) && wanted.most(endS, endS) > 0) {
+        wishes.add(new LinkedHashSet<>(night.site.evacuation().targets()));
+      }
+      night.drains.stream()
+          .filter(drain -> drain.mayHold(mate.host(), endS, endS))
+          .forEach(drain -> wishes.add(drains.possibleHalls(drain, night.hall(mate.host()), endS)));
+    }
+    boolean plain =
+        due
+            || (unit.stream().noneMatch(mate -> mate.vm().rules().hasWindow())
+                && drains.stillAsk(guest).stream()
+                    .allMatch(drain ->
+                        !drain.toHalls.isEmpty()
+                            || drains.possibleHalls(drain, night.hall(guest.host()), endS).size()
+                                == 1));
+    return plain
+        ? List.copyOf(wishes.stream().reduce(Sets::intersection).orElseThrow())
+        : List.of();
   }
 
   /** Since when, in the last hour, nothing from outside can have ended an attempt. */
@@ -104,6 +149,13 @@ final class ProgressCheck {
         && !night.faults.any(sinceS, night.endS)
         && night.steering.paused().most(sinceS, night.endS) == 0
         && night.steering.startS().most(sinceS, night.endS) < sinceS
-        && night.links.stream().allMatch(link -> link.forth().bytes(sinceS, night.endS) < 1);
+        && night.links.stream()
+            .allMatch(link ->
+                link.forth().bytes(sinceS, night.endS) + link.back().bytes(sinceS, night.endS) < 1)
+        && night.connections.values().stream()
+            .noneMatch(one ->
+                one.atS() > sinceS
+                    && !one.from().isEmpty()
+                    && night.hall(one.from()).equals(night.hall(one.to())));
   }
 }

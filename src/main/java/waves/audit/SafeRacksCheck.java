@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import waves.audit.GuestHistory.Stay;
+import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.RacksRead;
 import waves.audit.evidence.Event.Request;
 import waves.site.Host;
 
-/** A rack that is called safe holds no guest, and nothing already asked for puts one there. */
+/**
+ * A rack that is called safe, or a host that a drain calls empty, holds no guest, and nothing
+ * already asked for puts one there.
+ */
 final class SafeRacksCheck {
   private record Rack(String hall, String name) {}
 
@@ -26,9 +30,11 @@ final class SafeRacksCheck {
   private final ListMultimap<Rack, Copy> copies = ArrayListMultimap.create();
   private final Set<Copy> reported = new HashSet<>();
 
-  private SafeRacksCheck(Night night) {
+  private final ListMultimap<String, Copy> copiesByHost = ArrayListMultimap.create();
+
+  private SafeRacksCheck(Night night, Findings findings) {
     this.night = night;
-    findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS));
+    this.findings = findings;
     Map<String, Rack> racks = new HashMap<>();
     for (Host host : night.site.hosts()) {
       racks.put(host.name(), new Rack(host.hall(), host.rack()));
@@ -38,10 +44,12 @@ final class SafeRacksCheck {
         .filter(copy -> racks.containsKey(copy.stay.host))
         .sorted(Comparator.comparingDouble(copy -> copy.stay.fromS))
         .forEach(copy -> copies.put(racks.get(copy.stay.host), copy));
+    copies.values().forEach(copy -> copiesByHost.put(copy.stay.host, copy));
   }
 
   static Findings check(Night night) {
-    var check = new SafeRacksCheck(night);
+    var check =
+        new SafeRacksCheck(night, new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS)));
     if (night.racksReads.isEmpty() && !night.closed) {
       check.findings.doubt("no client read which racks are safe");
     }
@@ -49,6 +57,53 @@ final class SafeRacksCheck {
       read.safe().forEach(rack -> check.checkAnswer(read, rack));
     }
     return check.findings;
+  }
+
+  /** Adds what the whole run shows of the hosts that drains called empty. */
+  static Findings withEmptyHosts(Night run, Findings findings) {
+    var check = new SafeRacksCheck(run, findings);
+    for (Event.DrainsRead read : run.drainsReads) {
+      read.drains()
+          .forEach(
+              drain -> drain.empty().forEach(host -> check.checkEmpty(read, drain.name(), host)));
+    }
+    return findings;
+  }
+
+  private void checkEmpty(Event.DrainsRead read, String drain, String host) {
+    for (Copy copy : copiesByHost.get(host)) {
+      Stay stay = copy.stay;
+      if (stay.toS < read.atS()) {
+        continue;
+      } else if (stay.fromS > read.sentS()) {
+        if (stay.received
+            && !mayBeBack(drain, host, read.sentS(), stay.fromS)
+            && !turnsBackToItsBoot(read.sentS(), copy)
+            && reported.add(copy)) {
+          findings.lack(
+              "at %.3f s drain %s called %s empty, and %s was sent there at %.3f s, before it was"
+                  + " given back",
+              night.since(read.sentS()), drain, host, name(copy), night.since(stay.fromS));
+        }
+      } else if (!isDisowned(read.atS(), stay) && reported.add(copy)) {
+        findings.lack(
+            "at %.3f s drain %s called %s empty, while it held %s",
+            night.since(read.sentS()), drain, host, name(copy));
+      }
+    }
+  }
+
+  private boolean mayBeBack(String drain, String host, double readS, double byS) {
+    return night.requests.stream()
+        .filter(request -> request.sentS() <= byS && mayCommitAfter(request, readS))
+        .anyMatch(request ->
+            switch (request.action()) {
+              case END_DRAIN -> request.names().contains(drain);
+              case GIVE_BACK ->
+                  request.names().equals(List.of(drain, host))
+                      || request.names().equals(List.of("", host));
+              default -> false;
+            });
   }
 
   private void checkAnswer(RacksRead read, String rack) {
@@ -61,13 +116,13 @@ final class SafeRacksCheck {
       } else if (stay.fromS > read.sentS()) {
         if (stay.received
             && !mayBeAskedLater(read, copy)
-            && !turnsBackToItsBoot(read, copy)
+            && !turnsBackToItsBoot(read.sentS(), copy)
             && reported.add(copy)) {
           findings.lack(
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
         }
-      } else if (!isDisowned(read, stay) && reported.add(copy)) {
+      } else if (!isDisowned(read.atS(), stay) && reported.add(copy)) {
         findings.lack(
             "at %.3f s %s was called safe, while %s held %s",
             night.since(read.sentS()), rack, stay.host, name(copy));
@@ -76,21 +131,21 @@ final class SafeRacksCheck {
   }
 
   /** Its tenant started it there after the read, and its split group takes it back. */
-  private boolean turnsBackToItsBoot(RacksRead read, Copy copy) {
+  private boolean turnsBackToItsBoot(double readS, Copy copy) {
     double atS = copy.stay.fromS;
     return copy.guest.boots.stream()
             .anyMatch(boot ->
-                boot.host().equals(copy.stay.host) && read.sentS() < boot.atS() && boot.atS() < atS)
+                boot.host().equals(copy.stay.host) && readS < boot.atS() && boot.atS() < atS)
         && Splits.perhapsKnown(night, copy.guest, atS, atS).findAny().isPresent();
   }
 
   /** Whether the operator may have said that its host is off, while it held this copy. */
-  private boolean isDisowned(RacksRead read, Stay stay) {
+  private boolean isDisowned(double byS, Stay stay) {
     return night.requests.stream()
         .anyMatch(request ->
             request.action() == Action.HOST_OFF
                 && request.names().contains(stay.host)
-                && request.sentS() <= read.atS()
+                && request.sentS() <= byS
                 && mayCommitAfter(request, stay.fromS));
   }
 
@@ -105,6 +160,20 @@ final class SafeRacksCheck {
       boolean sends =
           switch (request.action()) {
             case MOVE_BACK, INCLUDE -> named;
+            case DRAIN ->
+                night.drains.stream()
+                    .filter(drain -> drain.asked.equals(request))
+                    .anyMatch(drain ->
+                        drain.hosts.stream()
+                            .anyMatch(host ->
+                                new Drains(night)
+                                    .possibleHalls(drain, night.hall(host), copy.stay.fromS)
+                                    .contains(read.hall())));
+            case END_DRAIN, GIVE_BACK ->
+                night.drains.stream()
+                    .anyMatch(drain ->
+                        drain.mayHold(copy.stay.host, read.sentS(), read.atS())
+                            && drain.perhapsBackS(copy.stay.host) <= copy.stay.fromS);
             case UNCORDON -> request.names().contains(copy.stay.host);
             default -> false;
           };

@@ -319,6 +319,11 @@ final class Steering {
     return requests;
   }
 
+  /** Whether any files may have left the host out. */
+  boolean wasLeftOut(String host) {
+    return byName.get(host).stream().anyMatch(files -> files.action() == Action.LEAVE_OUT);
+  }
+
   Setting paused() {
     return setting("", 0, Set.of(Action.PAUSE, Action.RESUME), is(Action.PAUSE));
   }

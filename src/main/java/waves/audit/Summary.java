@@ -44,6 +44,7 @@ public record Summary(
     int peakMoves,
     double peakBudgetShare,
     double bytesPerRealByte,
+    List<Drain> drains,
     Map<String, Verdict> promises,
     OneHost oneHost,
     Map<String, List<String>> findings) {
@@ -59,6 +60,21 @@ public record Summary(
    */
   public record OneHost(
       int twoCopies, int lostGuests, int longPauses, int excusedPauses, double longestExcusedMs) {}
+
+  /**
+   * The evacuation, or a drain of hosts. Its times are since the night's start.
+   *
+   * @param doneS its last switchover
+   * @param moved its switchovers
+   * @param blocked the VMs that are still on the hosts which it has out
+   */
+  public record Drain(
+      String name,
+      double askedS,
+      @Nullable Double firstByteS,
+      @Nullable Double doneS,
+      int moved,
+      List<Blocked> blocked) {}
 
   /** A VM that has not moved, and why. */
   public record Blocked(String vm, String reason) {}

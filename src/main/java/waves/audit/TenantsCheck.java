@@ -3,8 +3,8 @@ package waves.audit;
 import waves.site.Units;
 
 /**
- * Migration stays within each link's room, and no guest is throttled past its limit, or compressed
- * where that is forbidden.
+ * Migration stays within each link's room in each direction, and no guest is throttled past its
+ * limit, or compressed where that is forbidden.
  */
 final class TenantsCheck {
   private static final double STEP_S = 0.25;
@@ -21,7 +21,8 @@ final class TenantsCheck {
     var findings = new Findings(night.gaps.in(Gaps.Kind.LINKS, Gaps.Kind.GUESTS));
     for (LinkHistory link : night.links) {
       if (link.recorded()) {
-        checkRoom(night, link, findings);
+        checkRoom(night, link, link.forth(), findings);
+        checkRoom(night, link, link.back(), findings);
       } else {
         findings.doubt("%s recorded nothing", link.link().name());
       }
@@ -31,7 +32,7 @@ final class TenantsCheck {
     return findings;
   }
 
-  private static void checkRoom(Night night, LinkHistory link, Findings findings) {
+  private static void checkRoom(Night night, LinkHistory link, Traffic traffic, Findings findings) {
     double burstBytes = BURST_S * night.site.budgetBytesPerS(link.link());
     double lagS = 2 * night.world.counterRefreshS().getOrDefault(link.link().name(), 0.0);
     // Peaks that come back quickly are not unannounced, where live counters show them.
@@ -48,14 +49,14 @@ final class TenantsCheck {
       double sinceS = fromS - (newLeader ? Night.FAILOVER_S : Night.REACTION_S) - lagS;
       double left = Math.min(known.highestRate(sinceS, toS), link.share().highestRate(sinceS, toS));
       allowedBytes += link.room().flowWithFloor(fromS, toS, left);
-      double excessBytes = link.forth().latest().upTo(toS) - allowedBytes - leastLead;
+      double excessBytes = traffic.latest().upTo(toS) - allowedBytes - leastLead;
       if (excessBytes > burstBytes) {
         findings.breach(
             "from %.1f to %.1f s, %s carried %.1f MB more than its room",
             night.since(aheadSinceS), night.since(toS), link.link().name(), excessBytes / Units.MB);
         return;
       }
-      double lead = link.forth().earliest().upTo(toS) - allowedBytes;
+      double lead = traffic.earliest().upTo(toS) - allowedBytes;
       if (lead <= leastLead) {
         leastLead = lead;
         aheadSinceS = toS;

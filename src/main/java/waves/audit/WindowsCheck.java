@@ -1,5 +1,7 @@
 package waves.audit;
 
+import com.google.common.collect.Range;
+import java.util.ArrayList;
 import java.util.List;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event.Action;
@@ -28,9 +30,13 @@ final class WindowsCheck {
             move.lengthS() > Night.FAILOVER_S
                 && night.heldUpS(guest, move.from(), move.stopS(), move.resumeS()) > 0;
         if (move.moved()
-            && (!hasOpened(night, alive, move.stopS())
-                || (hasClosed(night, alive, held ? move.stopS() : move.resumeS())
-                    && !joinsItsGroup(night, guest, move)))) {
+            && !alive.isEmpty()
+            && clocks(night, guest, move).stream()
+                .noneMatch(zeroS ->
+                    hasOpened(alive, move.stopS(), zeroS.lowerEndpoint())
+                        && (!hasClosed(
+                                alive, held ? move.stopS() : move.resumeS(), zeroS.upperEndpoint())
+                            || joinsItsGroup(night, guest, move)))) {
           findings.breach(
               "%s switched over from %.3f to %.3f s, outside its window",
               guest.vm().name(), night.since(move.stopS()), night.since(move.resumeS()));
@@ -51,20 +57,47 @@ final class WindowsCheck {
         && Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
   }
 
+  /**
+   * When the clocks that its windows may count by began: the evacuation's, and that of each drain
+   * which may have asked for the move while the evacuation had no VM left.
+   */
+  private static List<Range<Double>> clocks(Night night, GuestHistory guest, Pause move) {
+    List<Range<Double>> clocks = new ArrayList<>();
+    clocks.add(Range.closed(earliestZeroS(night), latestZeroS(night, move.resumeS())));
+    new Drains(night)
+        .mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
+        .map(drain -> drain.asked)
+        .filter(asked ->
+            night.due().stream()
+                .noneMatch(one ->
+                    night.behind(one.hostAt(asked.atS() + Night.REACTION_S))
+                        && !one.wasDead(asked.sentS(), asked.atS())
+                        && one.stopsDuring(asked.sentS(), asked.atS()).isEmpty()
+                        && night.steering.wanted(one.vm()).least(asked.sentS(), asked.atS()) > 0))
+        .forEach(asked -> clocks.add(Range.closed(asked.sentS(), asked.atS())));
+    return clocks;
+  }
+
   /** Whether all these VMs' windows may have opened by then. */
   static boolean hasOpened(Night night, List<GuestHistory> unit, double byS) {
+    return hasOpened(unit, byS, earliestZeroS(night));
+  }
+
+  private static boolean hasOpened(List<GuestHistory> unit, double byS, double zeroS) {
     return unit.stream()
         .noneMatch(guest ->
-            guest.vm().rules().notBefore() instanceof Moment opens
-                && byS < atS(opens, earliestZeroS(night)));
+            guest.vm().rules().notBefore() instanceof Moment opens && byS < atS(opens, zeroS));
   }
 
   /** Whether the window of one of these VMs had surely closed by then. */
   static boolean hasClosed(Night night, List<GuestHistory> unit, double byS) {
+    return hasClosed(unit, byS, latestZeroS(night, byS));
+  }
+
+  private static boolean hasClosed(List<GuestHistory> unit, double byS, double zeroS) {
     return unit.stream()
         .anyMatch(guest ->
-            guest.vm().rules().notAfter() instanceof Moment closes
-                && byS > atS(closes, latestZeroS(night, byS)));
+            guest.vm().rules().notAfter() instanceof Moment closes && byS > atS(closes, zeroS));
   }
 
   private static double atS(Moment moment, double zeroS) {

@@ -23,6 +23,7 @@ import waves.lab.LabSettings.Chaos;
 import waves.lab.cluster.Watcher;
 import waves.lab.fault.OutsideFault;
 import waves.report.ReportFiles;
+import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
 
 @Command(
@@ -69,7 +70,7 @@ final class LabCommand {
       return runAndReport(settings, request, chaos, output);
     }
     try (var progress = new Progress()) {
-      Lab.run(settings, request, chaos, watcher(progress));
+      Lab.run(settings, request, commands(settings), chaos, watcher(progress));
     }
     System.err.printf(
         "The night is over, and its promises are unknown until the records are together. Run"
@@ -154,7 +155,7 @@ final class LabCommand {
     Night night;
     Summary summary;
     try (var progress = new Progress()) {
-      Lab.run(settings, request, chaos, watcher(progress));
+      Lab.run(settings, request, commands(settings), chaos, watcher(progress));
       progress.update(1, "auditing");
       night = Audit.read(settings.out());
       summary = Audit.judge(night);
@@ -178,5 +179,9 @@ final class LabCommand {
         progress.note(text);
       }
     };
+  }
+
+  private static List<ScriptedCommand> commands(LabSettings settings) throws IOException {
+    return ScriptedCommands.of(settings.world().shrink(settings.shrink()));
   }
 }

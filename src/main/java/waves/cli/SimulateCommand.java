@@ -24,6 +24,7 @@ import waves.report.ReportFiles;
 import waves.simulation.Order;
 import waves.simulation.Parts;
 import waves.simulation.Policies;
+import waves.simulation.ScriptedCommand;
 import waves.simulation.Setup;
 import waves.simulation.Simulation;
 import waves.site.BadInput;
@@ -121,11 +122,12 @@ final class SimulateCommand implements Callable<Integer> {
     if (like.file != null && !(policy.equals("waves") && order == Order.GRAPH)) {
       throw new BadInput("--like gives the order, so it goes with no other --policy or --order");
     }
+    List<ScriptedCommand> commands = ScriptedCommands.of(world);
     requireOwnFolder();
     Summary summary;
     Path page;
     try (var record = new SimulationRecord(world, outDir)) {
-      List<Event> evidence = simulate(world, setup, options, record);
+      List<Event> evidence = simulate(world, setup, options, commands, record);
       record.write(evidence);
       var night = new Night(world, List.of(evidence));
       summary = Audit.judge(night);
@@ -170,9 +172,9 @@ final class SimulateCommand implements Callable<Integer> {
     return world.withSite(allowStaging || !policy.equals("waves") ? site.withStaging() : site);
   }
 
-  /** Drawn faults begin until the floor, and then the hall is left in peace. */
+  /** Drawn faults begin until the floor or the last command, and then the hall is left in peace. */
   private static double troubleS(World world) {
-    return Math.min(world.floorS(), MOST_TROUBLE_S);
+    return Math.min(Math.max(world.floorS(), world.script().lastS()), MOST_TROUBLE_S);
   }
 
   /** Only an earlier simulation's files may be replaced. */
@@ -195,12 +197,18 @@ final class SimulateCommand implements Callable<Integer> {
     Files.createDirectories(outDir);
   }
 
-  private List<Event> simulate(World world, Setup setup, Evacuate options, SimulationRecord record)
+  private List<Event> simulate(
+      World world,
+      Setup setup,
+      Evacuate options,
+      List<ScriptedCommand> commands,
+      SimulationRecord record)
       throws IOException {
     int vms = world.site().moving().size();
     try (Writer schedule = Files.newBufferedWriter(SCHEDULE.in(outDir));
         var progress = new Progress()) {
       var simulation = new Simulation(world, setup, schedule);
+      simulation.script(commands, progress::note);
       if (faultGapS != null) {
         simulation.troubleNetwork(troubleS(world), 3 * faultGapS);
       }

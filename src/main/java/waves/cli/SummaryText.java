@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import waves.audit.Summary;
+import waves.planner.Goal;
 
 /** A run's summary, in words for people. */
 final class SummaryText {
@@ -16,16 +17,34 @@ final class SummaryText {
     if (!summary.allHeld()) {
       return Exit.FAILED;
     }
-    return summary.blocked().isEmpty() && !summary.late() ? Exit.OK : Exit.DOES_NOT_FIT;
+    return summary.blocked().isEmpty()
+            && summary.drains().stream().allMatch(drain -> drain.blocked().isEmpty())
+            && !summary.late()
+        ? Exit.OK
+        : Exit.DOES_NOT_FIT;
   }
 
   static void print(Summary s, PrintWriter out) {
-    out.printf(
-        "Moved %d of %d VMs in %.1f s", s.moved(), s.moved() + s.blocked().size(), s.timeS());
+    List<Summary.Drain> drains =
+        s.drains().stream().filter(drain -> !drain.name().equals(Goal.EVACUATION)).toList();
+    if (drains.isEmpty() || drains.size() < s.drains().size()) {
+      out.printf(
+          "Moved %d of %d VMs in %.1f s", s.moved(), s.moved() + s.blocked().size(), s.timeS());
+    } else {
+      out.print("Ran " + count(drains.size(), "drain"));
+    }
     if (s.blocked().isEmpty() && s.ratio() != null) {
       out.printf(": %.3f times the floor of %.1f s", s.ratio(), s.floorS());
     }
     out.println(s.late() ? ", past the deadline of %.0f s.".formatted(s.deadlineS()) : ".");
+    for (Summary.Drain drain : drains) {
+      String moves =
+          drain.doneS() == null
+              ? "nothing moved"
+              : "%s from %.1f to %.1f s"
+                  .formatted(count(drain.moved(), "move"), drain.firstByteS(), drain.doneS());
+      out.printf("  drain    %s, asked at %.1f s: %s%n", drain.name(), drain.askedS(), moves);
+    }
     String sent =
         s.bytesRatio() == null
             ? "%,.1f GB, and nothing landed".formatted(s.sentGb())
@@ -45,7 +64,9 @@ final class SummaryText {
     if (s.bytesPerRealByte() > 0) {
       out.printf("  scale    one real byte stood for %.0f%n", s.bytesPerRealByte());
     }
-    printBlocked(s.blocked(), out);
+    printBlocked("in the hall", s.blocked(), out);
+    drains.forEach(
+        drain -> printBlocked("on the hosts of drain " + drain.name(), drain.blocked(), out));
     out.println();
     for (String promise : s.promises().keySet()) {
       out.printf("%-10s %s%n", promise, verdict(s, promise));
@@ -81,11 +102,11 @@ final class SummaryText {
     return "%,d %s%s".formatted(number, noun, number == 1 ? "" : "s");
   }
 
-  private static void printBlocked(List<Summary.Blocked> blocked, PrintWriter out) {
+  private static void printBlocked(String where, List<Summary.Blocked> blocked, PrintWriter out) {
     if (blocked.isEmpty()) {
       return;
     }
-    out.printf("%nStill in the hall:%n");
+    out.printf("%nStill %s:%n", where);
     blocked.stream()
         .limit(MOST_BLOCKED_SHOWN)
         .forEach(left -> out.printf("  %s: %s%n", left.vm(), left.reason()));

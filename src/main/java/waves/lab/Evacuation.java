@@ -5,6 +5,7 @@ import static waves.audit.evidence.EvidenceWriter.nowS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
@@ -17,8 +18,11 @@ import waves.lab.cluster.Cluster;
 import waves.lab.cluster.Watcher;
 import waves.lab.fault.Injector;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.simulation.ScriptPlayer;
+import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
 import waves.site.Site;
 import waves.site.Vm;
@@ -60,16 +64,19 @@ final class Evacuation {
     site = world.site();
   }
 
-  void run(Evacuate options) throws IOException, InterruptedException {
+  void run(Evacuate options, List<ScriptedCommand> commands)
+      throws IOException, InterruptedException {
     observer.declareRun(shrink);
     try (Client client = observer.client(REQUEST_PATIENCE);
         ApiClient api = cluster.client(READ_PATIENCE)) {
+      var script = new ScriptedHall(cluster, observer, client, commands, watcher);
       evacuate(client, options);
+      script.start(zeroS);
       if (chaos != null) {
         startChurn(chaos.seed());
       }
       try (var faults = new Injector(cluster, observer.guests, observer.evidence, watcher, zeroS)) {
-        watch(api, faults);
+        watch(api, faults, script.player);
       }
       observer.readLast(client);
     }
@@ -77,7 +84,11 @@ final class Evacuation {
 
   private void evacuate(Client client, Evacuate options) throws IOException {
     var request = options.toBuilder().setInventory(Inventories.encode(site)).setAnyway(true);
-    Client.Answer answer = client.request(Command.newBuilder().setEvacuate(request));
+    Client.Answer answer =
+        client.request(
+            site.hasEvacuation()
+                ? Command.newBuilder().setEvacuate(request)
+                : Command.newBuilder().setSurvey(request.getInventory()));
     if (!answer.ack().accepted()) {
       throw new BadInput("the evacuation was refused: " + answer.ack().message());
     }
@@ -109,14 +120,15 @@ final class Evacuation {
     }
   }
 
-  private void watch(ApiClient api, Injector faults) throws IOException, InterruptedException {
+  private void watch(ApiClient api, Injector faults, ScriptPlayer script)
+      throws IOException, InterruptedException {
     double unblockedS = nowS();
     double advancedS = nowS();
     double lastOpeningS = site.lastOpeningS(Math.round(zeroS * 1000));
     int moved = 0;
     while (true) {
       cluster.check();
-      boolean requestsToCome = churning;
+      boolean requestsToCome = churning || script.hasCommandsLeft();
       boolean disturbed = faults.active() || requestsToCome;
       Status status = statusOrNull(api);
       if (status == null) {
@@ -125,11 +137,17 @@ final class Evacuation {
         show(status);
         resolveDoubts(api, status);
         boolean empty = status.state() == Status.State.DONE || status.state() == Status.State.IDLE;
-        if (empty && !requestsToCome) {
+        if (empty
+            && !requestsToCome
+            && !script.awaitsDrains()
+            && !script.hasCommandsLeft()
+            && status.drains().stream().allMatch(drain -> drain.left() == 0)) {
           return;
         }
-        advancedS = status.vms().moved() == moved ? advancedS : nowS();
-        moved = status.vms().moved();
+        int movedNow =
+            status.vms().moved() + status.drains().stream().mapToInt(DrainStatus::moved).sum();
+        advancedS = movedNow == moved ? advancedS : nowS();
+        moved = movedNow;
       }
       if (disturbed || status == null || !blockedForGood(status)) {
         unblockedS = nowS();
@@ -149,7 +167,9 @@ final class Evacuation {
   /** Whether all that is left is blocked, and neither it nor a link changes before the deadline. */
   private boolean blockedForGood(Status status) {
     double atS = nowS() - zeroS;
-    return status.state() == Status.State.BLOCKED
+    return Set.of(Status.State.BLOCKED, Status.State.DONE, Status.State.IDLE)
+            .contains(status.state())
+        && status.drains().stream().noneMatch(drain -> drain.state() == DrainStatus.State.RUNNING)
         && world.nextLinkChange(atS) > deadlineS
         && status.blocked().stream()
             .allMatch(vm -> world.guest(vm.vm()).nextChange(atS) > deadlineS);

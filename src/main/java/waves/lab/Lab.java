@@ -5,6 +5,7 @@ import static waves.audit.evidence.EvidenceWriter.nowS;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Evacuate;
@@ -13,6 +14,7 @@ import waves.lab.cluster.Cluster;
 import waves.lab.cluster.LabPlan;
 import waves.lab.cluster.Layout;
 import waves.lab.cluster.Watcher;
+import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
 
 /** Runs a lab in this process, which its other processes cannot outlive. */
@@ -27,12 +29,20 @@ public final class Lab {
 
   /** Starts every process, empties the hall under its faults, and stops everything. */
   public static void run(
-      LabSettings settings, Evacuate options, @Nullable Chaos chaos, Watcher watcher)
+      LabSettings settings,
+      Evacuate options,
+      List<ScriptedCommand> commands,
+      @Nullable Chaos chaos,
+      Watcher watcher)
       throws IOException {
     LabPlan plan = settings.plan(chaos);
     if (!plan.world().faults().isEmpty() && plan.layout().schedulersHere().isEmpty()) {
       throw new BadInput(
           "to apply faults, use `lab run` on the schedulers' machine and `lab up` here");
+    }
+    if (!plan.world().script().churn().isEmpty()
+        && (settings.qemu() != null || settings.machines() != null)) {
+      throw new BadInput("lab/churn.csv needs stand-in guests, on one machine");
     }
     plan.folder().claim(false);
     with(
@@ -45,7 +55,8 @@ public final class Lab {
           cluster.awaitReady();
           watcher.note("Ready after %.0f s.".formatted(nowS() - startedS));
           try (var observer = new Observer(cluster)) {
-            new Evacuation(cluster, observer, watcher, settings.shrink(), chaos).run(options);
+            new Evacuation(cluster, observer, watcher, settings.shrink(), chaos)
+                .run(options, commands);
           }
         });
   }

@@ -96,7 +96,7 @@ public record LabSettings(
   static double chaosSpanS(World shrunk) {
     long nowMs = System.currentTimeMillis();
     double deadlineS = (shrunk.site().evacuation().deadlineEpochMs(nowMs) - nowMs) / 1000.0;
-    return Math.min(1.5 * shrunk.floorS(), deadlineS);
+    return Math.max(Math.min(1.5 * shrunk.floorS(), deadlineS), shrunk.script().lastS());
   }
 
   /**

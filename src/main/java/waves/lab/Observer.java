@@ -10,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
@@ -44,6 +45,10 @@ final class Observer implements AutoCloseable {
 
   final EvidenceWriter evidence;
   final Guests guests;
+
+  /** Hears what the hypervisors and the clients record. */
+  volatile Consumer<Event> listener = _ -> {};
+
   private final Cluster cluster;
   private final ApiClient historian;
   private final BlockingQueue<String> unread = new LinkedBlockingQueue<>();
@@ -75,7 +80,10 @@ final class Observer implements AutoCloseable {
   }
 
   Client client(Duration patience) throws IOException {
-    return new Client(cluster.client(patience), evidence, cluster.plan().world()::site);
+    return new Client(
+        cluster.client(patience),
+        evidence.andThen(event -> listener.accept(event)),
+        cluster.plan().world()::site);
   }
 
   /** Says which witnesses must leave a record. */
@@ -186,10 +194,12 @@ final class Observer implements AutoCloseable {
 
   private void follow() throws IOException, InterruptedException {
     while (true) {
-      guests.follow((vm, host) -> {
-        cluster.switched(vm, host);
-        unread.add(vm);
-      });
+      guests
+          .follow((vm, host) -> {
+            cluster.switched(vm, host);
+            unread.add(vm);
+          })
+          .forEach(listener);
       Thread.sleep(FOLLOW);
     }
   }

@@ -3,10 +3,14 @@ package waves.lab;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.Tuning;
 import waves.site.BadInput;
+import waves.site.Host;
 import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.World;
@@ -25,6 +29,10 @@ final class Scale {
   private static final int STEP = 8;
 
   private final Site site;
+
+  /** Those that the night will fill. One stands for the moves within a hall, if it may have any. */
+  private final List<Link> links = new ArrayList<>();
+
   private final double marginS;
   private final double packed;
   private final int moving;
@@ -34,7 +42,15 @@ final class Scale {
     site = world.site();
     packed = world.packed();
     this.marginS = marginS;
-    moving = site.moving().size();
+    links.addAll(site.crossings());
+    boolean drains = !site.hasEvacuation() || !world.script().commands().isEmpty();
+    if (drains) {
+      double portBytesPerS =
+          site.hosts().stream().mapToDouble(Host::migrationBytesPerS).max().orElse(0);
+      links.add(
+          new Link(LinkPath.IN_HALL, "", "", portBytesPerS / site.limits().migrationShare(), 0));
+    }
+    moving = (drains ? site.vms() : site.moving()).size();
     largestGroup =
         site.moving().stream()
             .filter(vm -> !vm.affinityGroup().isEmpty())
@@ -71,13 +87,13 @@ final class Scale {
 
   /** The memory that the links carry at most, all together. */
   double realBytesPerS(int scale) {
-    return site.crossings().stream().mapToDouble(this::bytesPerS).sum() / packed / scale;
+    return links.stream().mapToDouble(this::bytesPerS).sum() / packed / scale;
   }
 
   /** A frame is at most half of its lane's margin, so thin margins make many. */
   double framesPerS(int scale) {
     double frames = 0;
-    for (Link link : site.crossings()) {
+    for (Link link : links) {
       double least = streams(link) * Tuning.forScale(scale).leastAllowanceBytes();
       double allowed = Math.max(1, Math.max(least, marginS * bytesPerS(link)));
       frames += 2 * streams(link) * bytesPerS(link) / allowed;
@@ -86,14 +102,13 @@ final class Scale {
   }
 
   private double bytesPerS(Link link) {
-    return Math.min(
-        site.budgetBytesPerS(link), moving * streamBytesPerS() / site.crossings().size());
+    return Math.min(site.budgetBytesPerS(link), moving * streamBytesPerS() / links.size());
   }
 
   /** The largest share of any link's budget that allowances take, beside the round trip. */
   double allowanceShare(int scale) {
     double share = marginS;
-    for (Link link : site.crossings()) {
+    for (Link link : links) {
       double least = Tuning.forScale(scale).leastAllowanceBytes();
       double budget = site.budgetBytesPerS(link);
       // Every lane has the least allowance, or its margin where that is more. The worst is a few
@@ -130,11 +145,11 @@ final class Scale {
   /** How many streams it takes to fill the link, or its share of all the VMs if that is less. */
   private double streams(Link link) {
     double filling = Math.ceil(site.budgetBytesPerS(link) / streamBytesPerS());
-    return Math.min(filling, Math.ceilDiv(moving, site.crossings().size()));
+    return Math.min(filling, Math.ceilDiv(moving, links.size()));
   }
 
   /** Those streams, a few prepared ahead, and the largest group held ready beside them. */
   private double lanes(Link link) {
-    return streams(link) + 2 + Math.ceilDiv(largestGroup, site.crossings().size());
+    return streams(link) + 2 + Math.ceilDiv(largestGroup, links.size());
   }
 }

@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
+import waves.control.ledger.HostDrains;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.CommandOrBuilder;
 import waves.control.proto.Evacuate;
@@ -19,7 +22,10 @@ import waves.control.proto.Inventory;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SteerDrain;
 import waves.control.proto.VmSpec;
+import waves.planner.Goal;
+import waves.scheduler.api.DrainStatus;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -65,18 +71,73 @@ public final class Asks {
                       : List.of(command.getAllowStaging().getGroup()))
               : List.of();
       case RESOLVE_HOST_OFF -> one(Action.HOST_OFF, List.of(command.getResolveHostOff()));
+      case RESOLVE_GONE -> one(Action.GONE, List.of(command.getResolveGone()));
+      case DRAIN -> drain(command.getDrain(), site.get());
+      case STEER_DRAIN -> steer(command.getSteerDrain());
       case SET_SCHEDULE -> schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget(), site);
       case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
       case SURVEY -> inventory(command.getSurvey(), site);
-      case DRAIN, STEER_DRAIN -> List.of();
-      case RESOLVE_VM, RESOLVE_GONE, REVOKE, BODY_NOT_SET -> List.of();
+      case RESOLVE_VM, REVOKE, BODY_NOT_SET -> List.of();
     };
+  }
+
+  private static List<Ask> drain(AskDrain asked, Site site) {
+    String name = HostDrains.nameOf(asked);
+    boolean wholeHall = asked.getHostsCount() + asked.getRacksCount() == 0;
+    Stream<String> more =
+        site.hosts().stream()
+            .filter(host -> asked.getHall().isEmpty() || asked.getHall().equals(host.hall()))
+            .filter(host -> wholeHall || asked.getRacksList().contains(host.rack()))
+            .map(Host::name);
+    List<String> hosts = Stream.concat(asked.getHostsList().stream(), more).distinct().toList();
+    List<Ask> asks = new ArrayList<>();
+    asks.add(new Ask(Action.DRAIN, after(name, hosts), asked.getAtOnce()));
+    if (asked.getToHallsCount() > 0) {
+      asks.add(new Ask(Action.DRAIN_TO, after(name, asked.getToHallsList()), 0));
+    }
+    return asks;
+  }
+
+  private static List<String> after(String first, List<String> rest) {
+    return Stream.concat(Stream.of(first), rest.stream()).toList();
+  }
+
+  private static List<Ask> steer(SteerDrain asked) {
+    List<String> name = List.of(asked.getName());
+    return switch (asked.getChangeCase()) {
+      case END ->
+          asked.getName().equals(Goal.EVACUATION)
+              ? one(Action.CANCEL, List.of())
+              : one(Action.END_DRAIN, name);
+      case DONE -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getDone()));
+      case SKIP -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getSkip()));
+      case PAUSE -> one(Action.PAUSE_DRAIN, name);
+      case RESUME -> one(Action.RESUME_DRAIN, name);
+      case CHANGE_NOT_SET -> List.of();
+    };
+  }
+
+  /** An answer about the drains, in the audit's terms. */
+  public static Event.DrainsRead read(double sentS, double atS, List<DrainStatus> drains) {
+    return new Event.DrainsRead(
+        sentS,
+        atS,
+        drains.stream()
+            .filter(drain -> !Set.of(Goal.EVACUATION, Goal.MOVES).contains(drain.name()))
+            .map(drain ->
+                new Event.DrainShown(
+                    drain.name(),
+                    drain.hostsAt(DrainStatus.Stage.WAITING),
+                    drain.hostsAt(DrainStatus.Stage.EMPTYING),
+                    drain.hostsAt(DrainStatus.Stage.EMPTY)))
+            .toList());
   }
 
   private static List<Ask> cancel(Cancel asked, Supplier<Site> site) {
     if (asked.getEverything()) {
-      return one(Action.CANCEL, List.of());
+      return List.of(
+          new Ask(Action.CANCEL, List.of(), 0), new Ask(Action.PAUSE_DRAIN, List.of(), 0));
     }
     List<String> vms = new ArrayList<>(asked.getVmsList());
     for (String group : asked.getGroupsList()) {

@@ -29,6 +29,9 @@ final class Halls {
   /** The VMs that have begun to run on another host, until the operator has read their status. */
   final List<String> switched = new ArrayList<>();
 
+  /** The VMs that tenants have added to the site's. */
+  final List<String> created = new ArrayList<>();
+
   /** The attempts whose destination's copy died before it ever ran. */
   final List<Attempt> stillborn = new ArrayList<>();
 

@@ -32,6 +32,7 @@ import waves.planner.Waits;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
+import waves.scheduler.view.StatusSnapshot;
 import waves.site.Site;
 
 /**
@@ -55,6 +56,7 @@ final class Operator {
   private final Map<String, StatusCache> statusCaches = new HashMap<>();
   private final Set<String> notInForce = new HashSet<>();
   private int commands;
+  private boolean drains;
   private int vmsReadSinceRacks;
   private double racksAskedAtS;
   private double racksReadOfS;
@@ -77,6 +79,7 @@ final class Operator {
     Command command = body.setId("command-" + ++commands).setUser(node.name).build();
     double sentS = scene.nowS();
     Site asKnown = files;
+    drains |= command.hasDrain();
     var once =
         new Consumer<@Nullable Reply>() {
           boolean done;
@@ -149,6 +152,11 @@ final class Operator {
         .reader(view, replica.epochMs());
   }
 
+  /** Reads the racks and the drains once, from whoever answers. */
+  void readDrains() {
+    callEach((replica, core) -> readRacks(replica, core));
+  }
+
   /** Whether the latest read of the racks has no answer yet. */
   boolean awaitsRacks() {
     return racksReadOfS < racksAskedAtS;
@@ -156,9 +164,12 @@ final class Operator {
 
   private void readRacks(Replica replica, SchedulerCore core, int vmsRead) {
     vmsReadSinceRacks += vmsRead;
-    if (vmsReadSinceRacks < scene.world.site().vms().size() / RACK_READS_A_HALL) {
-      return;
+    if (vmsReadSinceRacks >= scene.world.site().vms().size() / RACK_READS_A_HALL) {
+      readRacks(replica, core);
     }
+  }
+
+  private void readRacks(Replica replica, SchedulerCore core) {
     vmsReadSinceRacks = 0;
     double sentS = scene.nowS();
     racksAskedAtS = sentS;
@@ -166,7 +177,11 @@ final class Operator {
         answer ->
             answer.ifPresent(view -> {
               racksReadOfS = Math.max(racksReadOfS, sentS);
-              Status status = reader(replica, view).snapshot().status();
+              StatusSnapshot snapshot = reader(replica, view).snapshot();
+              if (drains) {
+                scene.record(Asks.read(sentS, scene.nowS(), snapshot.drains()));
+              }
+              Status status = snapshot.status();
               scene.record(
                   new Event.RacksRead(
                       sentS, scene.nowS(), status.fromHall(), status.racks().safe()));
@@ -213,9 +228,13 @@ final class Operator {
   }
 
   private void persist(BooleanSupplier done, BiConsumer<Replica, SchedulerCore> call) {
-    if (done.getAsBoolean()) {
-      return;
+    if (!done.getAsBoolean()) {
+      callEach(call);
+      scene.agenda.after(ROUND_S, () -> persist(done, call));
     }
+  }
+
+  private void callEach(BiConsumer<Replica, SchedulerCore> call) {
     for (Replica replica : log.replicas) {
       carry(
           node,
@@ -227,7 +246,6 @@ final class Operator {
             }
           });
     }
-    scene.agenda.after(ROUND_S, () -> persist(done, call));
   }
 
   private void carry(Node from, Node to, Runnable delivery) {

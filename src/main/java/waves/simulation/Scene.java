@@ -3,6 +3,7 @@ package waves.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import waves.audit.evidence.Event;
 import waves.world.Defects;
 import waves.world.World;
@@ -20,6 +21,7 @@ final class Scene {
   final SplittableRandom samplingRandom;
 
   final List<Event> evidence = new ArrayList<>();
+  Consumer<Event> listener = _ -> {};
   private double zeroS = Double.POSITIVE_INFINITY;
 
   Scene(World world, long seed) {
@@ -61,6 +63,7 @@ final class Scene {
 
   void record(Event event) {
     evidence.add(event);
+    listener.accept(event);
   }
 
   <T> T any(List<T> items) {

@@ -1,8 +1,10 @@
 package waves.simulation;
 
+import com.google.common.collect.Lists;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceFiles;
@@ -16,6 +18,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.site.BadInput;
+import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
@@ -36,6 +39,7 @@ public final class Simulation {
   private static final double CALM_S = 6;
 
   private static final double IDLE_S = 600;
+  private static final double SCRIPT_TICK_S = 0.02;
 
   /** The least time without a switchover after which a busy run is given up. */
   private static final double FRUITLESS_S = 3600;
@@ -48,6 +52,7 @@ public final class Simulation {
 
   private final double lastOpeningS;
 
+  private ScriptPlayer script;
   private Runnable trouble = () -> {};
   private double switchedAtS;
   private double busyAtS;
@@ -79,6 +84,7 @@ public final class Simulation {
     log = new Log(halls, setup.tuning(), setup.schedulers());
     injector = new Injector(halls, log);
     operator = new Operator(halls, log);
+    script(List.of(), _ -> {});
     log.replicas.forEach(Replica::start);
     for (SimulatedHost host : halls.hosts.values()) {
       for (Replica replica : log.replicas) {
@@ -101,6 +107,13 @@ public final class Simulation {
     trouble = () -> new NetworkTrouble(halls, log, injector).schedule(spanS, meanGapS);
   }
 
+  /** Has the operator give these commands during the night. {@code notes} hears of refusals. */
+  public void script(List<ScriptedCommand> commands, Consumer<String> notes) {
+    script = new ScriptPlayer(scene.world, commands, new ScriptEffects(this), notes);
+    scene.evidence.forEach(script::saw);
+    scene.listener = script::saw;
+  }
+
   /** Evacuates the hall, and returns the evidence as one witness's record. */
   public List<Event> run(Watcher watcher) {
     return run(Evacuate.getDefaultInstance(), watcher);
@@ -108,7 +121,11 @@ public final class Simulation {
 
   /** The same, with these options in the request. */
   public List<Event> run(Evacuate options, Watcher watcher) {
-    begin(evacuation().mergeEvacuate(options));
+    Site site = scene.world.site();
+    begin(
+        site.hasEvacuation()
+            ? evacuation().mergeEvacuate(options)
+            : Command.newBuilder().setSurvey(Inventories.encode(site)));
     return finish(watcher);
   }
 
@@ -155,7 +172,7 @@ public final class Simulation {
   /** Reads the status of every VM, and ends the record. */
   List<Event> close() {
     List<List<Event.StatusRead>> answers = new ArrayList<>();
-    operator.read(scene.world.site().vms().stream().map(Vm::name).toList(), answers::add);
+    operator.read(vms(), answers::add);
     double giveUpS = scene.nowS() + Operator.PATIENCE_S;
     do {
       pass(0.1);
@@ -166,6 +183,13 @@ public final class Simulation {
     halls.schedule.flush();
     scene.record(new Event.Closed(scene.nowS(), WITNESS, scene.evidence.size() - 1));
     return scene.evidence;
+  }
+
+  /** The site's VMs, and those that tenants have created. */
+  List<String> vms() {
+    List<String> names = new ArrayList<>(Lists.transform(scene.world.site().vms(), Vm::name));
+    names.addAll(halls.created);
+    return names;
   }
 
   /** The leader's ledger, if there is a leader. */
@@ -182,6 +206,9 @@ public final class Simulation {
     scene.startNight();
     halls.links.follow();
     trouble.run();
+    if (script.hasCommandsLeft() || !scene.world.script().churn().isEmpty()) {
+      scene.agenda.every(SCRIPT_TICK_S, () -> script.play(scene.nightS()));
+    }
     scene.world.defects().mendedAtS().values().stream()
         .filter(Double::isFinite)
         .forEach(atS ->
@@ -196,9 +223,13 @@ public final class Simulation {
     if (injector.calmS() < CALM_S) {
       return false;
     }
-    if (ledger != null && ledger.fleet().vmsLeft() == 0 && ledger.attempts().all().isEmpty()) {
+    if (ledger != null
+        && !script.hasCommandsLeft()
+        && !script.awaitsDrains()
+        && !ledger.fleet().hasWork()
+        && ledger.attempts().all().isEmpty()) {
       return true;
-    } else if (scene.nightS() < lastOpeningS) {
+    } else if (scene.nightS() < lastOpeningS || script.hasCommandsLeft()) {
       switchedAtS = nowS;
       busyAtS = nowS;
     }
@@ -229,8 +260,14 @@ public final class Simulation {
     if (ledger != null) {
       halls.stillborn.removeIf(attempt -> !resolve(ledger.attempts().find(attempt.getId())));
     }
+    if (script.awaitsDrains()) {
+      operator.readDrains();
+    }
     double bytes = halls.links.carriedBytes();
-    busyAtS = bytes > carriedBytes ? scene.nowS() : busyAtS;
+    busyAtS =
+        bytes > carriedBytes || halls.streams.stream().anyMatch(Stream::flowsWithinAHall)
+            ? scene.nowS()
+            : busyAtS;
     carriedBytes = bytes;
   }
 

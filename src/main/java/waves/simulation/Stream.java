@@ -86,6 +86,10 @@ final class Stream {
     return copy != null && phase != Phase.CLOSED;
   }
 
+  boolean flowsWithinAHall() {
+    return source.node.hall.equals(destination.node.hall) && memoryBytesPerS > 0;
+  }
+
   double throttle() {
     return copy == null ? 0 : copy.throttle();
   }

@@ -40,7 +40,10 @@ public final class Chatter {
     site.vms().forEach(vm -> runs(vm.name(), vm.host()));
   }
 
-  /** The VM now runs on this host. Returns whether that changed any chatter. */
+  /**
+   * The VM now runs on this host, or nowhere if the site has none of that name. Returns whether
+   * that changed any chatter.
+   */
   public boolean runs(String vm, String host) {
     return move(vm, hallByHost.get(host));
   }

@@ -31,7 +31,8 @@ record Shrink(int factor, long nowMs) {
         world.counterRefreshS(),
         world.defects().shrink(factor),
         Map.copyOf(
-            Maps.transformValues(world.memories(), steps -> steps.shrink(factor, same -> same))));
+            Maps.transformValues(world.memories(), steps -> steps.shrink(factor, same -> same))),
+        world.script().shrink(factor));
   }
 
   private Site of(Site site) {

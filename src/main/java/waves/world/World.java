@@ -32,7 +32,9 @@ public record World(
     List<Fault> faults,
     Map<String, Double> counterRefreshS,
     Defects defects,
-    Map<String, Steps<GuestMemory>> memories) {
+    Map<String, Steps<GuestMemory>> memories,
+    Script script) {
+  private static final Steps<GuestLoad> IDLE = Steps.constant(new GuestLoad(0, 0));
   private static final Steps<GuestMemory> INCOMPRESSIBLE =
       Steps.constant(GuestMemory.INCOMPRESSIBLE);
 
@@ -44,7 +46,8 @@ public record World(
       List<Flow> traffic,
       List<Fault> faults,
       Map<String, Double> counterRefreshS) {
-    this(site, guests, links, traffic, faults, counterRefreshS, Defects.NONE, Map.of());
+    this(
+        site, guests, links, traffic, faults, counterRefreshS, Defects.NONE, Map.of(), Script.NONE);
   }
 
   public World {
@@ -79,8 +82,9 @@ public record World(
     return new World(site, Map.of(), Map.of(), site.traffic(), List.of());
   }
 
+  /** One that a tenant creates is idle. */
   public Steps<GuestLoad> guest(String vm) {
-    return requireNonNull(guests.get(vm), vm);
+    return guests.getOrDefault(vm, IDLE);
   }
 
   public Steps<GuestMemory> memory(String vm) {
@@ -96,19 +100,28 @@ public record World(
   }
 
   public World withSite(Site other) {
-    return new World(other, guests, links, traffic, faults, counterRefreshS, defects, memories);
+    return new World(
+        other, guests, links, traffic, faults, counterRefreshS, defects, memories, script);
   }
 
   public World withFaults(List<Fault> others) {
-    return new World(site, guests, links, traffic, others, counterRefreshS, defects, memories);
+    return new World(
+        site, guests, links, traffic, others, counterRefreshS, defects, memories, script);
   }
 
   public World withDefects(Defects others) {
-    return new World(site, guests, links, traffic, faults, counterRefreshS, others, memories);
+    return new World(
+        site, guests, links, traffic, faults, counterRefreshS, others, memories, script);
   }
 
   public World withMemories(Map<String, Steps<GuestMemory>> others) {
-    return new World(site, guests, links, traffic, faults, counterRefreshS, defects, others);
+    return new World(
+        site, guests, links, traffic, faults, counterRefreshS, defects, others, script);
+  }
+
+  public World withScript(Script other) {
+    return new World(
+        site, guests, links, traffic, faults, counterRefreshS, defects, memories, other);
   }
 
   /** The links that some path between two halls has. Nothing crosses any other. */

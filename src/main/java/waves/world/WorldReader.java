@@ -88,8 +88,9 @@ public final class WorldReader {
     Path defectFile = lab.resolve("defects.csv");
     Defects defects =
         Files.exists(defectFile) ? Defects.read(defectFile, site, problems) : Defects.NONE;
+    Script script = Script.read(lab, site, problems);
     problems.throwIfAny();
-    return new World(site, guests, links, traffic, faults, refreshS, defects, memories);
+    return new World(site, guests, links, traffic, faults, refreshS, defects, memories, script);
   }
 
   private Map<String, Double> counters(Path file, Set<String> links) throws IOException {

@@ -71,6 +71,7 @@ public final class WorldWriter {
     } else {
       world.defects().write(lab.resolve("defects.csv"));
     }
+    world.script().write(lab);
     if (world.faults().isEmpty()) {
       Files.deleteIfExists(lab.resolve("faults.csv"));
     } else {

@@ -313,16 +313,19 @@ class AuditTest {
           History.clean()
               .add(new Event.Flowing(5.6, "link", true, 400 * MB, 0))
               .add(new Event.Flowing(6.5, "link", true, 400 * MB, 0));
-      breaks("budget", bursts);
+      assertThat(bursts.failures()).isEqualTo(Map.of("budget", BROKEN, "tenants", BROKEN));
       holds(History.clean().flow(5, 15, 700));
       breaks("budget", History.clean().flow(5, 15, 701));
     }
 
     @Test
     void bytesThatMayOrMayNotShareAWindowLeaveItUnknown() {
-      holds(arriving(1_100_000, 1_101_000));
-      assertThat(arriving(900_000, 1_100_000).failures()).isEqualTo(Map.of("budget", UNKNOWN));
-      breaks("budget", arriving(900_000, 901_000));
+      // Bursts so large also pass the room, wherever they fall.
+      assertThat(arriving(1_100_000, 1_101_000).failures()).isEqualTo(Map.of("tenants", BROKEN));
+      assertThat(arriving(900_000, 1_100_000).failures())
+          .isEqualTo(Map.of("budget", UNKNOWN, "tenants", BROKEN));
+      assertThat(arriving(900_000, 901_000).failures())
+          .isEqualTo(Map.of("budget", BROKEN, "tenants", BROKEN));
     }
 
     @Test

@@ -1,11 +1,13 @@
 package waves.audit;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
@@ -32,6 +34,7 @@ final class History {
   private final List<Event> events = new ArrayList<>();
   private final Map<String, VmRules> rules = new HashMap<>();
   private double soloWrites;
+  private boolean threeHalls;
   private List<Flow> traffic = List.of();
 
   History() {
@@ -52,6 +55,32 @@ final class History {
   /** Everything moves, solo at 10 s. */
   static History clean() {
     return withGroupMoved().move("solo", "a1", "b1", 10, 0.05);
+  }
+
+  /**
+   * Adds host b3, and hall c with host c1 and a link of its own. The guests one and two live on b1
+   * and b2.
+   */
+  History threeHalls() {
+    threeHalls = true;
+    add(new Event.LinkLoad(0, "to-c", 1000 * MB, 0, 0));
+    add(new Event.Running(0, "one", "b1", 0, 0));
+    return add(new Event.Running(0, "two", "b2", 0, 0));
+  }
+
+  /** Status shows these hosts of the drain called patch, each list with spaces between them. */
+  History drain(double atS, String waiting, String emptying, String empty) {
+    Splitter words = Splitter.on(' ').omitEmptyStrings();
+    return add(
+        new Event.DrainsRead(
+            atS,
+            atS + 0.01,
+            List.of(
+                new Event.DrainShown(
+                    "patch",
+                    words.splitToList(waiting),
+                    words.splitToList(emptying),
+                    words.splitToList(empty)))));
   }
 
   History add(Event event) {
@@ -140,12 +169,27 @@ final class History {
     if (closed) {
       record.add(new Event.Closed(0, "witness", events.size()));
     }
-    return Audit.judge(new Night(World.asGuessed(withTraffic(site())), List.of(record)));
+    return Audit.judge(
+        new Night(World.asGuessed(withThirdHall(withTraffic(site()))), List.of(record)));
   }
 
   /** The verdicts other than held. */
   Map<String, Verdict> failures() {
     return Maps.filterValues(judge().promises(), verdict -> verdict != Verdict.HELD);
+  }
+
+  private Site withThirdHall(Site site) {
+    return !threeHalls
+        ? site
+        : site.withLinks(List.of(site.links().getFirst(), new Link("to-c", "a", "c", 1000 * MB, 0)))
+            .withHosts(
+                Stream.concat(site.hosts().stream(), Stream.of(host("b3"), host("c1"))).toList())
+            .withVms(
+                Stream.concat(
+                        site.vms().stream(),
+                        Stream.of(vm("one", "b1", "", 0), vm("two", "b2", "", 0)))
+                    .toList())
+            .withEvacuation(new Evacuation("a", List.of("b", "c"), 3600.0, null));
   }
 
   private Site withTraffic(Site site) {

@@ -19,6 +19,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
+import waves.control.proto.SteerDrain;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
@@ -59,7 +60,7 @@ final class Meddler {
   void keepWatch(double nightS, int vmsLeft) {
     if (vmsLeft > 0 && nightS >= watchAtS) {
       watchAtS = nightS + WATCH_S;
-      simulation.operator.read(site.vms().stream().map(Vm::name).toList(), _ -> {});
+      simulation.operator.read(simulation.vms(), _ -> {});
       vouchForDeletedMembers();
     }
   }
@@ -152,6 +153,9 @@ final class Meddler {
 
   /** Every later inventory depends on the answer, so the operator waits for it. */
   private void swapHalls() {
+    if (site.evacuation().targets().size() > 1) {
+      return;
+    }
     if (random.nextBoolean()) {
       ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
     }
@@ -266,6 +270,20 @@ final class Meddler {
       simulation.pass(Hearsay.CORRECTED_WITHIN_S);
     }
     hearsay.corrected(simulation.scene.nowS());
+  }
+
+  /** Has each of these drains go on. */
+  void resume(List<ScriptedCommand> drains) {
+    drains.stream()
+        .map(ScriptedCommand::command)
+        .filter(Command::hasDrain)
+        .forEach(drain ->
+            insist(
+                Command.newBuilder()
+                    .setSteerDrain(
+                        SteerDrain.newBuilder()
+                            .setName(drain.getDrain().getName())
+                            .setResume(true))));
   }
 
   /** Files may not add to a group that is crossing. Nothing else excuses refusing the true ones. */

@@ -46,6 +46,14 @@ final class Ordeal {
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
   private static final List<Double> UPSETS_PER_S = List.of(0.0, 0.3, 1.0, 2.0);
 
+  /** Each seed has a trial of each kind. */
+  enum Kind {
+    /** One hall is emptied into another. */
+    NIGHT,
+    /** The same beside churn and drains of hosts, and most often with a third hall. */
+    DRAINS
+  }
+
   /** How a trial went. */
   record Result(
       Summary summary,
@@ -68,10 +76,15 @@ final class Ordeal {
 
   private final SplittableRandom random;
   private final World world;
+  private final List<ScriptedCommand> drains;
 
   Ordeal(long seed, Parts parts) {
+    this(Kind.NIGHT, seed, parts);
+  }
+
+  Ordeal(Kind kind, long seed, Parts parts) {
     random = new SplittableRandom(seed);
-    World hall = hall(seed);
+    World hall = hall(kind, seed);
     hall = random.nextInt(3) == 0 ? withGroupsToStage(hall) : hall;
     double gapS = MEAN_FAULT_GAPS_S.get(random.nextInt(MEAN_FAULT_GAPS_S.size()));
     world = hall.withFaults(FaultDraw.draw(hall.site(), seed, TROUBLE_S, gapS));
@@ -79,13 +92,18 @@ final class Ordeal {
         new Setup(seed, random.nextBoolean() ? 3 : 5, 1, random.nextInt(4) == 0 ? 256 : 1, parts);
     simulation = new Simulation(world, setup.apart(roundTripS(seed)), Writer.nullWriter());
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
+    drains =
+        kind == Kind.DRAINS
+            ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
+            : List.of();
+    simulation.script(drains, _ -> {});
   }
 
   /**
    * Memory compresses in every hall. One hall in ten forbids making use of that. A third have
    * placement rules, and a third windows.
    */
-  private static World hall(long seed) {
+  private static World hall(Kind kind, long seed) {
     var dice = new SplittableRandom(-seed).split();
     Set<Trait> traits = EnumSet.of(Trait.UNLIKE_CORES, Trait.STOPS_COMPRESSING);
     traits.removeIf(_ -> dice.nextBoolean());
@@ -94,6 +112,12 @@ final class Ordeal {
     Stream.of(Trait.PLACEMENT_RULES, Trait.WINDOWS)
         .filter(_ -> dice.nextInt(3) == 0)
         .forEach(traits::add);
+    if (kind == Kind.DRAINS) {
+      traits.add(Trait.CHURN);
+      Stream.of(Trait.MANY_HALLS, Trait.DRAINS)
+          .filter(_ -> dice.nextInt(4) > 0)
+          .forEach(traits::add);
+    }
     World hall = Generator.small(seed, traits);
     Site site = hall.site();
     return hall.withSite(site.withLimits(site.limits().withCompression(compresses)));
@@ -127,6 +151,7 @@ final class Ordeal {
       simulation.pass(1);
     }
     meddler.relent();
+    meddler.resume(drains);
     simulation.runOut((nightS, vmsLeft) -> {
       checkState(nightS < ENDLESS_S, "the night never ends");
       meddler.keepWatch(nightS, vmsLeft);
@@ -225,6 +250,7 @@ final class Ordeal {
       }
     }
     return new World(site.withVms(vms), guests, hall.links(), hall.traffic(), List.of())
-        .withMemories(hall.memories());
+        .withMemories(hall.memories())
+        .withScript(hall.script());
   }
 }

@@ -1,7 +1,9 @@
 package waves.simulation;
 
 import com.google.common.base.Throwables;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -14,23 +16,34 @@ final class Ordeals {
 
   private Ordeals() {}
 
-  /** Takes a first and a last seed, or one seed. */
-  static void main(String[] args) {
-    long first = Long.parseLong(args[0]);
-    if (args.length == 1) {
-      show(first);
+  /** Takes a first and a last seed, or one seed, and before those perhaps one kind of trial. */
+  static void main(String[] words) {
+    List<String> args = new ArrayList<>(List.of(words));
+    List<Ordeal.Kind> kinds =
+        args.getFirst().startsWith("--")
+            ? List.of(Ordeal.Kind.valueOf(args.removeFirst().substring(2).toUpperCase(Locale.ROOT)))
+            : List.of(Ordeal.Kind.values());
+    long first = Long.parseLong(args.getFirst());
+    if (args.size() == 1) {
+      show(kinds.getFirst(), first);
       return;
     }
     var ordeals = new Ordeals();
-    LongStream.rangeClosed(first, Long.parseLong(args[1])).parallel().forEach(ordeals::run);
+    LongStream.rangeClosed(first, Long.parseLong(args.getLast()))
+        .parallel()
+        .forEach(seed -> {
+          long failed = kinds.stream().filter(kind -> !ordeals.passes(kind, seed)).count();
+          ordeals.count("seeds", 1);
+          ordeals.count("seeds that failed", Math.min(1, failed));
+        });
     ordeals.counts.putIfAbsent("seeds that failed", 0L);
     ordeals.counts.forEach((what, count) -> System.out.printf("%,12d %s%n", count, what));
     System.exit(ordeals.counts.getOrDefault("seeds that failed", 0L) == 0 ? 0 : 1);
   }
 
-  private static void show(long seed) {
+  private static void show(Ordeal.Kind kind, long seed) {
     var transcript = new Transcript(Policies.waves(Order.GRAPH));
-    var ordeal = new Ordeal(seed, transcript);
+    var ordeal = new Ordeal(kind, seed, transcript);
     transcript.follow(ordeal.simulation);
     List<String> failures;
     try {
@@ -41,26 +54,29 @@ final class Ordeals {
     failures.forEach(System.out::println);
   }
 
-  private void run(long seed) {
+  private boolean passes(Ordeal.Kind kind, long seed) {
+    String name = (kind == Ordeal.Kind.DRAINS ? "seed --drains " : "seed ") + seed;
     List<String> failures;
     try {
-      Ordeal.Result result = new Ordeal(seed, Policies.waves(Order.GRAPH)).run();
-      tally(seed, result);
+      Ordeal.Result result = new Ordeal(kind, seed, Policies.waves(Order.GRAPH)).run();
+      tally(name, result);
       failures = result.failures();
     } catch (RuntimeException e) {
       failures = List.of(Throwables.getStackTraceAsString(e));
     }
-    count("seeds", 1);
-    count("seeds that failed", failures.isEmpty() ? 0 : 1);
-    failures.forEach(failure -> System.out.println("seed " + seed + ": " + failure));
+    failures.forEach(failure -> System.out.println(name + ": " + failure));
+    return failures.isEmpty();
   }
 
-  private void tally(long seed, Ordeal.Result result) {
+  private void tally(String name, Ordeal.Result result) {
     count("VMs moved", result.summary().moved());
     count("VMs left blocked, or killed by a fault", result.summary().blocked().size());
     count("attempts aborted", result.summary().aborts());
     count("status reads that repeat hearsay, and are not judged", result.hearsayReads());
     count("groups staged", result.summary().stagedGroups());
+    result.summary().drains().stream()
+        .skip(1)
+        .forEach(drain -> count("moves for drains of hosts", drain.moved()));
     Summary.OneHost oneHost = result.summary().oneHost();
     count("one-host: two copies", oneHost.twoCopies());
     count("one-host: lost guests", oneHost.lostGuests());
@@ -74,7 +90,7 @@ final class Ordeals {
       count(figure.what() + " in the log that are off", figure.off() ? 1 : 0);
       count(figure.what() + " in the log that are bounds", figure.bound() ? 1 : 0);
       if (figure.off()) {
-        System.out.println("seed " + seed + ", not a failure: " + figure);
+        System.out.println(name + ", not a failure: " + figure);
       }
     }
     for (Event event : result.evidence()) {
@@ -88,6 +104,9 @@ final class Ordeals {
         }
         case Event.StatusRead _ -> count("status reads", 1);
         case Event.RacksRead read -> count("racks called safe", read.safe().size());
+        case Event.DrainsRead read ->
+            read.drains().forEach(drain -> count("hosts called empty", drain.empty().size()));
+        case Event.Created _ -> count("guests booted by tenants", 1);
         default -> {}
       }
     }

@@ -14,6 +14,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
 import waves.site.Evacuation;
+import waves.site.GivenPath;
 import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
@@ -180,7 +181,7 @@ final class SiteFiles {
   Inventory rewritten() {
     List<Host> hosts = new ArrayList<>();
     for (Host host : site.hosts()) {
-      boolean empty = site.vms().stream().noneMatch(vm -> holds(host, vm));
+      boolean empty = simulation.halls.host(host.name()).hypervisor.guests().isEmpty();
       if (empty && oneIn(3)) {
         everLeftOut.add(host.name());
       } else {
@@ -195,7 +196,10 @@ final class SiteFiles {
     if (site.crossings().size() > 1 && oneIn(4)) {
       links.remove(any(site.crossings()));
     }
-    return encode(new Site(links, site.limits(), halls, hosts, vmsOn(hosts), site.traffic()));
+    List<String> names = links.stream().map(Link::name).toList();
+    List<GivenPath> paths =
+        site.paths().stream().filter(path -> names.containsAll(path.links())).toList();
+    return encode(site.withLinks(links).withPaths(paths).withHosts(hosts).withVms(vmsOn(hosts)));
   }
 
   private List<Vm> vmsOn(List<Host> hosts) {

@@ -2,9 +2,11 @@ package waves.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
@@ -42,6 +44,9 @@ final class Upheavals {
   /** For each attempt, the life of its destination's agent at the switchover's first step. */
   private final Map<Long, Integer> firstLives = new HashMap<>();
 
+  /** The VMs that churn creates or deletes. Nobody boots those again. */
+  private final Set<String> churned = new HashSet<>();
+
   private boolean cutsAtResume;
   private boolean over;
 
@@ -52,6 +57,8 @@ final class Upheavals {
     this.files = files;
     site = simulation.scene.world.site();
     simulation.halls.watchSteps(this::reached);
+    simulation.scene.world.script().churn().forEach(churn -> churned.add(churn.vm()));
+    churned.forEach(files::noteMisreported);
     simulation.scene.agenda.every(1, this::tendRefusedCopies);
   }
 
@@ -206,7 +213,7 @@ final class Upheavals {
   void rebootAMovingGuest() {
     Ledger ledger = simulation.ledger();
     Attempt attempt = anyAttempt();
-    if (ledger == null || attempt == null) {
+    if (ledger == null || attempt == null || simulation.halls.created.contains(attempt.getVm())) {
       return;
     }
     Vm vm =
@@ -294,7 +301,9 @@ final class Upheavals {
    * The operator's word that a host is off must stay true, so no guest boots there while it stands.
    */
   private void boot(Ledger ledger, Vm vm, Host host) {
-    if (!off.containsKey(host.name()) && !ledger.agent(host.name()).getOff()) {
+    if (!off.containsKey(host.name())
+        && !churned.contains(vm.name())
+        && !ledger.agent(host.name()).getOff()) {
       hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(

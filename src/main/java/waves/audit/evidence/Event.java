@@ -36,6 +36,7 @@ import java.util.List;
   @Type(Event.Unwitnessed.class),
   @Type(Event.StatusRead.class),
   @Type(Event.RacksRead.class),
+  @Type(Event.DrainsRead.class),
   @Type(Event.FaultBegan.class),
   @Type(Event.FaultEnded.class)
 })
@@ -123,7 +124,7 @@ public sealed interface Event {
    * A batch of migration bytes on a link, packet headers included. Entry {@code i} arrived at some
    * time from {@code earliestUs[i]} to {@code latestUs[i]} microseconds after {@code atS}.
    *
-   * @param back whether they flowed against the evacuation's direction
+   * @param back whether they flowed against the link's outward direction
    */
   record Arrived(
       double atS, String link, boolean back, int[] earliestUs, int[] latestUs, long[] bytes)
@@ -137,14 +138,14 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A connection across a link has closed, after this many bytes from the host that opened it.
+   * A connection between two hosts has closed, after this many bytes from the host that opened it.
    *
    * @param from empty if the link cannot tell
    */
   record Relayed(double atS, double openedS, String from, String to, double bytes)
       implements Event {}
 
-  /** A link's capacity from now on, and what else flows in the migration's direction. */
+  /** A link's capacity from now on, and what else flows in each direction. */
   record LinkLoad(
       double atS,
       String link,
@@ -187,6 +188,12 @@ public sealed interface Event {
    * @param hall the one that status said was being emptied
    */
   record RacksRead(double sentS, double atS, String hall, List<String> safe) implements Event {}
+
+  /** What status said of the drains of hosts, asked at {@code sentS}. */
+  record DrainsRead(double sentS, double atS, List<DrainShown> drains) implements Event {}
+
+  /** One drain's hosts in a read. It has given back all others. */
+  record DrainShown(String name, List<String> waiting, List<String> emptying, List<String> empty) {}
 
   /**
    * The injector is about to apply a fault.
@@ -249,7 +256,23 @@ public sealed interface Event {
     /** The inventory that came with {@link #HALLS} leaves out the named hosts. */
     LEAVE_OUT,
     /** It puts a VM, the second name, in the declared group of the first. An empty one is none. */
-    REGROUP
+    REGROUP,
+    /** Wait no longer for the named VM, which is said to be deleted. */
+    GONE,
+    /**
+     * Open the drain of the first name, which empties the hosts that follow. At most the value of
+     * them are out at a time, or all for 0.
+     */
+    DRAIN,
+    /** It comes with {@link #DRAIN}, whose guests are to go to the halls after the first name. */
+    DRAIN_TO,
+    /** End the named drain, which gives all its hosts back. */
+    END_DRAIN,
+    PAUSE_DRAIN,
+    /** Undo the named drain's pause, and the cancels of its VMs. */
+    RESUME_DRAIN,
+    /** The drain of the first name, or any for an empty one, gives back the host of the second. */
+    GIVE_BACK
   }
 
   /** An unanswered request may or may not have taken effect. */

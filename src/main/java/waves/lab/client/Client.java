@@ -71,11 +71,12 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Reads which racks are safe to power off. */
+  /** Reads which racks are safe to power off, and which hosts the drains call empty. */
   public void readRacks() throws IOException {
     double sentS = nowS();
     Status status = api.status();
     evidence.accept(new Event.RacksRead(sentS, nowS(), status.fromHall(), status.racks().safe()));
+    evidence.accept(Asks.read(sentS, nowS(), status.drains()));
   }
 
   public void readAll() throws IOException {

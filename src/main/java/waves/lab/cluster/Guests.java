@@ -48,8 +48,9 @@ public final class Guests implements AutoCloseable {
     }
   }
 
-  /** Reads what is new, and reports each VM that has begun to run on another host. */
-  public synchronized void follow(BiConsumer<String, String> onSwitchover) throws IOException {
+  /** Returns what is new, and reports each VM that has begun to run on another host. */
+  public synchronized List<Event> follow(BiConsumer<String, String> onSwitchover)
+      throws IOException {
     List<Event> events = new ArrayList<>();
     for (Tail tail : tails) {
       for (byte next : tail.file().readNBytes(tail.file().available())) {
@@ -63,6 +64,7 @@ public final class Guests implements AutoCloseable {
     }
     events.sort(Comparator.comparingDouble(Event::atS));
     events.forEach(event -> take(event, onSwitchover));
+    return events;
   }
 
   /** The copies that are sending, or failing that the ones that are prepared. */

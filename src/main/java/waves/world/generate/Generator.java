@@ -57,8 +57,10 @@ public final class Generator {
 
   public static World generate(Recipe recipe) {
     var generator = new Generator(recipe);
-    World troubled = Troubles.added(recipe, generator.world(), generator.dice.fork());
-    return Memories.added(recipe, troubled, generator.dice.fork());
+    World halls = ThirdHall.added(recipe, generator.world());
+    World troubled = Troubles.added(recipe, halls, generator.dice.fork());
+    World whole = Memories.added(recipe, troubled, generator.dice.fork());
+    return Scripts.added(recipe, whole, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */

@@ -70,6 +70,13 @@ final class Hall {
     this.dice = dice;
   }
 
+  /** Another host of the same make. */
+  static Host like(Host model, String name, String hall, String rack) {
+    return new Host(
+            name, hall, rack, model.memoryBytes(), model.cores(), model.migrationBytesPerS())
+        .withLabels(model.labels());
+  }
+
   String name() {
     return "hall-" + letter;
   }

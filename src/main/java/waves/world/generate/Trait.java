@@ -44,6 +44,12 @@ public enum Trait {
   PLACEMENT_RULES,
   /** A third of the apps may switch over only in a part of the night. */
   WINDOWS,
+  /** A third hall takes VMs too, and paths to both targets share a link to a junction. */
+  MANY_HALLS,
+  /** Tenants create and delete VMs during the night. */
+  CHURN,
+  /** During the night, the operator drains a destination host at once, and then a rack in turn. */
+  DRAINS,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

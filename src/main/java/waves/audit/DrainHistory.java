@@ -1,0 +1,184 @@
+package waves.audit;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.audit.evidence.Event.Action;
+import waves.audit.evidence.Event.DrainShown;
+import waves.audit.evidence.Event.DrainsRead;
+import waves.audit.evidence.Event.Outcome;
+import waves.audit.evidence.Event.Request;
+
+/**
+ * One drain of hosts, as its clients know it. A command takes effect between its sending and its
+ * answer, so each question has two forms: what may be so, and what surely is.
+ */
+final class DrainHistory {
+  final Request asked;
+  final String name;
+  final Set<String> hosts;
+  final int atOnce;
+
+  /** Empty where it names none. */
+  final List<String> toHalls;
+
+  /** Whether it surely opened a drain, and did not repeat one that was open. */
+  final boolean certain;
+
+  /** The commands that may have reached it, the cancels of VMs among them. */
+  private final List<Request> later;
+
+  private final Map<String, Double> perhapsBackS = new HashMap<>();
+  private final Map<String, Double> surelyBackS = new HashMap<>();
+  private final Map<String, Double> seenOutS = new HashMap<>();
+
+  private DrainHistory(
+      Request asked, boolean certain, List<Request> requests, List<DrainsRead> reads) {
+    this.asked = asked;
+    this.certain = certain;
+    name = asked.names().getFirst();
+    hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
+    atOnce = asked.value() == 0 ? hosts.size() : (int) asked.value();
+    later =
+        requests.stream()
+            .filter(one -> one.outcome() == Outcome.UNANSWERED || one.atS() >= asked.sentS())
+            .toList();
+    toHalls =
+        later.stream()
+            .filter(one ->
+                one.action() == Action.DRAIN_TO && one.sentS() == asked.sentS() && isNamedIn(one))
+            .flatMap(one -> one.names().stream().skip(1))
+            .toList();
+    for (Request one : later) {
+      if ((one.action() == Action.END_DRAIN || one.action() == Action.GIVE_BACK)
+          && isNamedIn(one)) {
+        for (String host :
+            one.action() == Action.END_DRAIN ? hosts : Set.of(one.names().getLast())) {
+          perhapsBackS.merge(host, one.sentS(), Math::min);
+          if (isSure(one)) {
+            surelyBackS.merge(host, one.atS(), Math::min);
+          }
+        }
+      }
+    }
+    for (DrainsRead read : reads) {
+      if (read.sentS() > asked.atS() && in(read) instanceof DrainShown shown) {
+        out(shown).forEach(host -> seenOutS.putIfAbsent(host, read.atS()));
+      }
+    }
+  }
+
+  /** In the order of their requests. One that surely repeats an open drain adds none. */
+  static List<DrainHistory> of(List<Request> all, List<DrainsRead> reads) {
+    List<Request> requests = all.stream().filter(one -> one.outcome() != Outcome.REFUSED).toList();
+    List<DrainHistory> drains = new ArrayList<>();
+    for (Request asked : requests) {
+      if (asked.action() != Action.DRAIN) {
+        continue;
+      }
+      List<DrainHistory> open =
+          drains.stream()
+              .filter(drain -> drain.isNamedIn(asked))
+              .filter(drain ->
+                  drain.hosts.stream()
+                      .anyMatch(host -> drain.mayHold(host, asked.sentS(), asked.atS())))
+              .toList();
+      if (open.stream()
+          .noneMatch(drain ->
+              drain.hosts.stream()
+                  .anyMatch(host -> drain.surelyHolds(host, asked.sentS(), asked.atS())))) {
+        drains.add(
+            new DrainHistory(
+                asked, open.isEmpty() && asked.outcome() == Outcome.ACKNOWLEDGED, requests, reads));
+      }
+    }
+    return drains;
+  }
+
+  @Nullable DrainShown in(DrainsRead read) {
+    return read.drains().stream().filter(shown -> shown.name().equals(name)).findAny().orElse(null);
+  }
+
+  static List<String> out(DrainShown shown) {
+    return Stream.concat(shown.emptying().stream(), shown.empty().stream()).toList();
+  }
+
+  /** Whether the host may have been its own, and not yet given back, at some time in the span. */
+  boolean mayHold(String host, double fromS, double toS) {
+    return hosts.contains(host)
+        && asked.sentS() <= toS
+        && fromS <= surelyBackS.getOrDefault(host, Double.POSITIVE_INFINITY);
+  }
+
+  /** The same, surely and throughout. */
+  boolean surelyHolds(String host, double fromS, double toS) {
+    return certain && hosts.contains(host) && asked.atS() < fromS && toS < perhapsBackS(host);
+  }
+
+  /** The same, and its turn had come. */
+  boolean surelyHasOut(String host, double fromS, double toS) {
+    return surelyHolds(host, fromS, toS)
+        && (atOnce >= hosts.size()
+            || seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < fromS);
+  }
+
+  /** The earliest that the host can have been given back. */
+  double perhapsBackS(String host) {
+    return perhapsBackS.getOrDefault(host, Double.POSITIVE_INFINITY);
+  }
+
+  Setting paused() {
+    return setting(
+        one -> one.action() == Action.PAUSE_DRAIN && isNamedIn(one), _ -> true, _ -> false);
+  }
+
+  /**
+   * A cancel holds for the drains that were asked for before it.
+   *
+   * @param mates those whose cancel, or whose move, may take the VM along
+   */
+  Setting cancelled(String vm, Set<String> mates) {
+    return setting(
+        one -> one.action() == Action.CANCEL && !Collections.disjoint(one.names(), mates),
+        one -> one.names().contains(vm),
+        one ->
+            switch (one.action()) {
+              case MOVE, MOVE_BACK, INCLUDE -> !Collections.disjoint(one.names(), mates);
+              case EVACUATE, EVACUATE_HOSTS, HALLS, RETURN -> true;
+              default -> false;
+            });
+  }
+
+  /** A hold that only the drain's resume surely ends. */
+  private Setting setting(
+      Predicate<Request> mayHold, Predicate<Request> surelyHolds, Predicate<Request> mayEnd) {
+    List<Setting.Change> changes = new ArrayList<>();
+    for (Request one : later) {
+      boolean resumes = one.action() == Action.RESUME_DRAIN && isNamedIn(one);
+      if (mayHold.test(one)) {
+        changes.add(
+            new Setting.Change(one.sentS(), one.atS(), isSure(one) && surelyHolds.test(one), 1));
+      } else if (resumes || mayEnd.test(one)) {
+        changes.add(new Setting.Change(one.sentS(), one.atS(), isSure(one) && resumes, 0));
+      }
+    }
+    return new Setting(0, changes);
+  }
+
+  private boolean isSure(Request one) {
+    return one.outcome() == Outcome.ACKNOWLEDGED && one.sentS() >= asked.atS();
+  }
+
+  private boolean isNamedIn(Request one) {
+    String first = Iterables.getFirst(one.names(), "");
+    return first.isEmpty() || first.equals(name);
+  }
+}

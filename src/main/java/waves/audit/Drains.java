@@ -1,0 +1,79 @@
+package waves.audit;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Which of a run's drains of hosts ask for which moves. */
+record Drains(Night night) {
+  /** Those that may have wanted the guest moved between these hosts, at some time in the span. */
+  Stream<DrainHistory> mayAsk(
+      GuestHistory guest, String from, String to, double fromS, double toS) {
+    String vm = guest.vm().name();
+    boolean crosses = !night.hall(from).equals(night.hall(to));
+    return night.drains.stream()
+        .filter(drain ->
+            drain.mayHold(from, fromS, toS) || (crosses && mayHoldAMate(drain, vm, fromS, toS)))
+        .filter(drain -> possibleHalls(drain, night.hall(from), toS).contains(night.hall(to)))
+        .filter(drain -> drain.paused().least(fromS, toS) == 0)
+        .filter(drain -> cancelled(drain, vm, toS).least(fromS, toS) == 0);
+  }
+
+  /** Whether any may have had the host of the VM or of a mate. */
+  boolean mayHoldAMate(String vm, double fromS, double toS) {
+    return night.drains.stream().anyMatch(drain -> mayHoldAMate(drain, vm, fromS, toS));
+  }
+
+  private boolean mayHoldAMate(DrainHistory drain, String vm, double fromS, double toS) {
+    return night.named(night.groups.possibleUnit(vm, fromS, toS)).stream()
+        .anyMatch(mate ->
+            drain.mayHold(mate.hostAt(fromS), fromS, toS)
+                || drain.mayHold(mate.hostAt(toS), fromS, toS));
+  }
+
+  /** Those that surely still want the guest off its host, as the records end. */
+  List<DrainHistory> stillAsk(GuestHistory guest) {
+    double endS = night.endS;
+    return night.drains.stream()
+        .filter(drain -> !guest.died() && drain.surelyHasOut(guest.host(), endS, endS))
+        .filter(drain -> drain.paused().most(endS, endS) == 0)
+        .filter(drain -> cancelled(drain, guest.vm().name(), endS).most(endS, endS) == 0)
+        .filter(_ -> night.steering.excluded(guest.vm()).most(endS, endS) == 0)
+        .toList();
+  }
+
+  private Setting cancelled(DrainHistory drain, String vm, double untilS) {
+    return drain.cancelled(vm, night.groups.linked(vm, drain.asked.sentS(), untilS));
+  }
+
+  /**
+   * Where the drain may have sent a guest of that hall by then. One that names no hall keeps it
+   * there, or lets it go with the evacuation or with a drain of the whole hall.
+   */
+  Set<String> possibleHalls(DrainHistory drain, String hall, double byS) {
+    if (!drain.toHalls.isEmpty()) {
+      return new LinkedHashSet<>(drain.toHalls);
+    }
+    Set<String> halls = new LinkedHashSet<>(List.of(hall));
+    if (hall.equals(night.site.evacuation().from()) && night.firstEvacuatedS <= byS) {
+      halls.addAll(night.site.evacuation().targets());
+    }
+    night.drains.stream()
+        .filter(other -> other.asked.sentS() <= byS && !other.toHalls.isEmpty())
+        .filter(other ->
+            night.site.hosts().stream()
+                .allMatch(host -> !host.hall().equals(hall) || other.hosts.contains(host.name())))
+        .forEach(other -> halls.addAll(other.toHalls));
+    return halls;
+  }
+
+  /** Whether some drain may have closed the host to guests, at some time in the span. */
+  boolean mayClose(String host, double fromS, double toS) {
+    return night.drains.stream().anyMatch(drain -> drain.mayHold(host, fromS, toS));
+  }
+
+  boolean surelyCloses(String host, double fromS, double toS) {
+    return night.drains.stream().anyMatch(drain -> drain.surelyHasOut(host, fromS, toS));
+  }
+}

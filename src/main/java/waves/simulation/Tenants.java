@@ -1,0 +1,138 @@
+package waves.simulation;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import waves.audit.evidence.Event;
+import waves.site.Host;
+import waves.site.Limits;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Script;
+import waves.world.World;
+
+/** Plays {@code churn.csv}. It knows the hall by the evidence, as a cloud's own records would. */
+final class Tenants {
+  private final Site site;
+  private final ScriptPlayer.Effects effects;
+  private final Deque<Script.Churn> toCome;
+  private final Set<String> toDelete = new LinkedHashSet<>();
+  private final Map<String, Vm> vms = new HashMap<>();
+  private final SetMultimap<String, String> copiesByHost = HashMultimap.create();
+
+  /** By VM, the hosts with a copy that has run. There are two until a move has settled. */
+  private final SetMultimap<String, String> homes = HashMultimap.create();
+
+  private final Set<String> stopped = new HashSet<>();
+  private final Set<List<String>> safeRacks = new HashSet<>();
+  private final Set<String> emptyHosts = new HashSet<>();
+
+  Tenants(World world, ScriptPlayer.Effects effects) {
+    site = world.site();
+    this.effects = effects;
+    toCome = new ArrayDeque<>(world.script().churn());
+    site.vms().forEach(vm -> vms.put(vm.name(), vm));
+  }
+
+  void saw(Event event) {
+    switch (event) {
+      case Event.Receiving(_, String vm, String host) -> copiesByHost.put(host, vm);
+      case Event.Running(_, String vm, String host, _, _) -> {
+        copiesByHost.put(host, vm);
+        homes.put(vm, host);
+        stopped.remove(vm);
+      }
+      case Event.Stopped stop -> stopped.add(stop.vm());
+      case Event.Destroyed(_, String vm, String host) -> drop(vm, host);
+      case Event.Deleted(_, String vm, String host) -> drop(vm, host);
+      case Event.Crashed(_, String vm, String host) -> drop(vm, host);
+      case Event.RacksRead read ->
+          read.safe().forEach(rack -> safeRacks.add(List.of(read.hall(), rack)));
+      case Event.DrainsRead read -> {
+        emptyHosts.clear();
+        read.drains().forEach(drain -> emptyHosts.addAll(drain.empty()));
+      }
+      default -> {}
+    }
+  }
+
+  boolean holdsNothing(String host) {
+    return !copiesByHost.containsKey(host);
+  }
+
+  /** A guest that is switching over is deleted once it has. */
+  void play(double nightS) {
+    while (!toCome.isEmpty() && toCome.getFirst().atS() <= nightS) {
+      Script.Churn next = toCome.removeFirst();
+      if (next.creates()) {
+        create(next);
+      } else {
+        toDelete.add(next.vm());
+      }
+    }
+    toDelete.removeIf(vm -> !copiesByHost.containsValue(vm));
+    for (String vm : toDelete) {
+      if (homes.get(vm).size() == 1 && !stopped.contains(vm)) {
+        effects.delete(vm, Iterables.getOnlyElement(homes.get(vm)));
+      }
+    }
+  }
+
+  private void create(Script.Churn asked) {
+    Host wanted = Iterables.find(site.hosts(), host -> host.name().equals(asked.host()));
+    Limits limits = site.limits();
+    Stream.concat(Stream.of(wanted), site.hosts().stream())
+        .filter(host -> host.hall().equals(wanted.hall()) && takes(host, asked))
+        .findFirst()
+        .map(host ->
+            new Vm(
+                asked.vm(),
+                host.name(),
+                asked.memoryBytes(),
+                asked.vcpus(),
+                "",
+                "",
+                "",
+                limits.maxDowntimeS(),
+                limits.maxThrottle(),
+                0.0,
+                null,
+                List.of()))
+        .ifPresent(vm -> {
+          vms.put(vm.name(), vm);
+          copiesByHost.put(vm.host(), vm.name());
+          effects.create(vm);
+        });
+  }
+
+  private boolean takes(Host host, Script.Churn asked) {
+    if (safeRacks.contains(List.of(host.hall(), host.rack())) || emptyHosts.contains(host.name())) {
+      return false;
+    }
+    List<Vm> there =
+        Sets.union(copiesByHost.get(host.name()), effects.reservedOn(host.name())).stream()
+            .map(vms::get)
+            .filter(Objects::nonNull)
+            .toList();
+    return there.stream().mapToLong(Vm::memoryBytes).sum() + asked.memoryBytes()
+            <= host.memoryBytes()
+        && there.stream().mapToDouble(Vm::vcpus).sum() + asked.vcpus()
+            <= host.cores() * site.limits().vcpusPerCore();
+  }
+
+  private void drop(String vm, String host) {
+    copiesByHost.remove(host, vm);
+    homes.remove(vm, host);
+  }
+}

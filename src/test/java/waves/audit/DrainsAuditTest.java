@@ -1,0 +1,168 @@
+package waves.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.audit.evidence.Event;
+import waves.audit.evidence.Event.Action;
+import waves.audit.evidence.Event.Standing;
+
+/**
+ * Each promise is broken on purpose for a drain, and beside it stands the nearest night that keeps
+ * it.
+ */
+class DrainsAuditTest {
+  private static void holds(History night) {
+    assertThat(night.judge().findings()).isEmpty();
+  }
+
+  private static void breaks(String promise, String words, History night) {
+    assertThat(night.failures()).containsEntry(promise, Verdict.BROKEN);
+    assertThat(night.judge().findings().get(promise)).anyMatch(one -> one.contains(words));
+  }
+
+  /** Hall a has been emptied into c1 by 21 s. */
+  private static History night() {
+    return new History()
+        .threeHalls()
+        .move("solo", "a1", "c1", 10, 0.05)
+        .move("web", "a1", "c1", 20, 0.05)
+        .move("db", "a2", "c1", 20, 0.05);
+  }
+
+  private static History asked() {
+    return night().ask(30, Action.DRAIN, 0, "patch", "b1").drain(31, "", "b1", "");
+  }
+
+  private static History drained() {
+    return asked().move("one", "b1", "b3", 40, 0.05).drain(42, "", "", "b1");
+  }
+
+  /** Its first host is empty at 42 s. */
+  private static History rolling() {
+    return night()
+        .ask(30, Action.DRAIN, 1, "patch", "b1", "b2")
+        .move("one", "b1", "b3", 40, 0.05)
+        .drain(42, "b2", "", "b1");
+  }
+
+  @Test
+  void eachDrainHasItsOwnFiguresAndTheNightEndsWithTheEvacuation() {
+    holds(drained());
+    assertThat(drained().judge().timeS()).isEqualTo(19.05);
+    assertThat(drained().judge().drains())
+        .containsExactly(
+            new Summary.Drain("evacuation", 0, 4.0, 19.05, 3, List.of()),
+            new Summary.Drain("patch", 29, 34.0, 39.05, 1, List.of()));
+  }
+
+  @Test
+  void aMoveMustBeOneThatADrainAsksFor() {
+    breaks("durable", "two switched over", drained().move("two", "b2", "b3", 50, 0.05));
+    breaks("durable", "never asked for", asked().move("one", "b1", "c1", 40, 0.05));
+    holds(asked().ask(30, Action.DRAIN_TO, 0, "patch", "c").move("one", "b1", "c1", 40, 0.05));
+    breaks("durable", "one switched over", drained().ask(32, Action.END_DRAIN, 0, "patch"));
+    breaks("durable", "paused", drained().ask(32, Action.PAUSE, 0));
+    for (History held :
+        List.of(
+            drained().ask(32, Action.PAUSE_DRAIN, 0, "patch"),
+            drained().ask(32, Action.CANCEL, 0, "one"))) {
+      breaks("durable", "one switched over", held);
+      holds(held.ask(33, Action.RESUME_DRAIN, 0, "patch"));
+    }
+  }
+
+  @Test
+  void theEvacuationAsksForNoSecondMove() {
+    History night =
+        History.clean()
+            .threeHalls()
+            .add(new Event.Receiving(35, "solo", "b3"))
+            .add(new Event.Stopped(40, "solo", "b1", 1, 7))
+            .add(new Event.Running(40.1, "solo", "b3", 2, 7));
+    breaks("durable", "solo switched over", night);
+  }
+
+  @Test
+  void noGuestGoesToAHostThatIsOut() {
+    breaks(
+        "durable",
+        "a drain had its destination out",
+        drained().ask(29, Action.DRAIN, 0, "other", "b3"));
+  }
+
+  @Test
+  void anAcknowledgedDrainKeepsItsHosts() {
+    breaks("durable", "had lost [b1]", drained().drain(50, "", "", ""));
+    holds(drained().drain(50, "", "", "").ask(49, Action.GIVE_BACK, 0, "", "b1"));
+  }
+
+  @Test
+  void aRollingDrainHasNoMoreHostsOutThanItMayWhateverItSays() {
+    breaks("durable", "had [b2, b1] out", rolling().drain(43, "", "b2", "b1"));
+    History next = rolling().move("two", "b2", "b3", 50, 0.05);
+    breaks("durable", "had [b1, b2] out", next);
+    holds(next.ask(44, Action.GIVE_BACK, 0, "patch", "b1"));
+  }
+
+  @Test
+  void aHostThatIsCalledEmptyHoldsNoGuestAndGetsNoneUntilItIsBack() {
+    breaks("safe-racks", "while it held one", drained().drain(39, "", "", "b1"));
+    History refilled = rolling().move("two", "b2", "b1", 50, 0.05);
+    breaks(
+        "safe-racks",
+        "before it was given back",
+        refilled.ask(43, Action.GIVE_BACK, 0, "other", "b1"));
+    holds(refilled.ask(44, Action.GIVE_BACK, 0, "patch", "b1"));
+  }
+
+  @Test
+  void aDrainsGuestIsMovedOrRightlyBlocked() {
+    breaks("progress", "was dropped", asked().read(700, "one", "b1", Standing.UNREQUESTED));
+    breaks("progress", "nothing was sent", asked().read(700, "one", "b1", Standing.WAITING));
+    History blocked =
+        asked().read(700, "one", "b1", Standing.BLOCKED).ask(2, Action.CORDON, 0, "b2");
+    breaks("progress", "could have moved", blocked);
+    holds(blocked.ask(2, Action.CORDON, 0, "b3"));
+    assertThat(blocked.judge().drains().getLast().blocked())
+        .containsExactly(new Summary.Blocked("one", "it writes too fast"));
+  }
+
+  @Test
+  void aDrainGoesOnWithItsHosts() {
+    breaks(
+        "progress",
+        "may take out one of [b2]",
+        rolling().ask(44, Action.GIVE_BACK, 0, "patch", "b1").drain(50, "b2", "", ""));
+    History unsaid = asked().move("one", "b1", "b3", 40, 0.05).drain(180, "", "b1", "");
+    holds(unsaid);
+    breaks("progress", "does not call b1 empty", unsaid.drain(200, "", "b1", ""));
+  }
+
+  @Test
+  void aGroupLandsInOneHall() {
+    breaks(
+        "affinity",
+        "sent to both",
+        new History()
+            .threeHalls()
+            .move("web", "a1", "b1", 20, 0.05)
+            .move("db", "a2", "c1", 20, 0.05));
+  }
+
+  @Test
+  void everyLinkHasItsBudgetAndItsRoomInEachDirection() {
+    holds(flowingBack(700).add(new Event.Flowing(2, "to-c", false, 0, 700 * History.MB)));
+    breaks("budget", "to-c carried", flowingBack(710));
+    breaks(
+        "tenants",
+        "to-c carried",
+        flowingBack(600)
+            .add(new Event.LinkLoad(5, "to-c", 1000 * History.MB, 700 * History.MB, 0)));
+  }
+
+  private static History flowingBack(double megabytesPerS) {
+    return night().add(new Event.Flowing(2, "to-c", true, 0, megabytesPerS * History.MB));
+  }
+}
