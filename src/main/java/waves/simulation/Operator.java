@@ -184,7 +184,11 @@ final class Operator {
               Status status = snapshot.status();
               scene.record(
                   new Event.RacksRead(
-                      sentS, scene.nowS(), status.fromHall(), status.racks().safe()));
+                      sentS,
+                      scene.nowS(),
+                      status.fromHall(),
+                      status.racks().safe(),
+                      status.racks().safeOnWord()));
             }),
         replica.node.nowS());
   }

@@ -132,7 +132,11 @@ final class History {
 
   /** Status calls these racks of hall a safe. Each host has a rack of its own, of its name. */
   History racks(double atS, String... safe) {
-    return add(new Event.RacksRead(atS, atS + 0.01, "a", List.of(safe)));
+    return add(new Event.RacksRead(atS, atS + 0.01, "a", List.of(safe), List.of()));
+  }
+
+  History racksOnWord(double atS, String... safe) {
+    return add(new Event.RacksRead(atS, atS + 0.01, "a", List.of(safe), List.of(safe)));
   }
 
   History ask(double atS, Action action, double value, String... names) {

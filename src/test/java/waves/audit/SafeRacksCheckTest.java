@@ -88,7 +88,7 @@ class SafeRacksCheckTest {
 
   @Test
   void norDoesOneOnAHostThatWasCalledOff() {
-    History night = split().ask(25, Action.HOST_OFF, 0, "a1").racks(30, "a1");
+    History night = split().ask(25, Action.HOST_OFF, 0, "a1").racksOnWord(30, "a1");
     assertThat(verdict(night)).isEqualTo(HELD);
     assertThat(verdict(night.add(new Event.Receiving(40, "web", "a1")))).isEqualTo(BROKEN);
   }
@@ -123,7 +123,7 @@ class SafeRacksCheckTest {
           History.clean()
               .add(new Event.Receiving(40, "solo", "a1"))
               .add(new Event.Destroyed(45, "solo", "a1"))
-              .add(new Event.RacksRead(39, answeredS, "a", List.of("a1")));
+              .add(new Event.RacksRead(39, answeredS, "a", List.of("a1"), List.of()));
       assertThat(verdict(night)).isEqualTo(answeredS < 45 ? BROKEN : HELD);
     }
   }
@@ -148,8 +148,23 @@ class SafeRacksCheckTest {
   @Test
   void theOperatorsWordThatAHostIsOffCoversThatHostAlone() {
     History night = History.clean().ask(12, Action.HOST_OFF, 0, "a2");
-    assertThat(verdict(night.racks(13, "a2"))).isEqualTo(HELD);
-    assertThat(verdict(night.racks(13, "a1"))).isEqualTo(BROKEN);
+    assertThat(verdict(night.racksOnWord(13, "a2"))).isEqualTo(HELD);
+    assertThat(verdict(night.racksOnWord(13, "a1"))).isEqualTo(BROKEN);
+  }
+
+  @Test
+  void theWordCoversALaterBootOnlyInAnAnswerThatSaysSoAndUntilTheHostIsInTouch() {
+    assertThat(verdict(bootedUnderTheWord().racksOnWord(54, "a2"))).isEqualTo(HELD);
+    assertThat(verdict(bootedUnderTheWord().racks(54, "a2"))).isEqualTo(BROKEN);
+    assertThat(verdict(bootedUnderTheWord().racksOnWord(56, "a2"))).isEqualTo(BROKEN);
+  }
+
+  private static History bootedUnderTheWord() {
+    return History.clean()
+        .fault(30, 50, Event.Scope.HYPERVISORS, "a2")
+        .ask(40, Action.HOST_OFF, 0, "a2")
+        .add(new Event.Created(51, "new", "a2", 1, 1, 0))
+        .add(new Event.Running(51, "new", "a2", 0, 0));
   }
 
   @Test

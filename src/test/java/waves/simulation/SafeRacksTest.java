@@ -7,6 +7,7 @@ import static waves.scheduler.api.HostStatus.State.UNKNOWN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -369,6 +370,24 @@ class SafeRacksTest {
 
     assertThat(status(drill.pass(10)).racks().safeOnWord()).containsExactly("r0");
     assertThat(status(drill.pass(13)).racks().safe()).doesNotContain("r0");
+  }
+
+  @Test
+  void theWordThatAHostIsOffCountsForNothingOnceItsAgentHasConnected() {
+    var mute = new AtomicBoolean();
+    Parts parts =
+        Spoilt.agents(_ ->
+            (method, _, passOn) -> mute.get() && method.equals("broadcast") ? null : passOn.get());
+    Drill drill = new Drill(Drill.hall(2), parts).evacuate().pass(30);
+    Runnable powerOn = drill.simulation.injector.cutPower("a0");
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a0"));
+    assertThat(status(drill).racks().safeOnWord()).containsExactly("r0");
+
+    // Its request to join is lost.
+    mute.set(true);
+    powerOn.run();
+
+    assertThat(status(drill.pass(2)).racks().safe()).doesNotContain("r0");
   }
 
   /** Its guest runs on, and its agent is away for a minute. */

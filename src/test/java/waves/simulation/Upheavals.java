@@ -297,13 +297,8 @@ final class Upheavals {
         .forEach(diedUnheard::add);
   }
 
-  /**
-   * The operator's word that a host is off must stay true, so no guest boots there while it stands.
-   */
   private void boot(Ledger ledger, Vm vm, Host host) {
-    if (!off.containsKey(host.name())
-        && !churned.contains(vm.name())
-        && !ledger.agent(host.name()).getOff()) {
+    if (!off.containsKey(host.name()) && !churned.contains(vm.name())) {
       hearsay.bootedElsewhere(vm.name(), files.lastHost(vm), simulation.scene.nowS());
       simulation.scene.record(
           new Event.Created(

@@ -1,8 +1,10 @@
 package waves.audit.evidence;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -186,8 +188,15 @@ public sealed interface Event {
    * The racks that status called safe to power off, asked at {@code sentS}.
    *
    * @param hall the one that status said was being emptied
+   * @param onWord those that it called safe only on the word that a host is off
    */
-  record RacksRead(double sentS, double atS, String hall, List<String> safe) implements Event {}
+  record RacksRead(
+      double sentS,
+      double atS,
+      String hall,
+      List<String> safe,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> onWord)
+      implements Event {}
 
   /** What status said of the drains of hosts, asked at {@code sentS}. */
   record DrainsRead(double sentS, double atS, List<DrainShown> drains) implements Event {}

@@ -188,9 +188,10 @@ final class RackCheck {
             .formatted(quote(host), occupiedOutsiders.isEmpty() ? "has yet to list its" : "holds");
   }
 
+  /** The word that a host is off counts for nothing while its agent is connected. */
   private boolean isAccountedFor(String host, long number) {
     return number == ANY_LISTING
-        || ledger.agent(host).getOff()
+        || (ledger.agent(host).getOff() && !registry.isConnected(host))
         || (registry.find(host) instanceof Session session && session.hasListed(number));
   }
 

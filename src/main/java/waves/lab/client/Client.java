@@ -75,7 +75,9 @@ public final class Client implements AutoCloseable {
   public void readRacks() throws IOException {
     double sentS = nowS();
     Status status = api.status();
-    evidence.accept(new Event.RacksRead(sentS, nowS(), status.fromHall(), status.racks().safe()));
+    evidence.accept(
+        new Event.RacksRead(
+            sentS, nowS(), status.fromHall(), status.racks().safe(), status.racks().safeOnWord()));
     evidence.accept(Asks.read(sentS, nowS(), status.drains()));
   }
 
