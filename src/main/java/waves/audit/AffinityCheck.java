@@ -25,6 +25,8 @@ final class AffinityCheck {
     double limitS = night.site.limits().maxSplitS();
     Map<String, Double> earlier = Map.copyOf(open);
     open.clear();
+    var places = new Places(night);
+    night.guests().forEach(guest -> checkAwaited(night, places, guest, findings));
     for (String group : night.groups.names()) {
       for (Split split : Splits.of(night, group)) {
         List<GuestHistory> members =
@@ -47,6 +49,24 @@ final class AffinityCheck {
       }
     }
     return findings;
+  }
+
+  /** A whole group does not leave a member that has stopped, and may only be rebooting. */
+  private static void checkAwaited(
+      Night night, Places places, GuestHistory guest, Findings findings) {
+    for (GuestHistory.Pause move : guest.pauses) {
+      String hall = night.hall(move.from());
+      night.unitOf(guest, move.stopS(), move.resumeS()).stream()
+          .filter(mate -> !mate.equals(guest) && !hall.equals(night.hall(move.to())))
+          .flatMap(mate -> places.keptBy(mate, move.stopS(), move.resumeS()))
+          .filter(kept -> night.hall(kept.stay().host).equals(hall))
+          .filter(kept ->
+              Splits.perhapsKnown(night, guest, kept.stay().toS, move.stopS()).findAny().isEmpty())
+          .forEach(kept ->
+              findings.lack(
+                  "at %.3f s %s left %s without %s, which had just stopped",
+                  night.since(move.stopS()), guest.vm().name(), hall, kept.guest().vm().name()));
+    }
   }
 
   /** Members that leave a hall while the group is split are never in two others at once. */

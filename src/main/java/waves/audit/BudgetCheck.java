@@ -1,9 +1,13 @@
 package waves.audit;
 
 import java.util.List;
+import waves.audit.evidence.Event;
 import waves.site.Units;
 
-/** No 1-second window of a link, wherever it starts, holds more than the link's budget. */
+/**
+ * No 1-second window of a link, wherever it starts, holds more than the link's budget. In the
+ * simulator, nor does any rate pass a host's port or a rack's budget.
+ */
 final class BudgetCheck {
   private static final double WINDOW_S = 1;
 
@@ -41,6 +45,23 @@ final class BudgetCheck {
       for (Traffic traffic : List.of(link.forth(), link.back())) {
         check(link.link().name(), traffic, budget);
       }
+    }
+    night.portPeaks.forEach(this::check);
+  }
+
+  private void check(Event.PortPeak peak) {
+    double most =
+        peak.host().isEmpty()
+            ? night.site.limits().rackBudgetBytesPerS()
+            : night.host(peak.host()).migrationBytesPerS();
+    if (peak.bytesPerS() > most + ROUNDING_BYTES) {
+      findings.breach(
+          "at %.3f s %s %s %.1f MB/s, over its %.1f MB/s",
+          night.since(peak.atS()),
+          peak.host() + peak.rack(),
+          peak.in() ? "received" : "sent",
+          peak.bytesPerS() / Units.MB,
+          most / Units.MB);
     }
   }
 

@@ -44,6 +44,7 @@ public final class Night {
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
   final List<Event.DrainsRead> drainsReads;
+  final List<Event.PortPeak> portPeaks;
 
   /** The drains of hosts, which outlast a change of halls. */
   final List<DrainHistory> drains;
@@ -100,6 +101,7 @@ public final class Night {
     requests = only(Event.Request.class, events);
     racksReads = only(Event.RacksRead.class, events);
     drainsReads = only(Event.DrainsRead.class, events);
+    portPeaks = only(Event.PortPeak.class, events);
     drains = run == null ? DrainHistory.of(requests, drainsReads) : run.drains;
     firstEvacuatedS =
         requests.stream()

@@ -134,7 +134,7 @@ final class ObedienceCheck {
   }
 
   /** The earliest that it can have been admitted, as faults may hold up the word of that. */
-  private static double admittedSinceS(Night night, Event.Receiving start) {
+  static double admittedSinceS(Night night, Event.Receiving start) {
     double sinceS = start.atS() - Night.REACTION_S;
     for (Range<Double> held :
         night

@@ -4,13 +4,15 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
 import waves.audit.GuestHistory.Pause;
+import waves.audit.evidence.Event;
 import waves.site.Host;
+import waves.site.Units;
 import waves.site.Vm;
 
 /**
- * A VM moves only to a host that has the labels which it needs or that it has run on, and never
- * next to another of its spread group. To turn back while its declared group is split only undoes a
- * move.
+ * A VM moves only to a host with memory for it, that has the labels which it needs or that it has
+ * run on, and never next to another of its spread group. To turn back while its declared group is
+ * split only undoes a move.
  */
 final class PlacementCheck {
   private PlacementCheck() {}
@@ -20,8 +22,11 @@ final class PlacementCheck {
     ListMultimap<String, GuestHistory> spread = ArrayListMultimap.create();
     night.guests().forEach(guest -> spread.put(guest.vm().spreadGroup(), guest));
     spread.removeAll("");
+    var places = new Places(night);
     for (GuestHistory guest : night.guests()) {
       Vm vm = guest.vm();
+      guest.receivings.forEach(
+          start -> checkPlace(night, places, guest, start, spread.get(vm.spreadGroup()), findings));
       String left = "";
       for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
         Host to = night.host(move.to());
@@ -38,6 +43,47 @@ final class PlacementCheck {
       }
     }
     return findings;
+  }
+
+  /** A VM that has stopped keeps its memory and its distance. */
+  private static void checkPlace(
+      Night night,
+      Places places,
+      GuestHistory guest,
+      Event.Receiving start,
+      List<GuestHistory> mates,
+      Findings findings) {
+    Host to = night.host(start.host());
+    double fromS = ObedienceCheck.admittedSinceS(night, start);
+    double takenBytes =
+        places
+            .on(to.name(), fromS, start.atS())
+            .map(Places.Place::guest)
+            .distinct()
+            .filter(other -> !other.equals(guest))
+            .mapToDouble(other -> other.vm().memoryBytes())
+            .sum();
+    if (takenBytes + guest.vm().memoryBytes() > to.memoryBytes()) {
+      findings.lack(
+          "at %.3f s %s was sent to %s, which had only %.2f GiB free",
+          night.since(start.atS()),
+          start.vm(),
+          to.name(),
+          (to.memoryBytes() - takenBytes) / Units.GIB);
+    }
+    mates.stream()
+        .filter(mate -> !mate.equals(guest))
+        .flatMap(mate -> places.keptBy(mate, fromS, start.atS()))
+        .filter(kept -> areNear(guest.vm(), to, night.host(kept.stay().host)))
+        .filter(_ -> Splits.perhapsKnown(night, guest, fromS, start.atS()).findAny().isEmpty())
+        .forEach(kept ->
+            findings.lack(
+                "at %.3f s %s was sent to %s, too near the place that %s keeps on %s",
+                night.since(start.atS()),
+                start.vm(),
+                to.name(),
+                kept.guest().vm().name(),
+                kept.stay().host));
   }
 
   /** Whether the two hosts are too near for this VM and another of its spread group. */

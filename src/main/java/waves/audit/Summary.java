@@ -1,5 +1,7 @@
 package waves.audit;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +46,7 @@ public record Summary(
     int peakMoves,
     double peakBudgetShare,
     double bytesPerRealByte,
-    List<Drain> drains,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Drain> drains,
     Map<String, Verdict> promises,
     OneHost oneHost,
     Map<String, List<String>> findings) {

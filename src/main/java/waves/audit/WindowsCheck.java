@@ -12,7 +12,8 @@ import waves.site.Moment;
 /**
  * Every switchover, from the stop to the resume, lies within the window of each VM of its group
  * that was alive at the stop. A guest that was stopped in time may resume late only if a fault held
- * it for longer than a failover. Only a member of a split group may cross after the window's end.
+ * it for longer than a failover. Only a member of a split group may cross after the window's end,
+ * and not if the group merely set out too late.
  */
 final class WindowsCheck {
   private WindowsCheck() {}
@@ -52,9 +53,49 @@ final class WindowsCheck {
         && guest.stays.stream().noneMatch(stay -> stay.lost && stay.fromS <= atS && atS < stay.toS);
   }
 
+  /**
+   * Unless something unforeseen came between, the split must be one that no move began, and must
+   * end in the hall that the guest goes to.
+   */
   private static boolean joinsItsGroup(Night night, GuestHistory guest, Pause move) {
-    return !night.hall(move.from()).equals(night.hall(move.to()))
-        && Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
+    String hall = night.hall(move.to());
+    return !night.hall(move.from()).equals(hall)
+        && Splits.around(night, guest, move.stopS(), move.stopS())
+            .anyMatch(split ->
+                wasUpset(night, guest, split)
+                    || (split.inherited()
+                        && night
+                            .hall(guest.hostAt(Math.max(split.toS(), move.resumeS())))
+                            .equals(hall)));
+  }
+
+  /** By a fault, a command, a link's tenants, or a change in a member. */
+  private static boolean wasUpset(Night night, GuestHistory guest, Splits.Split split) {
+    double fromS = split.fromS() - Night.FAILOVER_S;
+    double toS = split.toS();
+    double worldFromS = fromS - night.worldZeroS;
+    return night.faults.any(fromS, toS)
+        || night.world.defects().mendedAtS().values().stream()
+            .anyMatch(untilS -> untilS > worldFromS)
+        || night.requests.stream()
+            .anyMatch(request ->
+                request.outcome() != Outcome.REFUSED
+                    && request.atS() > Math.max(fromS, night.startS)
+                    && request.sentS() < toS)
+        || night.links.stream()
+            .anyMatch(link ->
+                link.room().lowestRate(split.fromS(), toS)
+                    < link.room().highestRate(fromS, split.fromS()))
+        || night.unitOf(guest, toS, toS).stream()
+            .anyMatch(mate ->
+                mate.wasDead(fromS, toS)
+                    || Math.min(
+                            night.world.guest(mate.vm().name()).nextChange(Math.max(0, worldFromS)),
+                            night
+                                .world
+                                .memory(mate.vm().name())
+                                .nextChange(Math.max(0, worldFromS)))
+                        < toS - night.worldZeroS);
   }
 
   /**

@@ -21,6 +21,7 @@ final class Halls {
   final int scale;
   final Network network;
   final Links links;
+  final Ports ports = new Ports();
   final Schedule schedule;
   final VirtualSwitches<FlowKey> switches;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();

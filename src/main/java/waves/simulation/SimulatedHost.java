@@ -38,6 +38,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   /** The same for how a few pages compress, since they stand for all of a guest's memory. */
   private static final double COMPRESSION_SAMPLE_ERROR = 0.05;
 
+  final Host listed;
   final Node node;
   final Hypervisor hypervisor;
   final Brake brake;
@@ -56,6 +57,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   SimulatedHost(Halls halls, Host host) {
     this.halls = halls;
+    listed = host;
     scene = halls.scene;
     hypervisor = new Hypervisor(halls, host, this::rouse, this::glance);
     brake = new Brake(host.migrationBytesPerS());

@@ -25,6 +25,7 @@ final class SimulatedLane {
   private static final int OPENING_ROUND_TRIPS = 3;
 
   private final List<Wire> wires;
+  private final List<Ports.Port> ports;
   private final int scale;
   private final double roundTripS;
   private final Trail trail;
@@ -70,6 +71,7 @@ final class SimulatedLane {
     this.path = path;
     this.scale = scale;
     roundTripS = stream.roundTripS();
+    ports = stream.ports();
     trail = new Trail(roundTripS);
     wires.forEach(wire -> wire.add(this));
   }
@@ -165,6 +167,9 @@ final class SimulatedLane {
     }
     if (next != flowBytesPerS) {
       trail.flows((double) next, nowS);
+      for (Ports.Port port : ports) {
+        port.change(next - flowBytesPerS, nowS);
+      }
     }
     for (int i = 0; i < wires.size(); i++) {
       wires.get(i).carry(next - flowBytesPerS, burstBytes);

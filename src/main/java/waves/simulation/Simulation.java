@@ -181,6 +181,7 @@ public final class Simulation {
       pass(0.1);
     }
     halls.schedule.flush();
+    halls.ports.record(scene);
     scene.record(new Event.Closed(scene.nowS(), WITNESS, scene.evidence.size() - 1));
     return scene.evidence;
   }

@@ -302,6 +302,10 @@ final class Stream {
         .sum();
   }
 
+  List<Ports.Port> ports() {
+    return halls.ports.between(source.listed, destination.listed);
+  }
+
   /** What is added between its hosts. */
   double roundTripS() {
     return 2 * halls.network.travelS(source.node, destination.node);

@@ -83,6 +83,7 @@ class AuditTest {
     void aDeletedMemberDoesNotSplitItsGroup() {
       History night =
           new History()
+              .ask(12, Action.GONE, 0, "db")
               .move("solo", "a1", "b1", 10, 0.05)
               .add(new Event.Deleted(5, "db", "a2"))
               .move("web", "a1", "b1", 20, 0.05)
@@ -697,9 +698,9 @@ class AuditTest {
   class Windows {
     @Test
     void onlyAMemberOfASplitGroupMayCrossAfterItsWindow() {
-      holds(staged().rules("db", closingAt(30)));
-      breaks("windows", staged().rules("db", closingAt(15)));
-      breaks("windows", staged().rules("solo", closingAt(5)));
+      holds(heldUp().rules("db", closingAt(30)));
+      breaks("windows", heldUp().rules("db", closingAt(15)));
+      breaks("windows", heldUp().rules("solo", closingAt(5)));
       breaks("windows", History.clean().rules("db", closingAt(15)));
     }
 
@@ -721,6 +722,20 @@ class AuditTest {
       night.without(event -> event instanceof Event.StatusRead read && read.vm().equals("web"));
       assertThat(night.move("web", "a1", "b1", 20, 0.05).failures())
           .containsEntry("progress", BROKEN);
+    }
+
+    @Test
+    void aStagedGroupThatSetsOutTooLateHasNoExcuse() {
+      breaks("windows", staged().rules("db", closingAt(30)));
+      breaks("windows", staged().rules("db", closingAt(30)).fault(2, 3, Scope.AGENTS, "a2"));
+      holds(
+          staged()
+              .rules("db", closingAt(30))
+              .add(new Event.LinkLoad(25, "link", 1000 * MB, 900 * MB, 0)));
+    }
+
+    private History heldUp() {
+      return staged().fault(25, 50, Scope.AGENTS, "a2");
     }
 
     private VmRules closingAt(double afterS) {

@@ -162,6 +162,22 @@ class DrainsAuditTest {
             .add(new Event.LinkLoad(5, "to-c", 1000 * History.MB, 700 * History.MB, 0)));
   }
 
+  @Test
+  void aMoveIsHeldToItsHostsPortsAndTheirRacksBudgets() {
+    holds(
+        night()
+            .add(new Event.PortPeak(5, "b1", "", true, 1000 * History.MB))
+            .add(new Event.PortPeak(5, "", "b/b1", false, 7000 * History.MB)));
+    breaks(
+        "budget",
+        "b1 received",
+        night().add(new Event.PortPeak(5, "b1", "", true, 1001 * History.MB)));
+    breaks(
+        "budget",
+        "b/b1 sent",
+        night().add(new Event.PortPeak(5, "", "b/b1", false, 7001 * History.MB)));
+  }
+
   private static History flowingBack(double megabytesPerS) {
     return night().add(new Event.Flowing(2, "to-c", true, 0, megabytesPerS * History.MB));
   }

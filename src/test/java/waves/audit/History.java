@@ -35,6 +35,7 @@ final class History {
   private final Map<String, VmRules> rules = new HashMap<>();
   private double soloWrites;
   private boolean threeHalls;
+  private List<String> spread = List.of();
   private List<Flow> traffic = List.of();
 
   History() {
@@ -95,6 +96,11 @@ final class History {
 
   History rules(String vm, VmRules own) {
     rules.put(vm, own);
+    return this;
+  }
+
+  History spread(String... vms) {
+    spread = List.of(vms);
     return this;
   }
 
@@ -220,7 +226,19 @@ final class History {
   }
 
   private Vm vm(String name, String host, String group, double writes) {
-    return new Vm(name, host, 1_000_000_000, 1, "", group, "", 0.3, 0.5, writes, null, List.of())
+    return new Vm(
+            name,
+            host,
+            1_000_000_000,
+            1,
+            "",
+            group,
+            spread.contains(name) ? "apart" : "",
+            0.3,
+            0.5,
+            writes,
+            null,
+            List.of())
         .withRules(rules.getOrDefault(name, VmRules.NONE));
   }
 }

@@ -33,6 +33,7 @@ import java.util.List;
   @Type(Event.Arrived.class),
   @Type(Event.Flowing.class),
   @Type(Event.Relayed.class),
+  @Type(Event.PortPeak.class),
   @Type(Event.LinkLoad.class),
   @Type(Event.Request.class),
   @Type(Event.Unwitnessed.class),
@@ -145,6 +146,13 @@ public sealed interface Event {
    * @param from empty if the link cannot tell
    */
   record Relayed(double atS, double openedS, String from, String to, double bytes)
+      implements Event {}
+
+  /**
+   * From the simulator: the highest rate of migration into or out of a host, or else a rack, which
+   * began then.
+   */
+  record PortPeak(double atS, String host, String rack, boolean in, double bytesPerS)
       implements Event {}
 
   /** A link's capacity from now on, and what else flows in each direction. */
