@@ -178,7 +178,6 @@ final class DrainHistory {
   }
 
   private boolean isNamedIn(Request one) {
-    String first = Iterables.getFirst(one.names(), "");
-    return first.isEmpty() || first.equals(name);
+    return one.names().stream().limit(1).allMatch(first -> first.isEmpty() || first.equals(name));
   }
 }

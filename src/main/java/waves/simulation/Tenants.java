@@ -1,7 +1,6 @@
 package waves.simulation;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
@@ -84,13 +83,17 @@ final class Tenants {
     toDelete.removeIf(vm -> !copiesByHost.containsValue(vm));
     for (String vm : toDelete) {
       if (homes.get(vm).size() == 1 && !stopped.contains(vm)) {
-        effects.delete(vm, Iterables.getOnlyElement(homes.get(vm)));
+        effects.delete(vm, homes.get(vm).iterator().next());
       }
     }
   }
 
   private void create(Script.Churn asked) {
-    Host wanted = Iterables.find(site.hosts(), host -> host.name().equals(asked.host()));
+    Host wanted =
+        site.hosts().stream()
+            .filter(host -> host.name().equals(asked.host()))
+            .findAny()
+            .orElseThrow();
     Limits limits = site.limits();
     Stream.concat(Stream.of(wanted), site.hosts().stream())
         .filter(host -> host.hall().equals(wanted.hall()) && takes(host, asked))
