@@ -29,14 +29,24 @@ final class FailingGuests {
     boolean exist(String vm, Predicate<String> hosts);
   }
 
-  private static final class Streak {
-    /** One for each of the latest failures. */
-    final List<String> destinations = new ArrayList<>();
+  /** The end of a move at which it failed. */
+  enum End {
+    SOURCE,
+    DESTINATION
+  }
 
+  private record Failure(String destination, End end) {}
+
+  private static final class Streak {
+    final List<Failure> latest = new ArrayList<>();
     final Probation probation = new Probation();
     int failures;
     boolean suspect;
     double divertedUntilS = Double.NEGATIVE_INFINITY;
+
+    boolean hasTried(String host) {
+      return latest.stream().anyMatch(failure -> failure.destination.equals(host));
+    }
   }
 
   private final Map<String, Streak> streaks = new TreeMap<>();
@@ -56,23 +66,26 @@ final class FailingGuests {
    *
    * @param copied it came after a whole copy, so that trying again is dear
    */
-  void failed(String vm, String destination, String reason, boolean copied, double nowS) {
+  void failed(String vm, String destination, End end, String reason, boolean copied, double nowS) {
     Streak streak = streaks.computeIfAbsent(vm, _ -> new Streak());
     streak.failures++;
-    if (streak.destinations.size() == MOST_FAILURES) {
-      streak.destinations.removeFirst();
+    if (streak.latest.size() == MOST_FAILURES) {
+      streak.latest.removeFirst();
     }
-    streak.destinations.add(destination);
+    streak.latest.add(new Failure(destination, end));
     if (streak.failures < FAILURES_BEFORE_DIVERTING) {
       return;
     }
     boolean diverted = divert(vm, streak, nowS);
-    List<String> own =
-        streak.destinations.stream().filter(host -> !hosts.takesTheBlame(host)).toList();
+    List<Failure> own =
+        streak.latest.stream().filter(one -> !hosts.takesTheBlame(one.destination)).toList();
+    // A guest's own fault shows at the same end each time, and unrelated faults seldom do.
+    List<String> alike =
+        own.stream().filter(one -> one.end == end).map(Failure::destination).toList();
     if (streak.probation.onTrial()
         || own.size() == MOST_FAILURES
-        || Set.copyOf(own).size() >= MOST_DESTINATIONS
-        || (own.size() >= LEAST_FAILURES && !diverted)) {
+        || Set.copyOf(alike).size() >= MOST_DESTINATIONS
+        || (alike.size() >= LEAST_FAILURES && !diverted)) {
       String why =
           "it has failed %d times; the last time, on its way to %s, %s; %s"
               .formatted(streak.failures, destination, reason, GuestCheck.REMEDY);
@@ -85,7 +98,7 @@ final class FailingGuests {
   }
 
   private boolean divert(String vm, Streak streak, double nowS) {
-    boolean possible = alternatives.exist(vm, host -> !streak.destinations.contains(host));
+    boolean possible = alternatives.exist(vm, host -> !streak.hasTried(host));
     streak.divertedUntilS = possible ? nowS + DIVERTED_S : Double.NEGATIVE_INFINITY;
     return possible;
   }
@@ -93,14 +106,12 @@ final class FailingGuests {
   /** Whether the guest has failed on its way to this host, and should now try another. */
   boolean shuns(String vm, String host) {
     Streak streak = streaks.get(vm);
-    return streak != null
-        && tickedAtS < streak.divertedUntilS
-        && streak.destinations.contains(host);
+    return streak != null && tickedAtS < streak.divertedUntilS && streak.hasTried(host);
   }
 
   /** The host has taken a guest, so those that failed there before were at fault themselves. */
   void vindicated(String host) {
-    streaks.values().forEach(streak -> streak.suspect |= streak.destinations.contains(host));
+    streaks.values().forEach(streak -> streak.suspect |= streak.hasTried(host));
   }
 
   /** Whether the guest's failures say nothing against a host. */
@@ -121,7 +132,7 @@ final class FailingGuests {
   /** The same for those that have failed on their way to this host. */
   void retryThoseOf(String host, double nowS) {
     streaks.forEach((vm, streak) -> {
-      if (streak.destinations.removeIf(host::equals)) {
+      if (streak.latest.removeIf(failure -> failure.destination.equals(host))) {
         beginTrial(vm, streak, nowS);
       }
     });

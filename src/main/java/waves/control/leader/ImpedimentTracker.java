@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
+import waves.control.leader.FailingGuests.End;
 import waves.control.leader.FailingHosts.Failure;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Attempts;
@@ -197,14 +198,16 @@ final class ImpedimentTracker implements FailingHosts.Records {
       if (flight.reports.destination().getRefusedGuest()) {
         misfits.review();
       }
-      guests.failed(vm, to, reason, wasCopied(flight), nowS);
+      guests.failed(vm, to, End.DESTINATION, reason, wasCopied(flight), nowS);
 
     } else if (flight.reports.sourceStep() == Step.FAILED
         && !flight.reports.source().getOverran()
         && !flight.reports.source().getHeldBack()) {
-      guests.failed(vm, to, flight.reports.source().getFailure(), wasCopied(flight), nowS);
+      guests.failed(
+          vm, to, End.SOURCE, flight.reports.source().getFailure(), wasCopied(flight), nowS);
     } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.SOURCE) {
-      guests.failed(vm, to, Delivery.Layer.SOURCE.words(flight), wasCopied(flight), nowS);
+      guests.failed(
+          vm, to, End.SOURCE, Delivery.Layer.SOURCE.words(flight), wasCopied(flight), nowS);
     }
   }
 
@@ -222,7 +225,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
       if (!guests.isSuspect(vm)) {
         hosts.failed(to, vm, reason, Failure.RESUME, false, nowS);
       }
-      guests.failed(vm, to, reason, true, nowS);
+      guests.failed(vm, to, End.DESTINATION, reason, true, nowS);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -28,5 +29,24 @@ final class ImpedimentTrackerTest {
     assertThat(tracker.current().hosts()).as("while it is offered other guests").isEmpty();
     tracker.tick(10);
     assertThat(tracker.current().hosts().containsKey("b0")).isEqualTo(!refused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3, true", "3, 0, true", "2, 2, false", "2, 3, true"})
+  void aGuestIsGivenUpOnlyOnceItHasFailedThriceAtOneEnd(
+      int atSource, int atDestination, boolean givenUp) {
+    var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
+    var failed = AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(true).build();
+    for (int i = 0; i < atSource + atDestination; i++) {
+      Flight flight = FlightTest.flight();
+      flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
+      if (i < atSource) {
+        flight.reports.hearSource(failed, 0);
+      } else {
+        flight.reports.hearDestination(failed);
+      }
+      tracker.decided(flight, List.of(), 0);
+    }
+    assertThat(tracker.current().guests()).hasSize(givenUp ? 1 : 0);
   }
 }
