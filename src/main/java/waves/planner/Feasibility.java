@@ -6,6 +6,7 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.JointConvergence.Member;
 import waves.planner.JointConvergence.Shortfall;
+import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Shell;
 import waves.site.Site;
@@ -86,9 +87,23 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
         why += "a cordon on %s would leave it no way back if it were staged".formatted(host);
         String fix = Shell.command("waves cordon --undo", host);
         return new Feasibility(false, false, new Obstacle(why, fix));
+      } else if (shortfallBack(member, costs, room) instanceof Shortfall back) {
+        why +=
+            "if it were staged, %s could not come back: %s; "
+                .formatted(member.vm().name(), words(back));
+        return new Feasibility(false, false, loosened(why, members, costs, room));
       }
     }
     return new Feasibility(true, throttled, null);
+  }
+
+  /** Compressing takes more cores than undoing it, so a move may converge in one direction only. */
+  private static @Nullable Shortfall shortfallBack(Member member, CostModel costs, WireRate room) {
+    if (!(member.to() instanceof Host to)) {
+      return null;
+    }
+    var back = new Member(member.vm(), member.writes(), member.compression(), to, member.from());
+    return costs.judge(List.of(back), room).shortfall();
   }
 
   /** Why the VM's pause limit cannot be kept with the halls this far apart; null if it can. */

@@ -65,6 +65,29 @@ class CompressedNightsTest {
     return night;
   }
 
+  /** Compressing takes more cores than undoing it, so one core is enough only on the way out. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "1, 0"})
+  void aGroupIsStagedOnlyIfEachMemberCouldComeBack(double destinationCores, int staged) {
+    World world =
+        hall(2, 4, vm -> Drill.inGroup(vm).on("a0").withMemory(4L << 30).withLimits(0.3, 0));
+    var hosts =
+        world.site().hosts().stream()
+            .map(host -> host.slowedTo(Map.of("a0", 300 * MB)))
+            .map(host -> host.hall().equals("b") ? host.withMigrationCores(destinationCores) : host)
+            .toList();
+    world = writing(world.withSite(world.site().withHosts(hosts).withStaging()), 450, 3000);
+    var drill = new Drill(world);
+    assertThat(drill.survey(world.site()).stagedGroups()).hasSize(staged);
+
+    Summary night = drill.evacuate().judge();
+
+    assertThat(night.stagedGroups()).isEqualTo(staged);
+    assertThat(night.blocked())
+        .hasSize(2 - 2 * staged)
+        .allMatch(vm -> vm.reason().contains("could not come back"));
+  }
+
   @ParameterizedTest
   @CsvSource({"6, 0.43", "2, 0.46"})
   void asManyStreamsRunAsFillTheLinkCompressed(double cores, double mostRatio) {
