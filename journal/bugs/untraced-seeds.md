@@ -39,25 +39,28 @@ needs the agent back and its listing late. In 70609 a lucky sample of the writes
 
 [What the checks excuse](../excuses.md#replaced-after-f16facc3) has each replacement.
 
-## Not mended
+## The rarest
 
 Each of these came once or twice in some 80,000 seeds.
+
+| seed | what happened | the fix | test |
+| --- | --- | --- | --- |
+| 330218 of e76281d1 | The leader's clock and the source's had both jumped ahead, and a guest stopped 0.4 s before its window. | Where the two hosts differ, up to seven are asked. Needing both would let one wrong clock cost a window. Idle hosts' last reports would not do: they send none. | `WindowsTest.aLeaderAndASource…` |
+| 309950 of f8281eb3 | A guest was rebooted twice in mid-copy, and then lost on two destinations. That made three destinations, which blocked it for half an hour. | Only failures at the same end count together. Forgetting them at a reboot was not chosen: a guest that each copy crashes would be crashed for ever. | `ImpedimentTrackerTest.aGuestIsGivenUpOnly…` |
+| 900236 of 4e95343a | Two members converged only compressed, behind one slow port. One crossed, and the other could not. The first one's new host had too few cores to compress it on the way back. | A group is staged only if each member would converge on its way back. | `CompressedNightsTest.aGroupIsStagedOnly…` |
+| 367820 of 4e95343a | A member died at its destination just after its commit, and stayed in doubt. The ledger counted it as across, so its mate crossed before a later start time. | The product was wrong: `resolve` would have resumed that member at its source, apart from its mate. A pause or a start now holds a split that rests only on such members. | `DoubtTest.noMateCrosses…` |
+| 362365 of 4e95343a | Files that were not yet answered put a VM in a group whose mate had died on a silent host, so it began to copy in a pause. | The checker was wrong: it allowed for each of the two, but not for both at once. | `AuditTest.soMayFilesThatJoin…` |
+
+## Not mended
 
 - **Faults that waste one copy after another** (72244; 326334 of d55baae7). Three or four destinations in a row died at the switchover of one 16 GiB member
   of a group that was found split. Each copy took 57 s, of a limit of 150. A failed node excuses its own time, but not the copy that it wasted. Taking the
   found member back instead was tried, and did not help: no host may take it, since the other member's host counts as left once a commit from it was reverted.
-- **Two wrong clocks** (330218 of e76281d1). The leader's clock and the source's had both jumped ahead, and a guest stopped 0.4 s before its window. The promise
-  goes by those two clocks, and the audit by the true time.
-- **A guest that is blamed for four faults** (309950 of f8281eb3). It was rebooted twice in mid-copy, and then lost on two destinations. That blocks it for
-  half an hour, or until `waves move`.
+  Nothing else is left to try. A copy dies with its destination, so no order of moves keeps the limit against a fault at each switchover.
 - **A burst after a short cut** (348440 of b8cc76ee). A slow destination had let a link's allowances grow to 80 ms of its rate. They landed at once when a cut of
-  0.46 s ended, 28 MB over the room in a quarter of a second. The budget held. The audit allows 20 ms, and a lane that knew of the hold could pay it back.
-- **A staged group with no way on or back** (900236 of b8cc76ee). Two members converged only compressed, behind one slow port. One crossed and the other could not.
-  The first could not be compressed fast enough on its way back to that host, and may enter no other. No group should be staged unless each member could return.
-- **A mate in doubt** (367820 of 4e95343a). A member died at its destination just after its commit, and stayed in doubt. The ledger went on counting it as across,
-  so its mate crossed before a later start time. The audit takes that death as known once the host is heard. It is not settled which of them should change.
-- **A regrouping beside an unheard death** (362365 of 4e95343a). This is the checker's. Files that were not yet answered put a VM in a group whose mate had died on a
-  silent host, so it began to copy in a pause. The audit allows for each of the two, but not for both at once.
+  0.46 s ended, 28 MB over the room in a quarter of a second. The budget held. That commit was rebased away, and the seed passes on 4e95343a.
+  1,740 scripted nights at c2331c94 cut the halls during or after a slow destination, with round trips up to 46 ms, and none passed its room. So there is nothing
+  to test a fix on. Paying the bytes back afterwards would not do, since they have landed by then.
 
 | commit | seeds | failed |
 | --- | --- | ---: |

@@ -33,6 +33,30 @@ class DoubtTest {
   private Drill drill = new Drill(World.asGuessed(site));
   private Runnable powerOn = () -> {};
 
+  @Test
+  void noMateCrossesInAPauseToJoinAMemberThatIsInDoubt() {
+    drill = new Drill(Drill.groupToStage());
+    List<String> first = new ArrayList<>();
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          first.add(attempt.getVm());
+          drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 2);
+          drill.ledger().attempts().all().stream()
+              .filter(mate -> mate.getId() != attempt.getId())
+              .forEach(mate -> drill.fault(Fault.Action.PAUSE, mate.getSource(), 20));
+        });
+    drill.evacuate().until(() -> !first.isEmpty() && drill.runs(first.getFirst()).size() == 2);
+    powerOn = drill.pass(1).simulation.injector.cutPower(drill.runs(first.getFirst()).getLast());
+    drill.pass(2).ask(Command.newBuilder().setSetPaused(true));
+    powerOn.run();
+
+    drill.pass(120);
+
+    assertThat(drill.look(reader -> reader.vm(first.getFirst())).state()).isEqualTo(IN_DOUBT);
+    assertThat(drill.events(Event.Stopped.class)).hasSize(1);
+  }
+
   /** Returns the destination, which has run the guest and lost power before it could say so. */
   private String powerFailsAfterTheResume() {
     drill.at(

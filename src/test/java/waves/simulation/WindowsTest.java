@@ -134,6 +134,17 @@ class WindowsTest {
   }
 
   @Test
+  void aLeaderAndASourceWhoseClocksBothJumpOpenNoWindowEarly() {
+    Drill drill = new Drill(Drill.hall(1, vm -> timed(vm, 70.0, 400.0))).evacuate().pass(5);
+    for (var target :
+        List.of(Fault.Target.of(Fault.Kind.LEADER), new Fault.Target(Fault.Kind.AGENT, "a0"))) {
+      drill.simulation.injector.inject(
+          new Fault(0, Fault.Action.CLOCK_JUMP, target, 300, null, 30));
+    }
+    assertThat(drill.finish().moved()).isOne();
+  }
+
+  @Test
   void oneHostWithAWrongClockHoldsUpNoWindow() {
     Drill drill = new Drill(Drill.hall(1, vm -> timed(vm, 30.0, 90.0))).evacuate();
     var source = new Fault.Target(Fault.Kind.AGENT, "a0");

@@ -280,7 +280,7 @@ final class Flights {
                           && (part.getOutcome() == Outcome.ABORTED
                               || flight.attempt.getUncharged()))));
     }
-    if (part.getCopy() == GuestState.ABSENT && isLostAtBothEnds(flight)) {
+    if (part.getCopy() == GuestState.ABSENT && isLostAtDestination(flight)) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
     }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
@@ -330,7 +330,34 @@ final class Flights {
         && (flight.reports.destinationStep() == Step.IN_DOUBT || isOff(flight.receiver));
   }
 
-  private boolean isLostAtBothEnds(Flight flight) {
+  /**
+   * Whether a pause or the start time keeps this VM from moving. The log counts a member that was
+   * lost after its commit as running across, until the operator says otherwise. A split that rests
+   * only on such members is suspended, like one whose member has stopped.
+   */
+  boolean holds(VmState vm, long epochMs) {
+    return ledger.holds(vm, epochMs)
+        || (ledger.fleet().isSplit(vm.group())
+            && ledger.holdsWhole(vm, epochMs)
+            && !runsApart(vm.group()));
+  }
+
+  private boolean runsApart(String group) {
+    return ledger.fleet().members(group).stream()
+            .filter(vm ->
+                ledger.attempts().ofVm(vm).stream()
+                    .noneMatch(attempt ->
+                        find(attempt.getId()) instanceof Flight flight
+                            && isLostAtDestination(flight)))
+            .map(ledger.fleet()::get)
+            .filter(VmState::present)
+            .map(vm -> vm.host().hall())
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private boolean isLostAtDestination(Flight flight) {
     return isInDoubt(flight)
         && (isOff(flight.receiver) || flight.reports.destination().getCopy() == GuestState.ABSENT);
   }

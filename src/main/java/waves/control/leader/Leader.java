@@ -127,11 +127,12 @@ public final class Leader {
     granter = new Granter(term, ledger, leases, budgets, effects);
     gate = flights.gate();
     rightOfWay = flights.rightOfWay();
+    wallClock = new WallClockCheck(ledger, registry, effects);
     switchovers =
-        new Switchovers(ledger, outbox, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
+        new Switchovers(
+            ledger, outbox, wallClock, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
     steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
-    wallClock = new WallClockCheck(ledger, registry, effects);
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
@@ -199,7 +200,8 @@ public final class Leader {
   }
 
   private ClusterView newEstate() {
-    return new LiveClusterView(ledger, registry, leases, effects, planner, this::planArrived);
+    return new LiveClusterView(
+        ledger, registry, flights, leases, effects, planner, this::planArrived);
   }
 
   private void planArrived() {
@@ -488,7 +490,7 @@ public final class Leader {
     long epochMs = effects.epochMs();
     for (Flight flight : flights.undecided()) {
       flight.checkHosts(nowS);
-      flight.held = ledger.holds(ledger.fleet().get(flight.vm.name()), epochMs);
+      flight.held = flights.holds(ledger.fleet().get(flight.vm.name()), epochMs);
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {

@@ -32,6 +32,7 @@ import waves.site.Vm;
 final class LiveClusterView implements ClusterView {
   private final Ledger ledger;
   private final AgentRegistry registry;
+  private final Flights flights;
   private final Leases leases;
   private final SchedulerEffects effects;
   private final Supervisor planner;
@@ -40,12 +41,14 @@ final class LiveClusterView implements ClusterView {
   LiveClusterView(
       Ledger ledger,
       AgentRegistry registry,
+      Flights flights,
       Leases leases,
       SchedulerEffects effects,
       Supervisor planner,
       Runnable onBackgroundDone) {
     this.ledger = ledger;
     this.registry = registry;
+    this.flights = flights;
     this.leases = leases;
     this.effects = effects;
     this.planner = planner;
@@ -133,7 +136,7 @@ final class LiveClusterView implements ClusterView {
   public Collection<Split> splits() {
     return ledger.fleet().splits().stream()
         .filter(split ->
-            !ledger.holds(ledger.fleet().get(members(split.getGroup()).getFirst()), epochMs()))
+            !flights.holds(ledger.fleet().get(members(split.getGroup()).getFirst()), epochMs()))
         .map(split -> new Split(split.getGroup(), split.getSinceEpochMs(), split.getRetreating()))
         .toList();
   }

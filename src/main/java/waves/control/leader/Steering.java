@@ -130,7 +130,7 @@ final class Steering {
     Admit.Builder admit = Admit.newBuilder();
     for (Directives.Admission admission : admissions) {
       VmState tracked = ledger.fleet().find(admission.vm());
-      if (tracked == null || ledger.holds(tracked, effects.epochMs())) {
+      if (tracked == null || flights.holds(tracked, effects.epochMs())) {
         continue;
       }
       Session source = registry.session(tracked.host().name());

@@ -56,6 +56,7 @@ final class Switchovers {
 
   private final Ledger ledger;
   private final Outbox outbox;
+  private final WallClockCheck clocks;
   private final Leases leases;
   private final StopGate gate;
   private final RightOfWay rightOfWay;
@@ -68,6 +69,7 @@ final class Switchovers {
   Switchovers(
       Ledger ledger,
       Outbox outbox,
+      WallClockCheck clocks,
       Leases leases,
       StopGate gate,
       RightOfWay rightOfWay,
@@ -77,6 +79,7 @@ final class Switchovers {
     this.epochMs = epochMs;
     this.ledger = ledger;
     this.outbox = outbox;
+    this.clocks = clocks;
     this.leases = leases;
     this.gate = gate;
     this.rightOfWay = rightOfWay;
@@ -234,7 +237,7 @@ final class Switchovers {
     if (nowS < stopAtS) {
       return stopAtS;
     }
-    if (!isWindowOpen(unit)) {
+    if (!isWindowOpen(unit, nowS)) {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
@@ -368,8 +371,11 @@ final class Switchovers {
     outbox.submit(record, (_, _) -> flights.forEach(flight -> flight.switchover.applied()));
   }
 
-  /** A clock can jump, so one of the unit's hosts must agree with this leader's. */
-  private boolean isWindowOpen(List<Flight> unit) {
+  /**
+   * A clock can jump, so one of the unit's hosts must agree with this leader's. Where they differ
+   * among themselves, other hosts are asked.
+   */
+  private boolean isWindowOpen(List<Flight> unit, double nowS) {
     SwitchWindow window =
         Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
             .forCommitting(
@@ -377,9 +383,11 @@ final class Switchovers {
                 ledger.fleet().site().limits(),
                 ledger.settings().getAcknowledgedEpochMs());
     long ownMs = epochMs.getAsLong();
+    Predicate<Session> agrees = host -> window.allowsStop(host.epochMs.orElse(ownMs));
+    List<Session> hosts =
+        unit.stream().flatMap(flight -> Stream.of(flight.sender, flight.receiver)).toList();
     return window.allowsStop(ownMs)
-        && unit.stream()
-            .flatMap(flight -> Stream.of(flight.sender, flight.receiver))
-            .anyMatch(host -> window.allowsStop(host.epochMs.orElse(ownMs)));
+        && hosts.stream().anyMatch(agrees)
+        && (hosts.stream().allMatch(agrees) || clocks.mostAllow(window::allowsStop, nowS));
   }
 }

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.ObjDoubleConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Command;
@@ -19,7 +22,7 @@ import waves.control.proto.ToAgent;
 /**
  * Holds this leader's time of day against some agents' before a command is stamped with it. A start
  * time is judged by that stamp and windows count from it, so an error would outlast the wrong
- * clock.
+ * clock. It also settles whether a window is open, where the two hosts of a move differ.
  */
 final class WallClockCheck {
   private static final int MOST_ASKED = 7;
@@ -33,8 +36,7 @@ final class WallClockCheck {
   private static final long TOLERANCE_MS = 2_000;
 
   private static final class Poll {
-    final Entry.Builder entry;
-    final DoubleConsumer submit;
+    final ObjDoubleConsumer<Poll> then;
     double untilS;
     int rounds;
 
@@ -44,9 +46,8 @@ final class WallClockCheck {
     /** By host, how far its clock is known to be ahead, or behind if that is negative. */
     final Map<String, Long> aheadMs = new HashMap<>();
 
-    Poll(Entry.Builder entry, DoubleConsumer submit) {
-      this.entry = entry;
-      this.submit = submit;
+    Poll(ObjDoubleConsumer<Poll> then) {
+      this.then = then;
     }
   }
 
@@ -54,6 +55,7 @@ final class WallClockCheck {
   private final AgentRegistry registry;
   private final SchedulerEffects effects;
   private final List<Poll> polls = new ArrayList<>();
+  private @Nullable Poll tieBreaker;
 
   WallClockCheck(Ledger ledger, AgentRegistry registry, SchedulerEffects effects) {
     this.ledger = ledger;
@@ -71,9 +73,32 @@ final class WallClockCheck {
       submit.accept(nowS);
       return;
     }
-    var poll = new Poll(entry, submit);
+    open(
+        (poll, atS) -> {
+          vetoUnlessConfirmed(entry, poll);
+          submit.accept(atS);
+        },
+        nowS);
+  }
+
+  /** Whether some hosts have just been asked, and the times of at least half pass the test. */
+  boolean mostAllow(LongPredicate allows, double nowS) {
+    Poll poll =
+        tieBreaker != null && nowS < tieBreaker.untilS + PATIENCE_S
+            ? tieBreaker
+            : open((_, _) -> {}, nowS);
+    tieBreaker = poll;
+    long epochMs = effects.epochMs();
+    return !polls.contains(poll)
+        && 2 * poll.aheadMs.values().stream().filter(ms -> allows.test(epochMs + ms)).count()
+            >= poll.aheadMs.size();
+  }
+
+  private Poll open(ObjDoubleConsumer<Poll> then, double nowS) {
+    var poll = new Poll(then);
     polls.add(poll);
     ask(poll, MOST_ASKED, nowS);
+    return poll;
   }
 
   private void ask(Poll poll, int most, double nowS) {
@@ -126,27 +151,26 @@ final class WallClockCheck {
         ask(poll, Integer.MAX_VALUE, nowS);
       } else if (nowS >= poll.untilS || (heard && poll.askedEpochMs.isEmpty())) {
         polls.remove(poll);
-        vetoUnlessConfirmed(poll);
-        poll.submit.accept(nowS);
+        poll.then.accept(poll, nowS);
       }
     }
   }
 
-  private static void vetoUnlessConfirmed(Poll poll) {
+  private static void vetoUnlessConfirmed(Entry.Builder entry, Poll poll) {
     List<Map.Entry<String, Long>> differing =
         poll.aheadMs.entrySet().stream()
             .filter(host -> Math.abs(host.getValue()) > TOLERANCE_MS)
             .sorted(Map.Entry.comparingByKey())
             .toList();
     if (poll.aheadMs.isEmpty()) {
-      poll.entry
+      entry
           .setDoesNotFit(false)
           .setVeto(
               "no agent answers, so the leader's clock cannot be checked, and the start or the"
                   + " windows could be wrong. Repeat this once one is connected");
     } else if (2 * differing.size() > poll.aheadMs.size()) {
       long aheadMs = differing.getFirst().getValue();
-      poll.entry
+      entry
           .setDoesNotFit(false)
           .setVeto(
               "the leader's clock differs from most hosts', so the start or the windows would be wrong: %s is %d s %s it. Set the clocks right, and repeat this"

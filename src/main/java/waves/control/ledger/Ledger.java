@@ -276,12 +276,19 @@ public final class Ledger {
    * suspended it is held, and goes on by itself if its member runs again.
    */
   public boolean holds(VmState vm, long epochMs) {
-    long startMs =
-        vm.goal() instanceof Goal goal
-            ? controls.termsOf(goal).startEpochMs()
-            : settings.getStartEpochMs();
     return !fleet.groups().of(vm.group()).mustGoOn()
-        && (epochMs < startMs || (settings.getPaused() && !isSeenSplit(vm.group())));
+        && (epochMs < startEpochMs(vm) || (settings.getPaused() && !isSeenSplit(vm.group())));
+  }
+
+  /** The same, were its group whole. */
+  public boolean holdsWhole(VmState vm, long epochMs) {
+    return epochMs < startEpochMs(vm) || settings.getPaused();
+  }
+
+  private long startEpochMs(VmState vm) {
+    return vm.goal() instanceof Goal goal
+        ? controls.termsOf(goal).startEpochMs()
+        : settings.getStartEpochMs();
   }
 
   /**
