@@ -40,6 +40,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} VMs cannot move. See `waves status --list blocked`."}
+      - alert: WavesDrainInTrouble
+        expr: max(waves_drains_in_trouble) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A drain is paused, blocked or late. See `waves drains`."}
       - alert: WavesColdMovesNeeded
         expr: max(waves_cold_move_due_vms) > 0
         for: 1m

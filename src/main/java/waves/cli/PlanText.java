@@ -33,7 +33,10 @@ final class PlanText {
 
   /** Whether it fits, what binds, what is blocked, and what would make it fit. */
   static void printVerdict(Site site, Assessment plan, PrintWriter out) {
-    if (plan.vms() == 0) {
+    if (!site.hasEvacuation()) {
+      out.println("The site has no `evacuate`, so nothing has to move. See: waves drain --help");
+      return;
+    } else if (plan.vms() == 0) {
       out.printf("In %s, nothing has to move.%n", site.evacuation().from());
       printStaying(plan, out);
       return;
@@ -45,7 +48,7 @@ final class PlanText {
         plan.vms() == 1 ? "" : "s",
         plan.memoryBytes() / Units.GIB,
         site.evacuation().from(),
-        site.evacuation().to());
+        String.join(", ", site.evacuation().targets()));
     String range =
         Objects.equals(plan.earliestS(), plan.latestS())
             ? ""

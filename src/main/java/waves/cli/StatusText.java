@@ -173,6 +173,9 @@ final class StatusText {
   }
 
   static void printLinks(List<Status.LinkStatus> links, PrintWriter out) {
+    if (links.isEmpty()) {
+      return;
+    }
     int width = links.stream().mapToInt(link -> link.link().length()).reduce(10, Math::max);
     out.printf(
         "%n%-" + width + "s  carried  leased  budget    room  tenants  chatter%n", "link, Gbps");

@@ -61,7 +61,7 @@ public final class PlanReport {
         new Heading(
             Source.PLAN,
             site.evacuation().from(),
-            site.evacuation().to(),
+            String.join(", ", site.evacuation().targets()),
             !plan.fits()
                 ? Tone.ALARM
                 : plan.atRisk() || verdict.size() > 1 ? Tone.WARNING : Tone.GOOD,

@@ -1,12 +1,11 @@
 package waves.scheduler;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.leader.Misfit;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.VmState;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Listing;
 import waves.control.proto.ToAgent;
+import waves.planner.Goal;
 import waves.scheduler.api.Cpus;
 import waves.site.Evacuation;
 
@@ -68,31 +69,45 @@ final class FitCheck {
         loop);
   }
 
-  /** Every guest of the hall that is being emptied, and those that have been asked back into it. */
+  /** Every guest of the hall that is being emptied, and those that are to go another way. */
   private CompletableFuture<Ways> checkBothWays(LeaderView view) {
     Fleet fleet = view.ledger().fleet();
     Evacuation halls = fleet.site().evacuation();
     List<String> from = Questions.connected(view, halls.from());
-    List<String> to = Questions.connected(view, halls.to());
-    Set<String> stuck = immovable(view, Iterables.concat(from, to));
-    Map<String, String> returning = new HashMap<>();
-    for (String host : to) {
-      fleet.residents(host).stream()
-          .filter(vm -> fleet.get(vm).goalHall().equals(halls.from()) && !stuck.contains(vm))
-          .forEach(vm -> returning.put(vm, host));
+    List<String> to = connected(view, halls.targets());
+    List<String> all = connected(view, fleet.site().halls());
+    Set<String> stuck = immovable(view, all);
+    Map<String, String> others = new TreeMap<>();
+    Set<String> theirHalls = new TreeSet<>();
+    for (String host : all) {
+      for (String name : Sets.difference(fleet.residents(host), stuck)) {
+        VmState vm = fleet.get(name);
+        if (vm.drainsOnly() || (vm.due() && vm.goalHall().equals(halls.from()))) {
+          others.put(name, host);
+          theirHalls.addAll(vm.goal() instanceof Goal goal ? goal.halls() : List.of(halls.from()));
+        }
+      }
     }
-    return checkBothWays(from, to, stuck, returning);
+    return checkBothWays(from, to, stuck, others, connected(view, theirHalls));
   }
 
-  /** {@code returning} gives each such VM's host. */
+  private static List<String> connected(LeaderView view, Collection<String> halls) {
+    return halls.stream().flatMap(hall -> Questions.connected(view, hall).stream()).toList();
+  }
+
+  /** {@code others} gives the host of each VM that is to go another way, to {@code theirHosts}. */
   CompletableFuture<Ways> checkBothWays(
-      List<String> from, List<String> to, Set<String> leftOut, Map<String, String> returning) {
-    List<String> holders = to.stream().filter(Set.copyOf(returning.values())::contains).toList();
-    return check(from, to, vm -> !leftOut.contains(vm))
+      List<String> from,
+      List<String> to,
+      Set<String> leftOut,
+      Map<String, String> others,
+      List<String> theirHosts) {
+    List<String> holders = others.values().stream().distinct().sorted().toList();
+    return check(from, to, vm -> !leftOut.contains(vm) && !others.containsKey(vm))
         .thenComposeAsync(
             out ->
-                check(holders, from, returning::containsKey)
-                    .thenApply(back -> new Ways(out, back, returning.keySet())),
+                check(holders, theirHosts, others::containsKey)
+                    .thenApply(back -> new Ways(out, back, others.keySet())),
             loop);
   }
 
@@ -139,14 +154,14 @@ final class FitCheck {
                 .setCpuQuestion(CpuQuestion.newBuilder().setId(id).addAllCpus(cpus)));
   }
 
-  /** What a check has found of the evacuation's way, and of the way back. */
-  record Ways(Findings out, Findings back, Set<String> returning) {
+  /** What a check has found of the evacuation's way, and of the others. */
+  record Ways(Findings out, Findings back, Set<String> others) {
     List<Misfit> misfits() {
       return Stream.concat(out.misfits.stream(), back.misfits.stream()).toList();
     }
 
     Set<String> destinationsOf(String vm) {
-      return (returning.contains(vm) ? back : out).answering();
+      return (others.contains(vm) ? back : out).answering();
     }
 
     boolean isWhole() {

@@ -2,6 +2,7 @@ package waves.scheduler;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,13 @@ import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 import waves.control.proto.ToAgent;
 import waves.scheduler.api.Paths;
-import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
 
 /**
- * Has agents try the paths between the halls. Every host is tried on every link, but not every pair
- * of hosts. One check runs at a time. Its methods are for the loop.
+ * Has agents try the evacuation's paths, or with none those within each hall. Every host is tried
+ * on every link, but not every pair of hosts. One check runs at a time. Its methods are for the
+ * loop.
  */
 final class PathCheck {
   private static final int MOST_FROM_A_HOST = 64;
@@ -61,9 +63,20 @@ final class PathCheck {
 
   private static Map<String, List<Path>> paths(LeaderView view) {
     Site site = view.ledger().fleet().site();
-    List<String> sources = Questions.connected(view, site.evacuation().from());
-    List<String> destinations = Questions.connected(view, site.evacuation().to());
     Map<String, List<Path>> bySource = new LinkedHashMap<>();
+    for (String to : site.hasEvacuation() ? site.evacuation().targets() : site.halls()) {
+      addPaths(view, site.hasEvacuation() ? site.evacuation().from() : to, to, bySource);
+    }
+    return bySource;
+  }
+
+  private static void addPaths(
+      LeaderView view, String from, String to, Map<String, List<Path>> bySource) {
+    List<LinkPath> ways = view.ledger().fleet().site().paths(from, to);
+    List<String> sources = Questions.connected(view, from);
+    List<String> destinations = new ArrayList<>(Questions.connected(view, to));
+    // Within a hall, each host tries its neighbour.
+    Collections.rotate(destinations, from.equals(to) ? 1 : 0);
     int pairs =
         sources.isEmpty() || destinations.isEmpty()
             ? 0
@@ -73,14 +86,13 @@ final class PathCheck {
       AgentState agent = view.ledger().agent(destination);
       List<Path> paths =
           bySource.computeIfAbsent(sources.get(i % sources.size()), _ -> new ArrayList<>());
-      for (Link link : site.crossings()) {
-        String address = LinkAddresses.of(agent, link.name(), site.crossings());
+      for (LinkPath way : ways) {
+        String address = LinkAddresses.of(agent, way, ways);
         if (address != null && paths.size() < MOST_FROM_A_HOST) {
-          paths.add(new Path(link.name(), destination, address));
+          paths.add(new Path(way.name(), destination, address));
         }
       }
     }
-    return bySource;
   }
 
   private static Paths collect(

@@ -30,7 +30,8 @@ class FitCheckTest {
                           List.of("a", "b"),
                           List.of("new", "old", "garbled"),
                           Set.of("a-98"),
-                          Map.of()),
+                          Map.of(),
+                          List.of()),
                   loop)
               .thenCompose(started -> started)
               .join()
@@ -48,7 +49,11 @@ class FitCheckTest {
           CompletableFuture.supplyAsync(
                   () ->
                       check.checkBothWays(
-                          List.of("old"), List.of("a", "b"), Set.of(), Map.of("a-99", "a")),
+                          List.of("old"),
+                          List.of("a", "b"),
+                          Set.of(),
+                          Map.of("a-99", "a"),
+                          List.of("old")),
                   loop)
               .thenCompose(started -> started)
               .join();

@@ -100,7 +100,9 @@ record Requests(Ledger ledger, Fleet fleet) {
                 next.setDrain(drain.getId()).clearCancelled().setWindowsFromEpochMs(windowsFromMs));
       }
     }
-    fleet.followScopes();
+    if (drain.hasEmpties()) {
+      fleet.followScopes();
+    }
     return fleet.get(assigned);
   }
 

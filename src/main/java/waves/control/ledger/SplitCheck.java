@@ -60,13 +60,10 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
         .orElse("");
   }
 
-  /** The links between the two halls of a split group. */
-  private List<Link> links(SiteIndex files, String group) {
+  /** Those between the two halls of a split group. */
+  private List<LinkPath> paths(SiteIndex files, String group) {
     SplitState split = requireNonNull(old.groups().of(group).split());
-    return files.site().paths(split.getFromHall(), otherHall(old, split)).stream()
-        .flatMap(path -> path.links().stream())
-        .distinct()
-        .toList();
+    return files.site().paths(split.getFromHall(), otherHall(old, split));
   }
 
   private static boolean hasCrossed(Fleet fleet, VmState vm) {
@@ -160,8 +157,8 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
         return "lower the migration_cores of " + host;
       }
     }
-    List<Link> before = links(old.files(), group);
-    List<Link> after = links(next, group);
+    List<LinkPath> before = paths(old.files(), group);
+    List<LinkPath> after = paths(next, group);
     for (AgentState agent : ledger.agents()) {
       if (old.findHost(agent.getHost()) != null
           && !agent.getOff()
@@ -172,10 +169,8 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
     return null;
   }
 
-  private static long addressed(AgentState agent, List<Link> links) {
-    return links.stream()
-        .filter(link -> LinkAddresses.of(agent, link.name(), links) != null)
-        .count();
+  private static long addressed(AgentState agent, List<LinkPath> paths) {
+    return paths.stream().filter(path -> LinkAddresses.of(agent, path, paths) != null).count();
   }
 
   /** A host that loses cores, and that the member is on or could cross to, either way. */
@@ -193,9 +188,11 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
 
   /** Of the links that are in use. Nothing says that the agents can reach one of a new name. */
   private double budgetBytesPerS(SiteIndex files, String group) {
-    List<String> inUse = links(old.files(), group).stream().map(Link::name).toList();
-    return links(files, group).stream()
-        .filter(link -> inUse.contains(link.name()))
+    List<String> inUse = paths(old.files(), group).stream().map(LinkPath::name).toList();
+    return paths(files, group).stream()
+        .filter(path -> inUse.contains(path.name()))
+        .flatMap(path -> path.links().stream())
+        .distinct()
         .mapToDouble(link -> ledger.controls().budgetBytesPerS(files.site(), link))
         .sum();
   }

@@ -12,6 +12,7 @@ import waves.site.Units;
  * of VMs and hosts hold the first {@link #MOST_LISTED}; the counts are whole.
  *
  * @param state how far the moves have come; only the verdict says whether the evacuation is done
+ * @param toHall several are joined by commas. Both halls are empty if the site has no evacuation
  * @param evacuation its number, from 1; an inventory with other halls begins the next
  * @param deadlineGiven the operator set the deadline, in place of the site's
  * @param finishEpochMs when the last VM moved, or is forecast to; null where there is no forecast,

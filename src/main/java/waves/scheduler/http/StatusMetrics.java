@@ -100,6 +100,10 @@ final class StatusMetrics {
             .max()
             .orElse(0);
     gauge("longest.stop.seconds", "How long the longest stopped guest has been stopped", stopS);
+    gauge(
+        "drains.in.trouble",
+        "Drains that are paused, blocked or late",
+        status.drains().stream().filter(DrainStatus::needsAttention).count());
     double splitS = status.splits().stream().mapToDouble(Status.Split::forS).max().orElse(0);
     gauge("longest.split.seconds", "How long the longest split group has been split", splitS);
     gauge(
@@ -124,11 +128,7 @@ final class StatusMetrics {
     String[] tag = {"drain", drain.name()};
     gauge("drain.moved.vms", "VMs that an open drain has moved", drain.moved(), tag);
     gauge("drain.left.vms", "VMs that it has yet to move", drain.left(), tag);
-    gauge(
-        "drain.needs.attention",
-        "1 while it is paused, blocked or late",
-        drain.needsAttention() ? 1 : 0,
-        tag);
+
     gauge("drain.finish.timestamp.seconds", "Its forecast", seconds(drain.forecastEpochMs()), tag);
     for (DrainStatus.Stage stage : DrainStatus.Stage.values()) {
       gauge(

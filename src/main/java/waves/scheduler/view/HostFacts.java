@@ -9,7 +9,7 @@ import waves.control.proto.Listing;
 import waves.report.Notice;
 import waves.scheduler.api.Status.Stray;
 import waves.site.Host;
-import waves.site.Link;
+import waves.site.LinkPath;
 
 /**
  * What the log and the leader know of a host.
@@ -51,14 +51,15 @@ record HostFacts(
     return PowerOff.Sight.of(agent, connected, awaited, listing, names);
   }
 
-  /** The links for which its agent gave no address. */
-  List<String> unreachable(List<Link> links) {
+  /** The paths for which its agent gave no address, of those into its hall from each other. */
+  List<String> unreachable(List<List<LinkPath>> waysIn) {
     if (!connected) {
       return List.of();
     }
-    return links.stream()
-        .map(Link::name)
-        .filter(link -> LinkAddresses.of(agent, link, links) == null)
+    return waysIn.stream()
+        .flatMap(
+            paths -> paths.stream().filter(path -> LinkAddresses.of(agent, path, paths) == null))
+        .map(LinkPath::name)
         .toList();
   }
 }

@@ -15,7 +15,7 @@ import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.site.Host;
-import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
 
 /** The rows of one layout of hosts and of its racks, kept from one status to the next. */
@@ -52,7 +52,7 @@ final class HostRows {
   }
 
   private Site site;
-  private final List<Link> links;
+  private final Map<String, List<List<LinkPath>>> waysIn = new HashMap<>();
   private final Map<String, Integer> places = new HashMap<>();
   private final Map<String, List<Integer>> placesByRack = new HashMap<>();
   private final Map<String, RackStatus> racks = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ final class HostRows {
 
   HostRows(Site site) {
     this.site = site;
-    links = site.crossings();
+
     facts = new Object[site.hosts().size()];
     rows = new HostStatus[facts.length];
     for (Host host : site.hosts()) {
@@ -77,7 +77,8 @@ final class HostRows {
   boolean carryOver(Site next) {
     boolean fits =
         next.evacuation().from().equals(site.evacuation().from())
-            && next.crossings().equals(links)
+            && next.evacuation().targets().equals(site.evacuation().targets())
+            && next.allPaths().equals(site.allPaths())
             && HostLayout.isSame(site.hosts(), next.hosts());
     site = fits ? next : site;
     return fits;
@@ -141,10 +142,18 @@ final class HostRows {
         rule.cordoned().contains(host.name()),
         vms,
         sight.guests(),
-        facts.unreachable(links),
+        facts.unreachable(waysIn.computeIfAbsent(host.hall(), this::waysInto)),
         verdict.reason(),
         facts.serves(),
         facts.shutOff());
+  }
+
+  /** The paths over which the evacuation or its return enters the hall, by their other end. */
+  private List<List<LinkPath>> waysInto(String hall) {
+    var night = site.evacuation();
+    List<String> ends = hall.equals(night.from()) ? night.targets() : List.of(night.from());
+    boolean takesPart = hall.equals(night.from()) || night.targets().contains(hall);
+    return takesPart ? ends.stream().map(end -> site.paths(end, hall)).toList() : List.of();
   }
 
   private RackStatus rack(String name) {

@@ -40,6 +40,7 @@ import waves.scheduler.api.Measurements.CountedLink;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.site.Link;
+import waves.site.Site;
 
 /**
  * Copies what a read needs from the live leader. It runs on the leader's thread, so it only copies.
@@ -343,6 +344,15 @@ public final class StatusReader {
     return List.copyOf(states.values());
   }
 
+  /** Those of the evacuation, or all once a drain has named halls of its own. */
+  private List<Link> linksInUse() {
+    Site site = ledger.fleet().site();
+    boolean others =
+        ledger.fleet().hostDrains().all().stream()
+            .anyMatch(drain -> drain.getAsked().getToHallsCount() > 0);
+    return others || !site.hasEvacuation() ? site.links() : site.crossings();
+  }
+
   private List<Status.LinkStatus> links() {
     if (!ledger.hasInventory()) {
       return List.of();
@@ -352,7 +362,7 @@ public final class StatusReader {
     Map<String, Outlook.LinkOutlook> loads = new HashMap<>();
     outlook.links().forEach(load -> loads.put(load.link(), load));
     List<Status.LinkStatus> links = new ArrayList<>();
-    for (Link link : ledger.fleet().site().crossings()) {
+    for (Link link : linksInUse()) {
       String name = link.name();
       var load =
           loads.getOrDefault(

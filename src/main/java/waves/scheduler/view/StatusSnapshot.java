@@ -215,7 +215,7 @@ public final class StatusSnapshot {
         rows.epochMs(),
         facts.leader(),
         rows.fromHall(),
-        site == null ? "" : site.evacuation().to(),
+        site == null ? "" : String.join(", ", site.evacuation().targets()),
         settings.getEarlierEvacuations() + 1,
         orNull(settings.getAcknowledgedEpochMs()),
         orNull(settings.getStartEpochMs()),
