@@ -12,24 +12,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One follower with a slow disk or an ill-timed kill. Ratis alone fails each of these. */
 class FollowerIT {
-  private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
-
   /** A message that is rightly held back gives no sign. One that is not is answered by then. */
   private static final long HEAD_START_MS = 500;
 
-  private final CompletableFuture<Boolean> diskWorks = new CompletableFuture<>();
+  private final SlowDisk disk = new SlowDisk();
   private final Cluster cluster;
   private final Puppets others;
 
   FollowerIT(@TempDir Path root) throws IOException {
-    CodeInjectionForTesting.put(LOG_WRITER, (_, _, _) -> diskWorks.join());
     cluster = new Cluster(root, 3);
     others = new Puppets(cluster.network, "s0");
     cluster.start("s0");
@@ -39,8 +36,7 @@ class FollowerIT {
 
   @AfterEach
   void stop() throws IOException {
-    diskWorks.complete(true);
-    CodeInjectionForTesting.remove(LOG_WRITER);
+    disk.close();
     others.close();
     cluster.close();
   }
@@ -50,7 +46,7 @@ class FollowerIT {
     headStart(others.append("s1", 1, EMPTY, -1, "old"));
     var second = headStart(others.append("s2", 2, EMPTY, 0, "new"));
 
-    diskWorks.complete(true);
+    disk.resume();
 
     assertThat(answer(second)).isTrue();
     assertThat(applied(1)).containsExactly("new");
@@ -62,14 +58,14 @@ class FollowerIT {
     var acknowledged = headStart(others.append("s1", 1, at(1, 0), -1, "b"));
     var voted = headStart(others.askVote("s2", 2, at(1, 0)));
 
-    diskWorks.complete(true);
+    disk.resume();
 
     assertThat(answer(acknowledged)).isNotEqualTo(answer(voted));
   }
 
   @Test
   void aVoterGivesUpOnACandidateThatIsNotHeardOfAgain() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
 
     assertThat(answer(others.askVote("s2", 2, at(1, 0)))).isTrue();
 
@@ -78,7 +74,7 @@ class FollowerIT {
 
   @Test
   void aMemberThatItHasNotHeardOfGetsItsOneVoteIfItsLogIsBetter() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, -1, "a"))).isTrue();
     assertThat(answer(others.askVote(Cluster.SPARE, 2, at(1, 0)))).isFalse();
 
@@ -92,10 +88,9 @@ class FollowerIT {
 
   @Test
   void theMarkIsLoweredBeforeAnUncommittedTailIsCutOff() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, -1, "a", "b", "c"))).isTrue();
-    var nextWrite = new CompletableFuture<Boolean>();
-    CodeInjectionForTesting.put(LOG_WRITER, (_, _, _) -> nextWrite.join());
+    disk.stall();
 
     var taken = others.append("s2", 2, at(1, 0), -1, "new");
 
@@ -105,9 +100,9 @@ class FollowerIT {
               mark.read()
                   .filter(now -> Positions.of(now.getLogEnd()).equals(at(1, 0)))
                   .isPresent());
-    } finally {
-      nextWrite.complete(true);
     }
+    assertThat(headStart(taken)).as("the cut waits for the disk").isNotDone();
+    disk.resume();
     assertThat(answer(taken)).isTrue();
   }
 
@@ -116,7 +111,7 @@ class FollowerIT {
     headStart(others.append("s1", 1, EMPTY, -1, "a"));
     var installed = headStart(others.install("s2", 2, at(2, 2), "a", "b", "c"));
 
-    diskWorks.complete(true);
+    disk.resume();
 
     assertThat(answer(installed)).isTrue();
     assertThat(answer(others.append("s2", 2, at(2, 2), 3, "d"))).isTrue();
@@ -125,7 +120,7 @@ class FollowerIT {
 
   @Test
   void aSnapshotReplacesALongerLogThatNeverCommitted() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, 0, "a", "x", "y", "z"))).isTrue();
 
     assertThat(answer(others.install("s2", 2, at(2, 2), "a", "b", "c"))).isTrue();
@@ -138,7 +133,7 @@ class FollowerIT {
 
   @Test
   void aSnapshotOfWhatTheLogHoldsKeepsTheEntriesAfterIt() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, -1, "a", "b", "c"))).isTrue();
 
     assertThat(answer(others.install("s1", 1, at(1, 1), "a", "b"))).isTrue();
@@ -149,7 +144,7 @@ class FollowerIT {
 
   @Test
   void aDeposedLeadersSnapshotDoesNotBringBackItsMembers() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s2", 2, EMPTY, 0, "a"))).isTrue();
 
     assertThat(answer(others.installAmong(List.of("s0", "s1", "old"), "s1", 1, at(1, 5))))
@@ -160,7 +155,7 @@ class FollowerIT {
 
   @Test
   void aLateSnapshotOfWhatTheLogHoldsDoesNotEither() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, 1, "a", "b"))).isTrue();
 
     assertThat(answer(others.installAmong(List.of("s0", "s1", "old"), "s1", 1, at(1, 0)))).isTrue();
@@ -170,7 +165,7 @@ class FollowerIT {
 
   @Test
   void aSnapshotThatIsTakenBringsItsMembers() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
 
     assertThat(answer(others.installAmong(List.of("s0", "s1", "s3"), "s1", 1, at(1, 0)))).isTrue();
 
@@ -179,7 +174,7 @@ class FollowerIT {
 
   @Test
   void aKillBeforeTheOldLogIsDroppedLeavesNoOldLog() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.append("s1", 1, EMPTY, 0, "a"))).isTrue();
     Path oldLog = cluster.network.files("s0", "log_inprogress_0").getFirst();
     byte[] oldBytes = Files.readAllBytes(oldLog);
@@ -198,7 +193,7 @@ class FollowerIT {
 
   @Test
   void aKillBetweenTheOldSnapshotAndTheNewKeepsTheOld() throws IOException {
-    diskWorks.complete(true);
+    disk.resume();
     assertThat(answer(others.install("s1", 1, at(1, 1), "a", "b"))).isTrue();
     assertThat(answer(others.append("s1", 1, at(1, 1), 2, "c"))).isTrue();
     applied(3);
