@@ -390,5 +390,36 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- With -Dlanes=N, test classes run in N JVMs side by side. -->
+      <id>lanes</id>
+      <activation><property><name>lanes</name></property></activation>
+      <properties>
+        <forkCount>${lanes}</forkCount>
+        <jvm>${project.basedir}/tools/lane/bin/java</jvm>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <LANE>0${surefire.forkNumber}</LANE>
+                <LANES>${lanes}</LANES>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <LANE>0${surefire.forkNumber}</LANE>
+                <LANES>${lanes}</LANES>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>
