@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -106,6 +107,11 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       follow(connection.peer().name(), message.getMembers().getAddressesMap());
       return;
     }
+    if (!message.getRenewedCertificate().isEmpty()) {
+      // Orders on this connection must not wait for the disk.
+      Thread.ofPlatform().daemon().start(() -> renew(message.getRenewedCertificate()));
+      return;
+    }
     if (message.hasProbe()) {
       prober.probe(
           message.getProbe(),
@@ -149,6 +155,20 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   /** Completes if the schedulers have been made anew, and so know nothing of this incarnation. */
   CompletableFuture<Boolean> anotherCluster() {
     return anotherCluster;
+  }
+
+  private void renew(String certificates) {
+    try {
+      credentials.renew(certificates);
+      LOG.info(
+          "renewed its certificate until={}", credentials.certificate().getNotAfter().toInstant());
+      broadcast(
+          ToScheduler.newBuilder()
+              .setCertified(Credentials.describe(credentials.certificate()))
+              .build());
+    } catch (IOException | GeneralSecurityException e) {
+      LOG.warn("cannot store its renewed certificate cause=\"{}\"", e.toString());
+    }
   }
 
   private synchronized void noteRevoked(Revocations heard) {

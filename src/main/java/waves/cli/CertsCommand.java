@@ -1,15 +1,20 @@
 package waves.cli;
 
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.ClusterFile;
 import waves.net.Identity;
@@ -24,9 +29,11 @@ import waves.site.SiteReader;
       "Fills the cluster file's credentials folder with an authority and a certificate for each"
           + " scheduler, for each host of a site, and for each IDENTITY. A new folder also gets"
           + " operator:admin, unless an operator is named.",
-      "No file is ever replaced, so it is safe to repeat."
+      "It is safe to repeat, and then renews those of them that end within 180 days."
     })
 final class CertsCommand implements Callable<Integer> {
+  private static final int FIRST_PORT = 7400;
+
   @Mixin Output output;
 
   @Option(
@@ -36,6 +43,13 @@ final class CertsCommand implements Callable<Integer> {
       defaultValue = ClusterOptions.FILE_FROM_ENVIRONMENT,
       description = ClusterOptions.FILE_HELP)
   Path clusterFile;
+
+  @Option(
+      names = "--schedulers",
+      split = ",",
+      paramLabel = "ADDRESS",
+      description = "First write a new cluster file, with a scheduler at each of these machines.")
+  List<String> machines = List.of();
 
   @Option(names = "--site", paramLabel = "SITE", description = "Issue to the agent of every host.")
   @Nullable Path site;
@@ -48,6 +62,9 @@ final class CertsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!machines.isEmpty()) {
+      writeClusterFile();
+    }
     ClusterFile cluster = ClusterFile.read(clusterFile);
     List<Identity> identities = new ArrayList<>(named.stream().map(CertsCommand::parse).toList());
     if (site != null) {
@@ -63,10 +80,34 @@ final class CertsCommand implements Callable<Integer> {
         new Issued(cluster.credentials().toString(), issued),
         out ->
             out.printf(
-                "New certificates in %s: %,d.%nGive each machine ca.pem and its own ROLE/NAME.pem."
-                    + " Keep ca.key off them all.%n",
+                "New certificates in %s: %,d.%nKeep ca.key off the cluster's machines. `waves"
+                    + " invite` brings them in.%n",
                 cluster.credentials(), issued));
     return Exit.OK;
+  }
+
+  private void writeClusterFile() throws IOException {
+    if (Set.copyOf(machines).size() < machines.size()) {
+      throw new BadInput("--schedulers names a machine twice.");
+    }
+    List<ClusterFile.Scheduler> schedulers = new ArrayList<>();
+    for (String machine : machines) {
+      if (!InetAddresses.isInetAddress(machine) && !InternetDomainName.isValid(machine)) {
+        throw new BadInput("'" + machine + "' is not a machine's address or name, without a port.");
+      }
+      schedulers.add(
+          new ClusterFile.Scheduler(
+              "scheduler-" + schedulers.size(),
+              new Address(machine, FIRST_PORT),
+              new Address(machine, FIRST_PORT + 1),
+              new Address(machine, FIRST_PORT + 2)));
+    }
+    if (!Files.exists(clusterFile)) {
+      Files.writeString(clusterFile, MachineFolder.clusterText(schedulers));
+    } else if (!ClusterFile.read(clusterFile).schedulers().equals(schedulers)) {
+      throw new BadInput(
+          clusterFile + " has other schedulers. Edit it, and leave out --schedulers.");
+    }
   }
 
   private static Identity parse(String text) {

@@ -59,8 +59,11 @@ final class ClusterOptions {
     // Readies the JSON library, which takes as long as the certificates and the handshake.
     new Ahead<>(() -> Json.MAPPER.readerFor(Status.class));
     ClusterFile cluster = cluster();
-    long timeoutMs = Math.round(Math.min(Times.seconds(timeout), FOR_EVER_S) * 1000);
-    return new ApiClient(cluster, credentials(cluster), Duration.ofMillis(timeoutMs));
+    return new ApiClient(cluster, credentials(cluster), patience(timeout));
+  }
+
+  static Duration patience(String timeout) {
+    return Duration.ofMillis(Math.round(Math.min(Times.seconds(timeout), FOR_EVER_S) * 1000));
   }
 
   ClusterFile cluster() {

@@ -45,6 +45,8 @@ public final class Main {
           "scheduler",
           "agent",
           "certs",
+          "invite",
+          "join",
           "survey",
           "evacuate",
           "drain",

@@ -22,14 +22,18 @@ final class TokenCommand extends ClientCommand {
 
   record Token(String token, long expiresEpochMs, List<String> pages) {}
 
-  @Override
-  int run(ApiClient client) {
+  static long lifeMs(String life) {
     long lifeMs = Math.round(Times.seconds(life) * 1000);
     if (lifeMs > ReadToken.LONGEST_LIFE.toMillis()) {
       throw new BadInput("A token lasts " + ReadToken.LONGEST_LIFE.toDays() + " days at most.");
     }
+    return lifeMs;
+  }
+
+  @Override
+  int run(ApiClient client) {
     ClusterFile file = cluster.cluster();
-    long expires = System.currentTimeMillis() + lifeMs;
+    long expires = System.currentTimeMillis() + lifeMs(life);
     String token = ReadToken.issue(cluster.credentials(file), expires);
     List<String> pages =
         file.schedulers().stream().map(one -> "https://" + one.api() + "/#token=" + token).toList();

@@ -6,60 +6,41 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
-import java.security.SecureRandom;
-import java.security.spec.ECGenParameterSpec;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x500.X500NameBuilder;
-import org.bouncycastle.asn1.x500.style.BCStyle;
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import waves.site.BadInput;
 
-/** A cluster's own authority, kept in a credentials folder. It never replaces a file. */
+/** A cluster's own authority, kept in a credentials folder. */
 public final class CertificateAuthority {
   private static final String KEY_FILE = "ca.key";
-  private static final X500Name NAME = new X500Name("CN=waves cluster authority");
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(825);
-  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Duration RENEWED_WITHIN = Duration.ofDays(180);
 
   private final Path folder;
-  private final PrivateKey key;
-  private final byte[] keyId;
+  private final Signer signer;
+  private final Instant end;
 
-  private CertificateAuthority(Path folder, KeyPair pair) throws GeneralSecurityException {
+  private CertificateAuthority(Path folder, X509Certificate own, PrivateKey key)
+      throws GeneralSecurityException {
     this.folder = folder;
-    key = pair.getPrivate();
-    keyId =
-        new JcaX509ExtensionUtils()
-            .createTruncatedSubjectKeyIdentifier(pair.getPublic())
-            .getKeyIdentifier();
+    signer = new Signer(own, key);
+    end = own.getNotAfter().toInstant();
   }
 
   /** Whether a folder has an authority already. */
@@ -72,35 +53,34 @@ public final class CertificateAuthority {
     Path keyFile = folder.resolve(KEY_FILE);
     Path certificateFile = folder.resolve(Credentials.AUTHORITY_FILE);
     try {
-      if (Files.exists(keyFile)) {
-        return new CertificateAuthority(
-            folder,
-            new KeyPair(
-                Pem.certificate(Files.readString(certificateFile, US_ASCII)).getPublicKey(),
-                Pem.key(Files.readString(keyFile, US_ASCII))));
+      if (!Files.exists(keyFile)) {
+        if (existsIn(folder)) {
+          throw new BadInput(
+              folder + " has ca.pem but no ca.key; issue certificates where the key is kept");
+        }
+        KeyPair pair = Keys.generate();
+        String certificate =
+            new Signer(Issuers.cluster(), pair.getPublic(), pair.getPrivate())
+                .ofAuthority(
+                    Issuers.cluster(),
+                    pair.getPublic(),
+                    1,
+                    Instant.now(),
+                    Instant.now().plus(AUTHORITY_LIFE));
+        Files.createDirectories(folder);
+        Files.writeString(certificateFile, certificate, US_ASCII);
+        Keys.write(keyFile, "", pair.getPrivate());
       }
-      if (existsIn(folder)) {
-        throw new BadInput(
-            folder + " has ca.pem but no ca.key; issue certificates where the key is kept");
-      }
-      KeyPair pair = newKeyPair();
-      CertificateAuthority authority = new CertificateAuthority(folder, pair);
-      X509v3CertificateBuilder certificate =
-          unsigned(NAME, pair, AUTHORITY_LIFE)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(
-                  Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(authority.keyId))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      Files.createDirectories(folder);
-      Files.writeString(certificateFile, authority.sign(certificate), US_ASCII);
-      writeSecret(keyFile, Pem.ofKey(pair.getPrivate()));
-      return authority;
-    } catch (GeneralSecurityException | OperatorCreationException e) {
+      return new CertificateAuthority(
+          folder,
+          Pem.certificate(Files.readString(certificateFile, US_ASCII)),
+          Pem.key(Files.readString(keyFile, US_ASCII)));
+    } catch (GeneralSecurityException e) {
       throw new IOException(keyFile + " cannot be used: " + e.getMessage(), e);
     }
   }
 
-  /** Issues to each identity that has no file yet, and returns how many those were. */
+  /** Issues to each identity that needs a certificate, and returns how many those were. */
   public int issue(Collection<Identity> identities) throws IOException {
     try {
       return identities.parallelStream()
@@ -113,73 +93,97 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Issues to one identity unless it has a file that names these hosts, and says whether it did.
-   * The names are for clients that verify a server by its address, such as a browser or Prometheus.
+   * Issues to one identity unless it has a file that names these hosts and is far from its end, and
+   * says whether it did. The names are for clients that verify a server by its address, such as a
+   * browser or Prometheus.
    */
   public boolean issue(Identity identity, List<String> hostNames) throws IOException {
     Path file = identity.file(folder);
-    boolean exists = Files.exists(file);
-    if (exists && hostNames.isEmpty()) {
-      return false;
-    }
-    Set<GeneralName> names = new LinkedHashSet<>(exists ? namesIn(file) : List.of());
-    int named = names.size();
-    names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity.uri()));
+    var hosts = new LinkedHashSet<GeneralName>();
     for (String host : hostNames) {
-      names.add(
+      hosts.add(
           new GeneralName(
               IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
     }
-    if (names.size() == named) {
-      return false;
+    Instant now = Instant.now();
+    Instant issued = now;
+    if (Files.exists(file)) {
+      try {
+        X509Certificate old = Pem.certificate(Files.readString(file, US_ASCII));
+        List<GeneralName> named = namesIn(old);
+        if (named.containsAll(hosts)
+            && old.getNotAfter().toInstant().isAfter(now.plus(RENEWED_WITHIN))) {
+          return false;
+        }
+        named.reversed().forEach(hosts::addFirst);
+        // Renewing must not let a revoked owner in again.
+        issued = Instant.ofEpochMilli(Revocations.issuedEpochMs(old));
+      } catch (GeneralSecurityException e) {
+        throw new IOException(file + " cannot be used: " + e.getMessage(), e);
+      }
     }
-    String label = identity.uri();
-    X500Name subject =
-        new X500NameBuilder()
-            .addRDN(BCStyle.CN, label.substring(0, Math.min(64, label.length())))
-            .build();
-    try {
-      KeyPair pair = newKeyPair();
-      X509v3CertificateBuilder certificate =
-          unsigned(subject, pair, CERTIFICATE_LIFE)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-              .addExtension(
-                  Extension.authorityKeyIdentifier, false, new AuthorityKeyIdentifier(keyId))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-              .addExtension(Extension.extendedKeyUsage, false, purposes(identity.role()))
-              .addExtension(
-                  Extension.subjectAlternativeName,
-                  false,
-                  new GeneralNames(names.toArray(GeneralName[]::new)));
-      Files.createDirectories(folder.resolve(identity.role().word()));
-      writeSecret(file, sign(certificate) + Pem.ofKey(pair.getPrivate()));
-      return true;
-    } catch (GeneralSecurityException | OperatorCreationException e) {
-      throw new IOException("cannot issue a certificate to " + identity, e);
-    }
+    KeyPair pair = Keys.generate();
+    Keys.write(
+        file,
+        signer.ofIdentity(identity, hosts, pair.getPublic(), issued, now.plus(CERTIFICATE_LIFE)),
+        pair.getPrivate());
+    return true;
   }
 
   /**
-   * Issues to each scheduler of a cluster, naming its API's host, and returns how many needed one.
+   * Gives each scheduler of a cluster a certificate that names its API's host, and an {@link
+   * AgentAuthority}. Returns how many schedulers lacked either.
    */
   public int issueSchedulers(ClusterFile cluster) throws IOException {
     int issued = 0;
     for (ClusterFile.Scheduler scheduler : cluster.schedulers()) {
-      issued += issue(Identity.scheduler(scheduler.id()), List.of(scheduler.api().host())) ? 1 : 0;
+      boolean own = issue(Identity.scheduler(scheduler.id()), List.of(scheduler.api().host()));
+      Path delegated = AgentAuthority.file(folder, scheduler.id());
+      // A scheduler that is let in again needs an authority that is later than its revocation.
+      if (own || !Files.exists(delegated)) {
+        delegate(scheduler.id(), delegated);
+        issued++;
+      }
     }
     return issued;
   }
 
-  private static List<GeneralName> namesIn(Path file) throws IOException {
+  /** The authority counts as issued with its scheduler's certificate, and is revoked with that. */
+  private void delegate(String scheduler, Path file) throws IOException {
+    KeyPair pair = Keys.generate();
     try {
-      var certificate =
-          new JcaX509CertificateHolder(Pem.certificate(Files.readString(file, US_ASCII)));
-      return List.of(
-          GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName)
-              .getNames());
+      X509Certificate own =
+          Pem.certificate(Files.readString(Identity.scheduler(scheduler).file(folder), US_ASCII));
+      Instant issued = Instant.ofEpochMilli(Revocations.issuedEpochMs(own));
+      Keys.write(
+          file,
+          signer.ofAuthority(
+              Issuers.ofScheduler(scheduler), pair.getPublic(), 0, issued, end, noHostNames()),
+          pair.getPrivate());
     } catch (GeneralSecurityException e) {
-      throw new IOException(file + " cannot be used: " + e.getMessage(), e);
+      throw new IOException("cannot make " + file, e);
     }
+  }
+
+  /** Keeps browsers and curl from believing an authority about any DNS name or address. */
+  private static Extension noHostNames() throws IOException {
+    GeneralSubtree[] permitted = {
+      new GeneralSubtree(new GeneralName(GeneralName.dNSName, "invalid"))
+    };
+    // An address and a mask of zeros, for IPv4 and for IPv6.
+    GeneralSubtree[] excluded = {
+      new GeneralSubtree(new GeneralName(GeneralName.iPAddress, new DEROctetString(new byte[8]))),
+      new GeneralSubtree(new GeneralName(GeneralName.iPAddress, new DEROctetString(new byte[32])))
+    };
+    return Extension.create(
+        Extension.nameConstraints, false, new NameConstraints(permitted, excluded));
+  }
+
+  private static List<GeneralName> namesIn(X509Certificate certificate)
+      throws GeneralSecurityException {
+    var extensions = new JcaX509CertificateHolder(certificate).getExtensions();
+    return List.of(
+        GeneralNames.fromExtensions(extensions, Extension.subjectAlternativeName).getNames());
   }
 
   private boolean issueUnchecked(Identity identity) {
@@ -188,44 +192,5 @@ public final class CertificateAuthority {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static ExtendedKeyUsage purposes(Role role) {
-    return switch (role) {
-      case SCHEDULER, AGENT ->
-          new ExtendedKeyUsage(
-              new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
-      case OPERATOR, VIEWER -> new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth);
-    };
-  }
-
-  private static KeyPair newKeyPair() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
-  }
-
-  private static X509v3CertificateBuilder unsigned(X500Name subject, KeyPair pair, Duration life) {
-    Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(
-        NAME,
-        Revocations.serialNumber(now, RANDOM),
-        Date.from(now.minus(Revocations.BACKDATED)),
-        Date.from(now.plus(life)),
-        subject,
-        pair.getPublic());
-  }
-
-  private String sign(X509v3CertificateBuilder certificate)
-      throws IOException, OperatorCreationException {
-    return Pem.ofCertificate(
-        certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)).getEncoded());
-  }
-
-  /** A temporary file is readable by its owner alone, and the move leaves no half-written key. */
-  private static void writeSecret(Path file, String pem) throws IOException {
-    Path draft = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
-    Files.writeString(draft, pem, US_ASCII);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

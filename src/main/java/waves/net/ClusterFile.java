@@ -56,7 +56,12 @@ public record ClusterFile(List<Scheduler> schedulers, Path credentials) {
     if (!Files.isRegularFile(file)) {
       throw new BadInput(file + ": no such cluster file");
     }
-    try (JsonParser json = new JsonFactory().createParser(file.toFile())) {
+    return parse(Files.readAllBytes(file), file);
+  }
+
+  /** Reads the content of a cluster file that is, or will be, at this path. */
+  public static ClusterFile parse(byte[] content, Path file) throws IOException {
+    try (JsonParser json = new JsonFactory().createParser(content)) {
       try {
         return parse(json, file.toAbsolutePath());
       } catch (IllegalArgumentException | JsonProcessingException e) {

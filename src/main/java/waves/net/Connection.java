@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.security.cert.X509Certificate;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -70,6 +71,11 @@ public final class Connection<O extends MessageLite> implements Closeable {
   /** Whom the peer's certificate names. */
   public Identity peer() {
     return socket.peer();
+  }
+
+  /** What the peer showed. */
+  public X509Certificate certificate() {
+    return socket.certificate();
   }
 
   /** Closes the connection if the peer's certificate is among these, and says whether it is. */

@@ -9,29 +9,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import waves.control.proto.Certified;
 import waves.site.BadInput;
 
 /** One identity's key and certificate, and the authority that it trusts. */
 public final class Credentials {
-  static final String AUTHORITY_FILE = "ca.pem";
+  public static final String AUTHORITY_FILE = "ca.pem";
 
   private final Identity identity;
-  private final KeyManager keys;
+  private final Path file;
+  private final OwnKey keys;
   private final X509TrustManager authority;
   private volatile Revocations revoked = Revocations.NONE;
 
-  private Credentials(Identity identity, KeyManager keys, X509TrustManager authority) {
+  private Credentials(Identity identity, Path file, OwnKey keys, X509TrustManager authority) {
     this.identity = identity;
+    this.file = file;
     this.keys = keys;
     this.authority = authority;
   }
@@ -51,23 +55,14 @@ public final class Credentials {
     }
     try {
       String pem = Files.readString(own, US_ASCII);
-      X509Certificate certificate = Pem.certificate(pem);
-      if (!Identity.of(certificate).equals(identity)) {
-        throw new GeneralSecurityException("it belongs to " + Identity.of(certificate));
-      }
-      // JKS, because PKCS12 would stretch the empty password of a store that never leaves memory.
-      KeyStore store = KeyStore.getInstance("JKS");
-      store.load(null, null);
-      store.setCertificateEntry("ca", Pem.certificate(Files.readString(authorityFile, US_ASCII)));
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("SunX509");
-      trust.init(store);
-      X509TrustManager authority = (X509TrustManager) trust.getTrustManagers()[0];
-      X509Certificate[] chain = {certificate};
-      authority.checkClientTrusted(chain, "EC");
-      store.setKeyEntry("own", Pem.key(pem), new char[0], chain);
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-      keys.init(store, new char[0]);
-      return new Credentials(identity, keys.getKeyManagers()[0], authority);
+      var loaded =
+          new Credentials(
+              identity,
+              own,
+              new OwnKey(Pem.key(pem), Pem.certificates(pem)),
+              trusting(Files.readString(authorityFile, US_ASCII)));
+      loaded.checkOwn(loaded.keys.chain);
+      return loaded;
     } catch (GeneralSecurityException e) {
       if (Throwables.getRootCause(e) instanceof CertificateNotYetValidException early) {
         // Not bad input, after which a service stays down: the clock may be set in a moment.
@@ -79,6 +74,51 @@ public final class Credentials {
       }
       throw new BadInput(own + " cannot be used with " + authorityFile + ": " + e.getMessage(), e);
     }
+  }
+
+  /** A context that shows no certificate, and accepts only the schedulers of this authority. */
+  public static SSLContext anonymous(String authorityPem)
+      throws GeneralSecurityException, IOException {
+    return context(
+        new IdentityTrust(
+            trusting(authorityPem), peer -> peer.role() == Role.SCHEDULER, () -> Revocations.NONE));
+  }
+
+  /** What a scheduler needs to know of a certificate to tell when to renew it. */
+  public static Certified describe(X509Certificate certificate) {
+    return Certified.newBuilder()
+        .setExpiresEpochMs(certificate.getNotAfter().getTime())
+        .setSigner(Issuers.schedulerOf(certificate).orElse(""))
+        .build();
+  }
+
+  public X509Certificate certificate() {
+    return keys.chain.getFirst();
+  }
+
+  public PrivateKey key() {
+    return keys.key;
+  }
+
+  /** When its own certificate or the authority's ends, whichever is first. */
+  public long expiresEpochMs() {
+    return Math.min(
+        certificate().getNotAfter().getTime(),
+        authority.getAcceptedIssuers()[0].getNotAfter().getTime());
+  }
+
+  /** Stores new certificates for the same identity and key, and shows them from then on. */
+  public synchronized void renew(String certificates) throws IOException, GeneralSecurityException {
+    List<X509Certificate> chain = Pem.certificates(certificates);
+    checkOwn(chain);
+    X509Certificate stored = Pem.certificate(Files.readString(file, US_ASCII));
+    for (X509Certificate other : List.of(chain.getFirst(), stored)) {
+      if (!other.getPublicKey().equals(certificate().getPublicKey())) {
+        throw new GeneralSecurityException("it, or " + file + ", is for another key");
+      }
+    }
+    Keys.write(file, certificates, keys.key);
+    keys.chain = chain;
   }
 
   /** TLS 1.3 alone, and a server demands the client's certificate. Set these on every socket. */
@@ -108,13 +148,7 @@ public final class Credentials {
 
   /** A context for either end, whose handshake fails unless the peer's identity is accepted. */
   public SSLContext context(Predicate<Identity> accepted) {
-    try {
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(new KeyManager[] {keys}, new TrustManager[] {trustManager(accepted)}, null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK has no TLS 1.3", e);
-    }
+    return context(trustManager(accepted), keys);
   }
 
   /** For libraries that build their own context. */
@@ -125,5 +159,34 @@ public final class Credentials {
   /** For libraries that build their own context. */
   public TrustManager trustManager(Predicate<Identity> accepted) {
     return new IdentityTrust(authority, accepted, this::revoked);
+  }
+
+  private void checkOwn(List<X509Certificate> chain) throws GeneralSecurityException {
+    if (!Identity.of(chain.getFirst()).equals(identity)) {
+      throw new GeneralSecurityException("it belongs to " + Identity.of(chain.getFirst()));
+    }
+    new IdentityTrust(authority, _ -> true, this::revoked)
+        .checkClientTrusted(chain.toArray(X509Certificate[]::new), "EC");
+  }
+
+  private static SSLContext context(TrustManager trust, KeyManager... keys) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keys, new TrustManager[] {trust}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no TLS 1.3", e);
+    }
+  }
+
+  private static X509TrustManager trusting(String authorityPem)
+      throws GeneralSecurityException, IOException {
+    // JKS, because PKCS12 is slower to load.
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setCertificateEntry("ca", Pem.certificate(authorityPem));
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("SunX509");
+    trust.init(store);
+    return (X509TrustManager) trust.getTrustManagers()[0];
   }
 }

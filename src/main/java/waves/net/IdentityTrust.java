@@ -3,6 +3,7 @@ package waves.net;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -29,7 +30,7 @@ final class IdentityTrust extends X509ExtendedTrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     authority.checkClientTrusted(chain, authType);
-    checkIdentity(chain[0]);
+    checkIdentity(chain);
   }
 
   @Override
@@ -48,7 +49,7 @@ final class IdentityTrust extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     authority.checkServerTrusted(chain, authType);
-    checkIdentity(chain[0]);
+    checkIdentity(chain);
   }
 
   @Override
@@ -68,7 +69,8 @@ final class IdentityTrust extends X509ExtendedTrustManager {
     return authority.getAcceptedIssuers();
   }
 
-  private void checkIdentity(X509Certificate certificate) throws CertificateException {
+  private void checkIdentity(X509Certificate[] chain) throws CertificateException {
+    X509Certificate certificate = chain[0];
     Identity peer = Identity.of(certificate);
     if (!accepted.test(peer)) {
       throw new CertificateException(peer + " is not expected on this connection");
@@ -76,6 +78,22 @@ final class IdentityTrust extends X509ExtendedTrustManager {
     // Others are let through the handshake, so that they can be told why they are refused.
     if (peer.role() == Role.SCHEDULER) {
       revoked.get().check(certificate);
+    }
+    // The authority signed a lone certificate itself. Some clients send the authority's after it.
+    if (chain.length > 1 && !chain[1].equals(authority.getAcceptedIssuers()[0])) {
+      checkDelegated(peer, chain);
+    }
+  }
+
+  private void checkDelegated(Identity peer, X509Certificate[] chain) throws CertificateException {
+    Optional<Identity> signer = Issuers.schedulerOf(chain[0]).map(Identity::scheduler);
+    if (peer.role() != Role.AGENT || signer.isEmpty() || chain.length > 2) {
+      throw new CertificateException("only the cluster's authority can certify " + peer);
+    }
+    if (revoked.get().covers(signer.get(), Revocations.issuedEpochMs(chain[1]))) {
+      throw new CertificateException(
+          "%s was certified by %s, which is revoked; it must join again"
+              .formatted(peer, signer.get()));
     }
   }
 }

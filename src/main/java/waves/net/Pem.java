@@ -9,7 +9,9 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 
 /** Keys and certificates as PEM text, on the JDK alone so that agents load no other provider. */
 final class Pem {
@@ -34,6 +36,16 @@ final class Pem {
     return (X509Certificate)
         CertificateFactory.getInstance("X.509")
             .generateCertificate(new ByteArrayInputStream(body(CERTIFICATE, pem)));
+  }
+
+  /** Every certificate in the text, in order. There is at least one. */
+  static List<X509Certificate> certificates(String pem) throws GeneralSecurityException {
+    String begin = "-----BEGIN " + CERTIFICATE;
+    List<X509Certificate> all = new ArrayList<>(List.of(certificate(pem)));
+    for (int at = pem.indexOf(begin); (at = pem.indexOf(begin, at + 1)) >= 0; ) {
+      all.add(certificate(pem.substring(at)));
+    }
+    return List.copyOf(all);
   }
 
   private static String block(String label, byte[] der) {

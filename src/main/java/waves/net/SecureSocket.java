@@ -115,6 +115,10 @@ public final class SecureSocket implements Closeable {
     return peer;
   }
 
+  X509Certificate certificate() {
+    return certificate;
+  }
+
   /** Throws if the peer's certificate is among these. */
   void check(Revocations revocations) throws IOException {
     try {

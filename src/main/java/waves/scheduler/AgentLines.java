@@ -27,13 +27,15 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
 
   private final Loop loop;
   private final Listener listener;
+  private final Renewals renewals;
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private volatile int count;
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
   private Members news = Members.getDefaultInstance();
 
-  AgentLines(Loop loop, Listener listener) {
+  AgentLines(Loop loop, Listener listener, Renewals renewals) {
+    this.renewals = renewals;
     this.loop = loop;
     this.listener = listener;
   }
@@ -59,6 +61,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     var addresses = news.toBuilder().clearAddresses();
     schedulers.forEach(each -> addresses.putAddresses(each.id(), each.agent().toString()));
     tell(addresses.build());
+    renewals.setMembers(schedulers.stream().map(ClusterFile.Scheduler::id).toList());
   }
 
   /** On the loop. Tells every agent which cluster this is. */
@@ -105,16 +108,22 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
       count = byHost.size();
       if (replaced != null) {
         replaced.close();
+        renewals.disconnected(replaced);
         listener.disconnected(host);
       }
       // Before any attempt, so that no stream is expected by an agent that lacks the news.
       tell(connection);
+      renewals.connected(connection);
       listener.connected(host);
     });
   }
 
   @Override
   public void received(Connection<ToAgent> connection, ToScheduler message) {
+    if (message.hasCertified()) {
+      renewals.stored(connection, message.getCertified());
+      return;
+    }
     String host = connection.peer().name();
     loop.post(() -> {
       if (connection.equals(byHost.get(host))) {
@@ -133,6 +142,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private void forget(Connection<ToAgent> connection) {
     String host = connection.peer().name();
     if (byHost.remove(host, connection)) {
+      renewals.disconnected(connection);
       count = byHost.size();
       listener.disconnected(host);
     }

@@ -28,6 +28,7 @@ import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.net.AgentAuthority;
 import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
@@ -63,6 +64,8 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final SchedulerCore core;
   private final Opening opening;
   private final HandshakeQueue handshakes;
+  private final Optional<AgentAuthority> agentAuthority;
+  private final Renewals renewals;
   private final AgentLines agents;
   private final PathCheck paths;
   private final FitCheck cpus;
@@ -100,7 +103,9 @@ final class CoreDriver implements Backend, AutoCloseable {
     loop = new Loop(clock::nowS, nanos -> turns.record(nanos, TimeUnit.NANOSECONDS), failed);
     core = new SchedulerCore(config.tuning(), config.dispatchers(), new Effects());
     opening = new Opening(clock::nowS);
-    agents = new AgentLines(loop, new FromAgents());
+    agentAuthority = AgentAuthority.load(config.replica().cluster().credentials(), id);
+    renewals = new Renewals(agentAuthority, meters);
+    agents = new AgentLines(loop, new FromAgents(), renewals);
     paths = new PathCheck(agents::send);
     cpus = new FitCheck(agents::send, loop::post, clock::nowS);
     statusCache = new StatusCache(id);
@@ -113,6 +118,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     try {
       log = RatisLog.start(config.replica(), feed);
     } catch (IOException | RuntimeException e) {
+      renewals.close();
       loop.close();
       throw e;
     }
@@ -272,6 +278,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
+  public Optional<AgentAuthority> agentAuthority() {
+    return agentAuthority;
+  }
+
+  @Override
   public ReplicatedLog log() {
     return log;
   }
@@ -286,6 +297,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public void close() {
     warmReads.close();
+    renewals.close();
     log.close();
     loop.close();
     planning.shutdownNow();

@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -84,6 +85,11 @@ public final class Scheduler implements AutoCloseable {
     // After a restart a stopped guest may be waiting for a leader, so that comes before the API.
     Opening.yieldWhile(() -> !driver.log().health().ready(), ELECTION_HEAD_START);
     driver.yieldToStoppedGuests();
+    Gauge.builder(
+            "waves.scheduler.certificate.expiry.timestamp.seconds",
+            () -> replica.credentials().expiresEpochMs() / 1e3)
+        .description("When its own certificate or the authority's ends")
+        .register(meters);
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     config

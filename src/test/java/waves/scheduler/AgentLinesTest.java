@@ -2,9 +2,11 @@ package waves.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -35,7 +37,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   void noAgentHearsOfAStateThatNoLeaderHasConfirmed(@TempDir Path folder) throws Exception {
     CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
     var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
-    var lines = new AgentLines(loop, this);
+    var lines =
+        new AgentLines(loop, this, new Renewals(Optional.empty(), new SimpleMeterRegistry()));
     loop.start(_ -> {});
     try (var port = new Acceptor(new Address("127.0.0.1", 0), 1);
         var _ =

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -52,9 +53,14 @@ public final class ApiClient implements AutoCloseable {
 
   /** A client that looks for a leader for as long as {@code patience} on each call. */
   public ApiClient(ClusterFile cluster, Credentials credentials, Duration patience) {
+    this(cluster, Transport.towardsSchedulers(credentials), patience);
+  }
+
+  /** A client that may have no certificate. */
+  public ApiClient(ClusterFile cluster, SSLContext tls, Duration patience) {
     this.cluster = cluster;
     this.patience = patience;
-    transport = new Transport(cluster, credentials, patience);
+    transport = new Transport(cluster, tls, patience);
   }
 
   /** Returns once the command is committed. One without an id is given a random one. */
@@ -157,6 +163,13 @@ public final class ApiClient implements AutoCloseable {
 
   public Cpus cpus() throws IOException {
     return read(transport.toLeader("/v1/cpus", post("application/json", new byte[0])), Cpus.class);
+  }
+
+  /** Gets a host its certificate, from whichever scheduler answers. */
+  public JoinToken.Joined join(JoinToken.JoinRequest request) throws IOException {
+    byte[] body = Json.MAPPER.writeValueAsBytes(request);
+    return read(
+        transport.toLeader("/v1/join", post("application/json", body)), JoinToken.Joined.class);
   }
 
   public Night night() throws IOException {

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
@@ -64,6 +65,10 @@ public final class Transport implements AutoCloseable {
 
   /** A transport that gives up on a request after {@code patience}. */
   public Transport(ClusterFile cluster, Credentials credentials, Duration patience) {
+    this(cluster, towardsSchedulers(credentials), patience);
+  }
+
+  Transport(ClusterFile cluster, SSLContext tls, Duration patience) {
     cluster.schedulers().forEach(each -> schedulers.add(new Target(each.id(), each.api())));
     this.patience = patience;
     http =
@@ -71,8 +76,12 @@ public final class Transport implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(credentials.context(peer -> peer.role() == Role.SCHEDULER))
+            .sslContext(tls)
             .build();
+  }
+
+  static SSLContext towardsSchedulers(Credentials credentials) {
+    return credentials.context(peer -> peer.role() == Role.SCHEDULER);
   }
 
   /** The first final answer from any scheduler. The request must be safe to repeat. */

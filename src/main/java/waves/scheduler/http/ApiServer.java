@@ -97,7 +97,8 @@ public final class ApiServer implements AutoCloseable {
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = new CompressionStrategy(null, new Gzip(1));
     config.jetty.addConnector((server, http) -> connector(server, http, listen));
-    for (Route route : new Routes(backend, forwarder, gate, meters::scrape).all()) {
+    var joining = new Joining(backend, credentials);
+    for (Route route : new Routes(backend, forwarder, gate, joining, meters::scrape).all()) {
       Timer timer =
           Timer.builder("waves.api.requests")
               .description("Requests served")

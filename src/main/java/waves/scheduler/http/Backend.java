@@ -7,6 +7,7 @@ import waves.control.Veto;
 import waves.control.proto.Command;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
+import waves.net.AgentAuthority;
 import waves.net.Revocations;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
@@ -72,6 +73,9 @@ public interface Backend {
 
   /** As far as this scheduler has applied the log. */
   Revocations revocations();
+
+  /** Empty if this scheduler was given no key to sign with. */
+  Optional<AgentAuthority> agentAuthority();
 
   ReplicatedLog log();
 

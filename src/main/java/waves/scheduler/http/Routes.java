@@ -15,6 +15,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.JoinToken;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Night;
@@ -36,7 +37,9 @@ final class Routes {
   private final Quota pages = new Quota(8, "reports");
   private final Quota streams = new Quota(32, "readers of events");
   private final Quota probes = new Quota(64, "health checks");
+  private final Quota joins = new Quota(256, "hosts that join");
   private final Backend backend;
+  private final Joining joining;
   private final Leading leader;
   private final Steering steering;
   private final Lookups lookups;
@@ -44,8 +47,14 @@ final class Routes {
   private final Membership membership;
   private final Monitoring monitoring;
 
-  Routes(Backend backend, Transport forwarder, Gate gate, Supplier<String> processMetrics) {
+  Routes(
+      Backend backend,
+      Transport forwarder,
+      Gate gate,
+      Joining joining,
+      Supplier<String> processMetrics) {
     this.backend = backend;
+    this.joining = joining;
     leader = new Leading(backend);
     var bodies = new Bodies();
     steering = new Steering(backend, leader, bodies);
@@ -186,6 +195,16 @@ final class Routes {
             Replica.Replacement.class,
             Replica.Members.class,
             membership::replace),
+        new Route(
+            POST,
+            "/v1/join",
+            "Certifies a host's key, by a token from `waves invite`.",
+            Access.ANYONE,
+            joins,
+            List.of(),
+            JoinToken.JoinRequest.class,
+            JoinToken.Joined.class,
+            joining::join),
         read(
             "/v1/openapi.json",
             "This description.",

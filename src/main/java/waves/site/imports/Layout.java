@@ -2,16 +2,15 @@ package waves.site.imports;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import waves.site.Problems;
 import waves.site.Table;
+import waves.site.Wildcards;
 import waves.site.imports.Export.Machine;
 
 /**
@@ -51,8 +50,7 @@ public record Layout(
 
   /** The hosts that a name picks, where a star stands for any text. */
   static Predicate<Machine> picks(String name) {
-    String regex =
-        Arrays.stream(name.split("\\*", -1)).map(Pattern::quote).collect(Collectors.joining(".*"));
+    String regex = Wildcards.regex(name);
     Predicate<String> matches = Pattern.compile(regex, Pattern.CASE_INSENSITIVE).asMatchPredicate();
     return host -> matches.test(host.name()) || host.within().stream().anyMatch(matches);
   }

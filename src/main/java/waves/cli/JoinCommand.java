@@ -1,0 +1,230 @@
+package waves.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.net.Address;
+import waves.net.ClusterFile;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.Keys;
+import waves.net.Role;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.JoinToken;
+import waves.site.BadInput;
+import waves.site.Shell;
+
+@Command(
+    name = "join",
+    header = "Make this machine a host or a scheduler of a cluster, and start its service.",
+    description =
+        "A host makes its own key, which never leaves it. It is safe to repeat, and then keeps the"
+            + " settings that you do not give again.",
+    sortOptions = false)
+final class JoinCommand implements Callable<Integer> {
+  private static final Path SERVICES_FOLDER = Path.of("/etc/waves");
+  private static final int STREAM_PORT = 7410;
+  private static final List<Path> LIBVIRT_SOCKETS =
+      List.of(Path.of("/run/libvirt/virtqemud-sock"), Path.of("/run/libvirt/libvirt-sock"));
+
+  @Parameters(
+      paramLabel = "INVITATION",
+      description = "What `waves invite` made: a token, a file, or - for standard input.")
+  String invitation;
+
+  @Option(names = "--hall", paramLabel = "NAME", description = "The hall that this host is in.")
+  @Nullable String hall;
+
+  @Option(names = "--rack", paramLabel = "NAME", description = "The rack that this host is in.")
+  @Nullable String rack;
+
+  @Option(names = "--host", paramLabel = "NAME", description = "Default: this machine's name.")
+  @Nullable String host;
+
+  @Option(
+      names = "--hypervisor",
+      paramLabel = "URI",
+      description = "As for `waves agent`. Default: this machine's libvirt.")
+  @Nullable URI hypervisor;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS:PORT",
+      description =
+          "Where to take streams. Default: port 7410 of the address towards the schedulers.")
+  @Nullable String listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "LINK=ADDRESS:PORT",
+      description = "As for `waves agent`.")
+  Map<String, String> advertise = new LinkedHashMap<>();
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Write the files here and not to /etc/waves, and start nothing.")
+  @Nullable Path out;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "How long to try the schedulers. Default: ${DEFAULT-VALUE}.")
+  String timeout;
+
+  @Mixin Output output;
+
+  record Member(String identity, String folder, boolean started) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path starter =
+        Path.of(System.getProperty("java.class.path")).resolveSibling("lib/start-service");
+    if (out == null && !Files.isExecutable(starter)) {
+      throw new BadInput("Services run from the package or the archive. From a clone, give --out.");
+    }
+    var folder = new MachineFolder(out == null ? SERVICES_FOLDER : out);
+    String text = readInvitation();
+    Identity joined;
+    if (text.startsWith("{")) {
+      SchedulerKeys keys = SchedulerKeys.parse(text);
+      keys.writeTo(folder);
+      joined = Identity.scheduler(keys.id());
+    } else {
+      joined = joinAsHost(text, folder);
+    }
+    if (out == null) {
+      var start = new ProcessBuilder(starter.toString(), joined.role().word()).inheritIO();
+      if (start.start().waitFor() != 0) {
+        throw new IOException(
+            "The files are in %s, but the service did not start.".formatted(folder.path()));
+      }
+    }
+    output.print(
+        new Member(joined.toString(), folder.path().toString(), out == null),
+        words -> words.printf("Joined as %s. Its settings are in %s.%n", joined, folder.path()));
+    return Exit.OK;
+  }
+
+  /** A token that was mailed or pasted may have been wrapped, or saved with a byte order mark. */
+  private String readInvitation() throws IOException {
+    String text;
+    if (invitation.equals("-")) {
+      text = new String(System.in.readAllBytes(), UTF_8);
+    } else {
+      text = new File(invitation).exists() ? Files.readString(Path.of(invitation)) : invitation;
+    }
+    text = text.replace("\ufeff", "").strip();
+    return text.startsWith("{") ? text : text.replaceAll("\\s", "");
+  }
+
+  private Identity joinAsHost(String signed, MachineFolder folder) throws IOException {
+    JoinToken token;
+    SSLContext tls;
+    try {
+      token = JoinToken.read(signed);
+      tls = Credentials.anonymous(token.authority());
+    } catch (GeneralSecurityException e) {
+      throw new BadInput("This is not a whole token from `waves invite`, nor a file with one.", e);
+    }
+    folder.requireOpenTo(token.authority());
+    ClusterFile cluster = ClusterFile.parse(token.cluster().getBytes(UTF_8), folder.clusterFile());
+    String name = host != null ? host : folder.setting(Role.AGENT, "HOST").orElse(machineName());
+    Map<String, String> settings;
+    try {
+      settings = settings(name, cluster, folder);
+    } catch (IllegalArgumentException e) {
+      throw new BadInput(String.valueOf(e.getMessage()), e);
+    }
+
+    KeyPair pair = Keys.generate();
+    String key = Base64.getEncoder().encodeToString(pair.getPublic().getEncoded());
+    String certificates;
+    try (var client = new ApiClient(cluster, tls, ClusterOptions.patience(timeout))) {
+      certificates = client.join(new JoinToken.JoinRequest(signed, name, key)).certificates();
+    }
+    Identity agent = Identity.agent(name);
+    folder.writeCluster(token.cluster(), token.authority());
+    Keys.write(agent.file(folder.credentials()), certificates, pair.getPrivate());
+    folder.set(Role.AGENT, settings);
+    return agent;
+  }
+
+  /** The variables that change: those that were given, and defaults for those that are missing. */
+  private Map<String, String> settings(String name, ClusterFile cluster, MachineFolder folder)
+      throws IOException {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("HOST", name);
+    if (hypervisor != null) {
+      HypervisorDriver.of(hypervisor).check(hypervisor);
+      settings.put("HYPERVISOR", hypervisor.toString());
+    } else if (folder.setting(Role.AGENT, "HYPERVISOR").isEmpty()) {
+      settings.put("HYPERVISOR", "libvirt:" + libvirtSocket() + "?folder=/run/waves-libvirt");
+    }
+    if (listen != null) {
+      settings.put("LISTEN", Address.parse(listen).toString());
+    } else if (folder.setting(Role.AGENT, "LISTEN").isEmpty()) {
+      String address = advertise.isEmpty() ? addressTowards(cluster) : "0.0.0.0";
+      settings.put("LISTEN", new Address(address, STREAM_PORT).toString());
+    }
+    if (!advertise.isEmpty()) {
+      settings.put(
+          "ADVERTISE",
+          advertise.entrySet().stream()
+              .map(each ->
+                  "--advertise=" + Shell.word(each.getKey() + "=" + Address.parse(each.getValue())))
+              .collect(Collectors.joining(" ")));
+    }
+    if (hall != null) {
+      settings.put("WAVES_HALL", hall);
+    }
+    if (rack != null) {
+      settings.put("WAVES_RACK", rack);
+    }
+    return settings;
+  }
+
+  private static String machineName() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+  }
+
+  private static Path libvirtSocket() {
+    return LIBVIRT_SOCKETS.stream()
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow(
+            () -> new BadInput("libvirt does not run here. Start it, or give --hypervisor."));
+  }
+
+  /** Connecting a datagram socket only consults the routes, and sends nothing. */
+  private static String addressTowards(ClusterFile cluster) throws IOException {
+    Address scheduler = cluster.schedulers().getFirst().agent();
+    try (var socket = new DatagramSocket()) {
+      socket.connect(scheduler.resolve());
+      return socket.getLocalAddress().getHostAddress();
+    } catch (IOException e) {
+      throw new IOException("This machine has no route to " + scheduler + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package waves.scheduler.api;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import waves.net.Credentials;
+import waves.net.Role;
+import waves.site.Json;
+import waves.site.Wildcards;
+
+/**
+ * An operator's leave for some hosts to get agents' certificates, for a time. It also tells a host
+ * where the schedulers are, and how to know them.
+ *
+ * @param hosts names, in which a star stands for any text
+ * @param cluster the cluster file's content
+ * @param authority the content of {@code ca.pem}
+ */
+public record JoinToken(
+    List<String> hosts, long issuedEpochMs, long expiresEpochMs, String cluster, String authority) {
+  private static final String PURPOSE = "waves join token ";
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
+
+  /**
+   * What a host sends.
+   *
+   * @param publicKey the key that it has made, as Base64 of its X.509 encoding
+   */
+  public record JoinRequest(String token, String host, String publicKey) {}
+
+  /** The host's certificate and its signer's, as PEM. */
+  public record Joined(String certificates) {}
+
+  /** A valid token, and the certificate of the operator who made it. */
+  public record Checked(JoinToken token, X509Certificate maker) {}
+
+  /** This leave as one word, in an operator's name. */
+  public String signedBy(Credentials operator) throws IOException {
+    String text =
+        Base64.getUrlEncoder().withoutPadding().encodeToString(Json.MAPPER.writeValueAsBytes(this));
+    return SignedText.sign(operator, PURPOSE, text);
+  }
+
+  /** What a token says, for the host that has been handed it. */
+  public static JoinToken read(String token) throws GeneralSecurityException {
+    try {
+      return Json.MAPPER.readValue(
+          Base64.getUrlDecoder().decode(SignedText.unchecked(token)), JoinToken.class);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new GeneralSecurityException("it is malformed", e);
+    }
+  }
+
+  /** Throws unless an operator of this cluster made the token, for this host and this time. */
+  public static Checked check(String signed, String host, Credentials own, long nowEpochMs)
+      throws GeneralSecurityException {
+    X509Certificate maker = SignedText.check(signed, PURPOSE, own, Set.of(Role.OPERATOR)).signer();
+    JoinToken token = read(signed);
+    ReadToken.checkExpiry(token.expiresEpochMs, nowEpochMs);
+    if (token.issuedEpochMs > nowEpochMs + CLOCK_SLACK.toMillis()) {
+      throw new GeneralSecurityException("its maker's clock is ahead of this scheduler's");
+    }
+    if (token.hosts.stream().noneMatch(name -> Pattern.matches(Wildcards.regex(name), host))) {
+      throw new GeneralSecurityException(
+          "it is for %s, and not for %s".formatted(String.join(", ", token.hosts), host));
+    }
+    return new Checked(token, maker);
+  }
+}

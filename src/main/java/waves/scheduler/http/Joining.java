@@ -1,0 +1,95 @@
+package waves.scheduler.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Optional;
+import waves.net.AgentAuthority;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.Keys;
+import waves.scheduler.EventLog;
+import waves.scheduler.api.JoinToken;
+import waves.site.BadInput;
+import waves.site.Json;
+
+/** Gives an agent's certificate to a host that shows a {@link JoinToken}. */
+final class Joining {
+  /** Anyone may send a request, so it is kept small. */
+  private static final int MOST_BYTES = 128 << 10;
+
+  private static final int LONGEST_NAME = 253;
+  private static final Duration POLL_WAIT = Duration.ofSeconds(3);
+
+  private final Backend backend;
+  private final Credentials own;
+  private final Optional<AgentAuthority> authority;
+
+  Joining(Backend backend, Credentials own) {
+    this.backend = backend;
+    this.own = own;
+    authority = backend.agentAuthority();
+  }
+
+  JoinToken.Joined join(Context context) throws IOException {
+    JsonNode body = body(context);
+    String host = body.path("host").asText();
+    if (host.isBlank() || host.length() > LONGEST_NAME) {
+      throw new BadInput("A host's name has 1 to " + LONGEST_NAME + " characters.");
+    }
+    PublicKey key = key(body.path("public_key").asText());
+    Instant now = Instant.now();
+    try {
+      JoinToken.Checked leave =
+          JoinToken.check(body.path("token").asText(), host, own, now.toEpochMilli());
+      AgentAuthority signer = readySigner();
+      long admittedMs = Math.min(leave.token().issuedEpochMs(), now.toEpochMilli());
+      backend.revocations().check(leave.maker());
+      if (backend.revocations().covers(Identity.agent(host), admittedMs)) {
+        throw new GeneralSecurityException(host + " has been revoked since it was made");
+      }
+      EventLog.info(
+          "joined", "host", host, "from", context.ip(), "user", Identity.of(leave.maker()).name());
+      return new JoinToken.Joined(signer.certify(host, key, admittedMs, now));
+    } catch (GeneralSecurityException e) {
+      throw new Refusal(HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
+    }
+  }
+
+  private AgentAuthority readySigner() {
+    if (authority.isEmpty()) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE,
+          "It has no key to sign with. Run `waves certs`, and give it its file in signer/.");
+    }
+    if (!backend.log().learnRevocations(POLL_WAIT)) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE,
+          "It cannot reach a majority, so it cannot know who is revoked. See `waves replicas`.");
+    }
+    return authority.get();
+  }
+
+  private static JsonNode body(Context context) {
+    Bodies.requireJson(context);
+    try {
+      return Json.MAPPER.readTree(context.bodyInputStream().readNBytes(MOST_BYTES));
+    } catch (IOException e) {
+      throw new BadInput("This is not JSON of at most " + MOST_BYTES + " bytes.", e);
+    }
+  }
+
+  private static PublicKey key(String base64) {
+    try {
+      return Keys.decode(Base64.getDecoder().decode(base64));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new BadInput("public_key is not an EC key in Base64.", e);
+    }
+  }
+}
