@@ -15,6 +15,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>packaging/systemd/start-service</source>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>tools/java.sh</source>
       <outputDirectory>lib</outputDirectory>
     </file>
@@ -32,6 +37,7 @@
     <fileSet>
       <directory>packaging/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
+      <includes><include>*.service</include></includes>
     </fileSet>
     <fileSet>
       <directory>target/lib/native</directory>

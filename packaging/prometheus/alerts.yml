@@ -76,3 +76,12 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.link }} has no fresh counters, so room is held back."}
+      - alert: WavesSchedulerCertificateEnds
+        expr: waves_scheduler_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.instance }} ends within 60 days. See `waves certs`."}
+      - alert: WavesAgentsNotRenewed
+        expr: max(waves_agent_certificates_due) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} agents have not stored a renewed certificate. See their logs."}

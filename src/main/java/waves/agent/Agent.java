@@ -14,6 +14,7 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.sflow.Collector;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
+import waves.control.proto.HostDescription;
 import waves.net.Address;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -28,6 +29,7 @@ public final class Agent implements Closeable {
   private static final Duration LATE_WARM_UP = Duration.ofSeconds(2);
 
   private final AgentConfig config;
+  private final HostDescription description;
   private final StreamSettings settings;
   private final StreamServer streams;
   private @Nullable Collector collector;
@@ -36,6 +38,7 @@ public final class Agent implements Closeable {
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
   public Agent(AgentConfig config) throws IOException {
     this.config = config;
+    description = Hardware.describe(config);
     Credentials credentials =
         Credentials.load(config.cluster().credentials(), Identity.agent(config.host()));
     settings =
@@ -77,7 +80,7 @@ public final class Agent implements Closeable {
       boolean awaited = mayHoldStoppedGuest(hypervisor);
       warmUpOnce(awaited);
       var loop = new Loop(config.clock());
-      var schedulers = new Schedulers(config, settings.credentials(), loop, awaited);
+      var schedulers = new Schedulers(config, description, settings.credentials(), loop, awaited);
       try (var incarnation =
           new Incarnation(
               config.host(),

@@ -12,6 +12,7 @@ import waves.net.ProcessClock;
 /**
  * How one agent is set up.
  *
+ * @param hall empty if it is not given, and so is the rack
  * @param listen where it takes streams; port 0 picks a free one
  * @param advertised what a source dials to reach it, by link; {@link #OTHER_LINKS} stands for the
  *     rest, and defaults to the listening address
@@ -20,6 +21,8 @@ import waves.net.ProcessClock;
  */
 public record AgentConfig(
     String host,
+    String hall,
+    String rack,
     ClusterFile cluster,
     URI hypervisor,
     HypervisorDriver driver,

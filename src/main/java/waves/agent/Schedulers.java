@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.control.proto.HostDescription;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
@@ -35,6 +36,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Loop loop;
   private final Prober prober;
   private final AgentConfig config;
+  private final HostDescription description;
   private final Credentials credentials;
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
@@ -50,11 +52,17 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private Need need;
   private boolean closed;
 
-  Schedulers(AgentConfig config, Credentials credentials, Loop loop, boolean guestStopped) {
+  Schedulers(
+      AgentConfig config,
+      HostDescription description,
+      Credentials credentials,
+      Loop loop,
+      boolean guestStopped) {
     need = guestStopped ? Need.STOPPED_GUEST : Need.IDLE;
     this.loop = loop;
     prober = new Prober(config.localAddress());
     this.config = config;
+    this.description = description;
     this.credentials = credentials;
     config.cluster().schedulers().forEach(scheduler -> dial(scheduler.id(), scheduler.agent()));
   }
@@ -91,6 +99,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       if (connection.closeIfRevoked(revoked)) {
         return;
       }
+      connection.send(ToScheduler.newBuilder().setDescription(description).build());
       open.put(connection.peer().name(), connection);
     }
     LOG.info("connected scheduler={}", connection.peer().name());

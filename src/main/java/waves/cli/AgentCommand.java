@@ -36,6 +36,20 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
   String host;
 
   @Option(
+      names = "--hall",
+      paramLabel = "NAME",
+      defaultValue = "${env:WAVES_HALL:-}",
+      description = "Its hall, for `survey --write-site`. Default: WAVES_HALL.")
+  String hall;
+
+  @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      defaultValue = "${env:WAVES_RACK:-}",
+      description = "Its rack, likewise. Default: WAVES_RACK.")
+  String rack;
+
+  @Option(
       names = "--cluster",
       required = true,
       paramLabel = "FILE",
@@ -151,6 +165,8 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
       return new Agent(
           new AgentConfig(
               host,
+              hall,
+              rack,
               ClusterFile.read(cluster),
               hypervisor,
               driver(),

@@ -25,6 +25,7 @@ import waves.planner.Compression;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -56,8 +57,20 @@ final class SurveyCommand extends SteeringCommand {
   /** Longer than the samples of one guest take. */
   private static final int MOST_QUIET_PERIODS = 50;
 
-  @Parameters(paramLabel = "SITE", description = "The site's folder.")
-  Path siteDir;
+  @Parameters(paramLabel = "SITE", arity = "0..1", description = "The site's folder.")
+  @Nullable Path givenSite;
+
+  @Option(
+      names = "--write-site",
+      paramLabel = "DIR",
+      description = "Only write a new site, from what the agents report.")
+  @Nullable Path newSite;
+
+  @Option(
+      names = "--link",
+      paramLabel = "HALL,HALL,GBPS",
+      description = "A link of that site. They are named link-1, link-2 and so on.")
+  List<String> links = List.of();
 
   @Option(
       names = "--for",
@@ -89,10 +102,45 @@ final class SurveyCommand extends SteeringCommand {
       Assessment plan,
       @Nullable String lab) {}
 
+  /** A site that was written, and the hosts that it lacks. */
+  record Written(String site, int vms, int hosts, List<String> unheard) {}
+
   private Inventory inventory = Inventory.getDefaultInstance();
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
+    if (givenSite != null && newSite == null && links.isEmpty()) {
+      return survey(client, givenSite);
+    } else if (newSite != null && givenSite == null && !writeLab && trafficFile == null) {
+      return writeSite(client, newSite);
+    }
+    throw new BadInput(
+        "Give either a SITE to survey, or --write-site DIR with its --link options.");
+  }
+
+  private int writeSite(ApiClient client, Path folder) throws IOException {
+    NewFolder.require(folder);
+    FoundHosts found = client.found();
+    Site site = FoundSite.of(found, links, spec.commandLine().getErr()::println);
+    SiteWriter.write(site, folder);
+    var written =
+        new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
+    print(
+        written,
+        out -> {
+          out.printf(
+              "%s: %,d VMs on %,d hosts, with no groups and the usual limits. Check it, then run:"
+                  + " waves survey %1$s%n",
+              folder, written.vms(), written.hosts());
+          if (!found.unheard().isEmpty()) {
+            out.println(
+                "PROBLEM  Left out, as they do not report: " + StatusText.names(found.unheard()));
+          }
+        });
+    return found.unheard().isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  private int survey(ApiClient client, Path siteDir) throws IOException, InterruptedException {
     // Finds the leader while the files are read.
     new Ahead<>(client::status);
     Site files = SiteReader.read(siteDir, spec.commandLine().getErr()::println);

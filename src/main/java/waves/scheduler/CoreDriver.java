@@ -35,6 +35,7 @@ import waves.net.Revocations;
 import waves.planner.LinkReading;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -67,6 +68,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final Optional<AgentAuthority> agentAuthority;
   private final Renewals renewals;
   private final AgentLines agents;
+  private final HostDescriptions descriptions = new HostDescriptions();
   private final PathCheck paths;
   private final FitCheck cpus;
   private final LogFeed feed;
@@ -232,6 +234,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   public CompletableFuture<Optional<SampledFlows>> traffic() {
     return read(FlowReport::of)
         .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Optional<FoundHosts>> found() {
+    return read(descriptions::found);
   }
 
   @Override
@@ -418,6 +425,8 @@ final class CoreDriver implements Backend, AutoCloseable {
         paths.answered(host, message.getProbed());
       } else if (message.hasCpuAnswer()) {
         cpus.answered(host, message.getCpuAnswer());
+      } else if (message.hasDescription()) {
+        descriptions.heard(host, message.getDescription());
       } else if (message.hasLetter()) {
         Letter letter = message.getLetter();
         agents.send(
@@ -431,6 +440,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
     @Override
     public void disconnected(String host) {
+      descriptions.disconnected(host);
       core.disconnected(host, clock.nowS());
     }
   }

@@ -257,6 +257,8 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
     var only = new ClusterFile.Scheduler(SCHEDULER.name(), address, address, address);
     return new AgentConfig(
         "b",
+        "",
+        "",
         new ClusterFile(List.of(only), folder),
         URI.create("mortal:b"),
         new MortalDriver(),

@@ -172,6 +172,10 @@ public final class ApiClient implements AutoCloseable {
         transport.toLeader("/v1/join", post("application/json", body)), JoinToken.Joined.class);
   }
 
+  public FoundHosts found() throws IOException {
+    return get("/v1/found", FoundHosts.class);
+  }
+
   public Night night() throws IOException {
     return get("/v1/night", Night.class);
   }

@@ -11,6 +11,7 @@ import waves.net.AgentAuthority;
 import waves.net.Revocations;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -62,6 +63,8 @@ public interface Backend {
   CompletableFuture<Optional<LedgerCopy>> ledger();
 
   CompletableFuture<Optional<SampledFlows>> traffic();
+
+  CompletableFuture<Optional<FoundHosts>> found();
 
   /** Has the agents try the paths between the halls. */
   CompletableFuture<Optional<Paths>> paths();

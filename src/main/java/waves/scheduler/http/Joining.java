@@ -18,13 +18,13 @@ import waves.scheduler.EventLog;
 import waves.scheduler.api.JoinToken;
 import waves.site.BadInput;
 import waves.site.Json;
+import waves.site.SiteCheck;
 
 /** Gives an agent's certificate to a host that shows a {@link JoinToken}. */
 final class Joining {
   /** Anyone may send a request, so it is kept small. */
   private static final int MOST_BYTES = 128 << 10;
 
-  private static final int LONGEST_NAME = 253;
   private static final Duration POLL_WAIT = Duration.ofSeconds(3);
 
   private final Backend backend;
@@ -40,14 +40,14 @@ final class Joining {
   JoinToken.Joined join(Context context) throws IOException {
     JsonNode body = body(context);
     String host = body.path("host").asText();
-    if (host.isBlank() || host.length() > LONGEST_NAME) {
-      throw new BadInput("A host's name has 1 to " + LONGEST_NAME + " characters.");
-    }
-    PublicKey key = key(body.path("public_key").asText());
     Instant now = Instant.now();
     try {
       JoinToken.Checked leave =
           JoinToken.check(body.path("token").asText(), host, own, now.toEpochMilli());
+      if (host.isBlank() || host.length() > SiteCheck.MOST_NAME_CHARS) {
+        throw new BadInput("A host's name has 1 to " + SiteCheck.MOST_NAME_CHARS + " characters.");
+      }
+      PublicKey key = key(body.path("public_key").asText());
       AgentAuthority signer = readySigner();
       long admittedMs = Math.min(leave.token().issuedEpochMs(), now.toEpochMilli());
       backend.revocations().check(leave.maker());

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import waves.control.proto.PastEvacuation;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
@@ -58,6 +59,10 @@ final class Leading {
 
   SampledFlows traffic() {
     return led(backend.traffic());
+  }
+
+  FoundHosts found() {
+    return led(backend.found());
   }
 
   Paths paths() {

@@ -14,6 +14,7 @@ import waves.scheduler.api.Action;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
+import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.JoinToken;
 import waves.scheduler.api.LedgerCopy;
@@ -94,6 +95,12 @@ final class Routes {
             reads,
             HostStatus[].class,
             _ -> leader.snapshotOfRacks().hosts()),
+        read(
+            "/v1/found",
+            "The hosts and guests as the agents report them, whatever the files say.",
+            listings,
+            FoundHosts.class,
+            _ -> leader.found()),
         read(
             "/v1/racks",
             "The racks of the hall, and which are safe to power off.",

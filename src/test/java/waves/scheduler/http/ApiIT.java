@@ -110,9 +110,12 @@ class ApiIT {
     for (var path : description().path("paths").properties()) {
       if (path.getValue().has("post")) {
         var request = post(leader(path.getKey()), PAUSE.formatted("forbidden"));
-        assertThat(send(VIEWER, request).statusCode()).isEqualTo(403);
-        assertThat(send(Identity.scheduler("s0"), request).statusCode()).isEqualTo(403);
-        assertThat(send(null, request.header("Authorization", token)).statusCode()).isEqualTo(403);
+        // Joining goes by its own token alone.
+        int refused = path.getKey().equals("/v1/join") ? 401 : 403;
+        assertThat(send(VIEWER, request).statusCode()).isEqualTo(refused);
+        assertThat(send(Identity.scheduler("s0"), request).statusCode()).isEqualTo(refused);
+        assertThat(send(null, request.header("Authorization", token)).statusCode())
+            .isEqualTo(refused);
       }
     }
     assertThat(client.actions()).extracting(Action::id).doesNotContain("forbidden");
@@ -271,10 +274,12 @@ class ApiIT {
   }
 
   @Test
-  void theAlertRulesUseOnlyMetricsThatTheLeaderServes() throws Exception {
+  void theAlertRulesAndTheDashboardUseOnlyMetricsThatTheLeaderServes() throws Exception {
     String metrics = send(VIEWER, leader("/metrics")).body();
     assertThat(metrics).contains("waves_vms{state=\"blocked\"} 1.0", "waves_scheduler_leader 1.0");
-    String rules = Files.readString(Path.of("packaging/prometheus/alerts.yml"));
+    String rules =
+        Files.readString(Path.of("packaging/prometheus/alerts.yml"))
+            + Files.readString(Path.of("packaging/prometheus/dashboard.json"));
     assertThat(
             Pattern.compile("waves_[a-z_]+").matcher(rules).results().map(found -> found.group()))
         .isNotEmpty()

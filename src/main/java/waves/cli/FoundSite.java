@@ -1,0 +1,120 @@
+package waves.cli;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import waves.scheduler.api.FoundHosts;
+import waves.scheduler.api.FoundHosts.FoundGuest;
+import waves.scheduler.api.FoundHosts.FoundHost;
+import waves.site.BadInput;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Limits;
+import waves.site.Link;
+import waves.site.Site;
+import waves.site.SiteCheck;
+import waves.site.Units;
+import waves.site.Vm;
+
+/** Makes a site of what the agents report, and says what it had to assume. */
+final class FoundSite {
+  private static final String UNKNOWN = "unknown";
+  private static final double ASSUMED_PORT_GBPS = 10;
+  private static final double ASSUMED_UPLINK_GBPS = 100;
+
+  /** The share of a host's memory that is left to its own kernel and programs. */
+  private static final double RESERVE = 1.0 / 16;
+
+  private FoundSite() {}
+
+  /** Each link is written HALL,HALL,GBPS. */
+  static Site of(FoundHosts found, List<String> links, Consumer<String> notes) {
+    if (found.hosts().isEmpty()) {
+      throw new BadInput("No agent has reported its host yet. See `waves join`.");
+    }
+    note(found, host -> host.hall().isEmpty(), "No --hall was given to", notes);
+    note(found, host -> host.rack().isEmpty(), "No --rack was given to", notes);
+    note(
+        found,
+        host -> host.portBytesPerS() == 0,
+        "A port of %.0f Gbps is assumed for".formatted(ASSUMED_PORT_GBPS),
+        notes);
+    Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
+    List<Host> hosts = found.hosts().stream().map(FoundSite::host).toList();
+    List<Vm> vms = new ArrayList<>();
+    Map<String, String> hostByVm = new HashMap<>();
+    for (FoundHost host : found.hosts()) {
+      for (FoundGuest guest : host.guests()) {
+        if (hostByVm.put(guest.vm(), host.host()) instanceof String other) {
+          throw new BadInput(
+              "Both %s and %s have a guest %s. If it is moving, try again; otherwise rename one."
+                  .formatted(other, host.host(), guest.vm()));
+        }
+        vms.add(vm(guest, host, limits));
+      }
+    }
+    return SiteCheck.require(
+        new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
+  }
+
+  private static Host host(FoundHost host) {
+    return new Host(
+        host.host(),
+        host.hall().isEmpty() ? UNKNOWN : host.hall(),
+        host.rack().isEmpty() ? UNKNOWN : host.rack(),
+        (long) (Math.floor(4 * host.memoryBytes() * (1 - RESERVE) / Units.GIB) / 4 * Units.GIB),
+        host.cores(),
+        host.portBytesPerS() > 0 ? host.portBytesPerS() : ASSUMED_PORT_GBPS * Units.GBPS);
+  }
+
+  private static Vm vm(FoundGuest guest, FoundHost host, Limits limits) {
+    return new Vm(
+            guest.vm(),
+            host.host(),
+            guest.memoryBytes(),
+            guest.vcpus(),
+            "",
+            "",
+            "",
+            limits.maxDowntimeS(),
+            limits.maxThrottle(),
+            null,
+            null,
+            List.of())
+        .withUuid(guest.uuid());
+  }
+
+  private static List<Link> links(List<String> given, List<Host> hosts) {
+    Set<String> halls =
+        hosts.stream().map(Host::hall).collect(Collectors.toCollection(TreeSet::new));
+    List<Link> links = new ArrayList<>();
+    for (String link : given) {
+      List<String> parts = Splitter.on(',').trimResults().splitToList(link);
+      Double gbps = parts.size() == 3 ? Doubles.tryParse(parts.get(2)) : null;
+      if (gbps == null || !halls.containsAll(parts.subList(0, 2))) {
+        throw new BadInput(
+            "--link %s should be HALL,HALL,GBPS. The halls are %s."
+                .formatted(link, String.join(", ", halls)));
+      }
+      links.add(
+          new Link("link-" + (links.size() + 1), parts.get(0), parts.get(1), gbps * Units.GBPS, 0));
+    }
+    return links;
+  }
+
+  private static void note(
+      FoundHosts found, Predicate<FoundHost> which, String what, Consumer<String> notes) {
+    List<String> names = found.hosts().stream().filter(which).map(FoundHost::host).toList();
+    if (!names.isEmpty()) {
+      notes.accept(what + " " + StatusText.names(names) + ".");
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package waves.scheduler;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import waves.control.leader.LeaderView;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
+import waves.control.proto.HostDescription;
+import waves.control.proto.Listing;
+import waves.scheduler.api.FoundHosts;
+import waves.scheduler.api.FoundHosts.FoundGuest;
+import waves.scheduler.api.FoundHosts.FoundHost;
+
+/** What each connected agent has said of its machine. Its methods are for the loop. */
+final class HostDescriptions {
+  private final Map<String, HostDescription> byHost = new HashMap<>();
+
+  void heard(String host, HostDescription description) {
+    byHost.put(host, description);
+  }
+
+  void disconnected(String host) {
+    byHost.remove(host);
+  }
+
+  FoundHosts found(LeaderView view) {
+    Set<String> names = new TreeSet<>(byHost.keySet());
+    if (view.ledger().hasInventory()) {
+      view.ledger().fleet().site().hosts().forEach(host -> names.add(host.name()));
+    }
+    view.ledger().agents().forEach(agent -> names.add(agent.getHost()));
+    List<FoundHost> hosts = new ArrayList<>();
+    List<String> unheard = new ArrayList<>();
+    for (String name : names) {
+      HostDescription host = byHost.get(name);
+      Listing listing = view.listing(name);
+      if (host != null && listing != null && listing.getAnswered()) {
+        hosts.add(
+            new FoundHost(
+                name,
+                host.getHall(),
+                host.getRack(),
+                host.getMemoryBytes(),
+                host.getCores(),
+                host.getPortBytesPerS(),
+                listing.getGuestsList().stream()
+                    .filter(guest -> guest.getState() != GuestState.INCOMING)
+                    .map(HostDescriptions::found)
+                    .toList()));
+      } else if (!view.ledger().agent(name).getOff()) {
+        unheard.add(name);
+      }
+    }
+    return new FoundHosts(hosts, unheard);
+  }
+
+  private static FoundGuest found(Guest guest) {
+    return new FoundGuest(guest.getVm(), guest.getUuid(), guest.getMemoryBytes(), guest.getVcpus());
+  }
+}

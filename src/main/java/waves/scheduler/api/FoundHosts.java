@@ -1,0 +1,28 @@
+package waves.scheduler.api;
+
+import java.util.List;
+
+/**
+ * The hosts and guests as the agents report them now, whatever the files say.
+ *
+ * @param unheard the hosts that the cluster knows of, and that have not reported
+ */
+public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
+  /**
+   * One host.
+   *
+   * @param hall empty if its agent was not told, and so is the rack
+   * @param portBytesPerS 0 if its port does not tell its speed
+   */
+  public record FoundHost(
+      String host,
+      String hall,
+      String rack,
+      long memoryBytes,
+      double cores,
+      double portBytesPerS,
+      List<FoundGuest> guests) {}
+
+  /** A guest that is not merely arriving. Its UUID may be empty. */
+  public record FoundGuest(String vm, String uuid, long memoryBytes, double vcpus) {}
+}

@@ -1,0 +1,236 @@
+package waves.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static waves.scheduler.LocalCluster.OPERATOR;
+import static waves.scheduler.LocalCluster.VIEWER;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.Agent;
+import waves.agent.AgentConfig;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.net.Address;
+import waves.net.AgentAuthority;
+import waves.net.ClusterFile;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.ProcessClock;
+import waves.net.Role;
+import waves.scheduler.LocalCluster;
+import waves.scheduler.StillDispatcher;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.JoinToken;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.SiteReader;
+
+/** Hosts join a running cluster by the commands that the manual gives. */
+class JoinIT {
+  private static final StillDispatcher STILL = new StillDispatcher(60, Map.of());
+
+  private final ExecutorService agents = Executors.newCachedThreadPool();
+  private final Path folder;
+  private final LocalCluster cluster;
+
+  JoinIT(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    cluster = new LocalCluster(folder, 3).startAll(_ -> STILL);
+  }
+
+  @AfterEach
+  void stop() {
+    agents.shutdownNow();
+    agents.close();
+    cluster.close();
+  }
+
+  @Test
+  void hostsThatJoinAreWrittenToASite() throws IOException {
+    String token = invite("a-*,b-1");
+    assertThat(join(token, "a-1", "--hall", "old", "--rack", "r 1")).startsWith("exit 0");
+    assertThat(join(token, "a-1")).as("again, with its settings kept").startsWith("exit 0");
+    assertThat(join(token, "b-1", "--hall", "new")).startsWith("exit 0");
+    runAgent("a-1");
+    runAgent("b-1");
+    try (ApiClient client = cluster.client(VIEWER)) {
+      until(() -> client.found().hosts().size() == 2);
+    }
+
+    Path site = folder.resolve("site");
+    assertThat(operator(cluster, "survey --write-site " + site + " --link old,far,40"))
+        .startsWith("exit 2")
+        .contains("new, old");
+    assertThat(operator(cluster, "survey --write-site " + site + " --link old,new,40"))
+        .startsWith("exit 0")
+        .contains("No --rack was given to b-1");
+
+    Site written = SiteReader.read(site);
+    assertThat(written.hosts()).extracting(Host::rackKey).containsExactly("old/r 1", "new/unknown");
+    assertThat(written.links().getFirst().bytesPerS()).isEqualTo(5e9);
+  }
+
+  @Test
+  void aTokenIsGoodOnlyForItsHostsAndItsTime() throws Exception {
+    String token = invite("a-*");
+    JoinToken said = JoinToken.read(token);
+    long now = System.currentTimeMillis();
+    var past = new JoinToken(said.hosts(), now - 2, now - 1, said.cluster(), said.authority());
+    String[] parts = token.split("\\.");
+    parts[1] = invite("*").split("\\.")[1];
+
+    assertThat(join(token, "b-a-1")).startsWith("exit 1").contains("not for b-a-1");
+    assertThat(join(String.join(".", parts), "b-1")).contains("signature is wrong");
+    assertThat(join(past.signedBy(cluster.credentials(OPERATOR)), "a-1")).contains("expired");
+    assertThat(join(said.signedBy(cluster.credentials(VIEWER)), "a-1")).contains("refused");
+    assertThat(join(token.substring(0, 900), "a-1"))
+        .startsWith("exit 2")
+        .contains("not a whole token");
+
+    assertThat(operator(cluster, "revoke agent:a-1")).startsWith("exit 0");
+    assertThat(join(token, "a-1")).contains("a-1 has been revoked");
+    assertThat(folder.resolve("a-1")).isEmptyDirectory();
+    assertThat(join(invite("a-1"), "a-1")).startsWith("exit 0");
+    assertThat(operator(cluster, "revoke " + OPERATOR)).startsWith("exit 0");
+    assertThat(join(token, "a-2")).contains(OPERATOR + " is revoked");
+  }
+
+  @Test
+  void anOldCertificateIsRenewed() throws Exception {
+    joinThrough("s0", "a-1", Instant.now().minus(Duration.ofDays(200)));
+
+    runAgent("a-1");
+
+    Instant far = Instant.now().plus(Duration.ofDays(360));
+    until(() -> stored("a-1").certificate().getNotAfter().toInstant().isAfter(far));
+  }
+
+  @Test
+  void aHostOutlivesTheRevocationOfTheSchedulerThatLetItIn() throws Exception {
+    joinThrough("s2", "a-1", Instant.now());
+    Future<?> first = runAgent("a-1");
+    try (LocalCluster next = cluster.replacing("s2", "s3");
+        ApiClient client = next.client(VIEWER)) {
+      until(() -> client.found().hosts().size() == 1);
+      cluster.stop("s2");
+      next.start("s3", _ -> STILL);
+      until(() -> operator(next, "replicas --replace s2 --with s3").startsWith("exit 0"));
+
+      until(() -> !Credentials.describe(stored("a-1").certificate()).getSigner().equals("s2"));
+      assertThat(operator(next, "revoke scheduler:s2")).startsWith("exit 0");
+      first.cancel(true);
+      until(() -> client.found().hosts().isEmpty());
+      runAgent("a-1");
+
+      until(() -> client.found().hosts().size() == 1);
+    }
+  }
+
+  @Test
+  void aSchedulersFileHoldsItsOwnKeysAndNotTheRoots(@TempDir Path other) throws IOException {
+    assertThat(operator(cluster, "invite --scheduler s*")).startsWith("exit 0");
+    Path etc = folder.resolve("etc");
+
+    assertThat(waves("join", folder.resolve("s1.join").toString(), "--out=" + etc))
+        .startsWith("exit 0");
+
+    try (Stream<Path> files = Files.walk(etc)) {
+      assertThat(files.filter(Files::isRegularFile).map(file -> etc.relativize(file).toString()))
+          .containsExactlyInAnyOrder(
+              "cluster.json",
+              "scheduler.env",
+              "credentials/ca.pem",
+              "credentials/scheduler/s1.pem",
+              "credentials/signer/s1.pem");
+    }
+    try (var foreign = new LocalCluster(other, 1)) {
+      operator(foreign, "invite --scheduler s0");
+      assertThat(waves("join", other.resolve("s0.join").toString(), "--out=" + etc))
+          .startsWith("exit 2")
+          .contains("another cluster");
+    }
+  }
+
+  /** Leaves the host's files as if this scheduler had let it in at that time. */
+  private void joinThrough(String scheduler, String host, Instant then) throws Exception {
+    assertThat(join(invite(host), host)).startsWith("exit 0");
+    Credentials own = stored(host);
+    own.renew(
+        AgentAuthority.load(cluster.file.credentials(), scheduler)
+            .orElseThrow()
+            .certify(host, own.certificate().getPublicKey(), then.toEpochMilli(), then));
+  }
+
+  private Credentials stored(String host) throws IOException {
+    return Credentials.load(folder.resolve(host, "credentials"), Identity.agent(host));
+  }
+
+  private Future<?> runAgent(String host) throws IOException {
+    var etc = new MachineFolder(folder.resolve(host));
+    URI hypervisor = URI.create(etc.setting(Role.AGENT, "HYPERVISOR").orElseThrow());
+    var config =
+        new AgentConfig(
+            host,
+            etc.setting(Role.AGENT, "WAVES_HALL").orElse(""),
+            etc.setting(Role.AGENT, "WAVES_RACK").orElse(""),
+            ClusterFile.read(etc.clusterFile()),
+            hypervisor,
+            HypervisorDriver.of(hypervisor),
+            new Address("127.0.0.1", 0),
+            Map.of(),
+            null,
+            1,
+            ProcessClock.machine(),
+            null);
+    return agents.submit(() -> {
+      try (var agent = new Agent(config)) {
+        agent.run();
+      }
+      return true;
+    });
+  }
+
+  private String invite(String hosts) {
+    return operator(cluster, "invite --host " + hosts).lines().toList().getLast();
+  }
+
+  private String join(String token, String host, String... more) {
+    Stream<String> line =
+        Stream.of(
+            "join",
+            token,
+            "--host=" + host,
+            "--hypervisor=mortal:x",
+            "--out=" + folder.resolve(host));
+    return waves(Stream.concat(line, Stream.of(more)).toArray(String[]::new));
+  }
+
+  private static String operator(LocalCluster of, String words) {
+    return waves((words + " --cluster=" + of.path).split(" "));
+  }
+
+  private static String waves(String... line) {
+    var text = new StringWriter();
+    var out = new PrintWriter(text, true);
+    return "exit " + Main.commandLine(line).setOut(out).setErr(out).execute(line) + "\n" + text;
+  }
+
+  private static void until(Callable<Boolean> condition) {
+    await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(condition);
+  }
+}
