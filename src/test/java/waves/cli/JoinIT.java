@@ -82,6 +82,9 @@ class JoinIT {
 
     Site written = SiteReader.read(site);
     assertThat(written.hosts()).extracting(Host::rackKey).containsExactly("old/r 1", "new/unknown");
+    assertThat(written.vms())
+        .extracting(vm -> vm.name() + " " + vm.host() + " " + (vm.memoryBytes() >> 30))
+        .containsExactly("on-a-1 a-1 1", "on-b-1 b-1 1");
     assertThat(written.links().getFirst().bytesPerS()).isEqualTo(5e9);
   }
 
@@ -215,7 +218,7 @@ class JoinIT {
             "join",
             token,
             "--host=" + host,
-            "--hypervisor=mortal:x",
+            "--hypervisor=one-guest:x",
             "--out=" + folder.resolve(host));
     return waves(Stream.concat(line, Stream.of(more)).toArray(String[]::new));
   }
