@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.planner.Blocked.Cause;
 import waves.planner.Forecast.Bound;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Site;
@@ -32,14 +35,16 @@ final class Advice {
   private final Plan plan;
   private final Forecast forecast;
   private final Site site;
-  private final Trunk trunk;
+  private final PlannedLinks links;
+  private final Set<HallPair> pairs;
   private final double deadlineS;
 
-  Advice(Plan plan, Trunk trunk, double deadlineS) {
+  Advice(Plan plan, PlannedLinks links, double deadlineS) {
     this.plan = plan;
     this.forecast = plan.forecast();
     this.site = plan.backlog().site();
-    this.trunk = trunk;
+    this.links = links;
+    pairs = plan.choices();
     this.deadlineS = deadlineS;
   }
 
@@ -164,7 +169,10 @@ final class Advice {
         .forEach(remedies::add);
     String longer =
         "waves limits --max-downtime-ms %.0f"
-            .formatted(1000 * PauseBudget.easyLimitS(plan.backlog().roundTripS()));
+            .formatted(
+                1000
+                    * PauseBudget.easyLimitS(
+                        pairs.stream().mapToDouble(plan.backlog()::roundTripS).max().orElse(0)));
     chancy().stream()
         .limit(MOST_GUESTS_NAMED)
         .forEach(vm -> remedies.add("allow a longer pause: " + Shell.command(longer, vm.name())));
@@ -222,10 +230,12 @@ final class Advice {
 
   /** The VMs that will be tried, though their pause limits leave too much to luck. */
   private List<Vm> chancy() {
-    double roundTripS = plan.backlog().roundTripS();
     return plan.units().stream()
-        .flatMap(unit -> unit.vms().stream())
-        .filter(vm -> PauseBudget.isChancy(vm.maxDowntimeS(), roundTripS))
+        .flatMap(unit ->
+            unit.vms().stream()
+                .filter(vm ->
+                    PauseBudget.isChancy(
+                        vm.maxDowntimeS(), plan.backlog().roundTripS(unit.halls()))))
         .toList();
   }
 
@@ -251,7 +261,7 @@ final class Advice {
 
   /** A link that would have room, but for its budget. */
   private Optional<String> shut() {
-    return trunk.members().stream()
+    return members()
         .filter(member -> member.budget() <= 0 && member.spare() > 0)
         .map(member -> member.link().name())
         .findFirst();
@@ -272,16 +282,22 @@ final class Advice {
               .distinct()
               .limit(MOST_GUESTS_NAMED)
               .collect(Collectors.joining(" "));
+      List<String> halls =
+          names.stream()
+              .flatMap(vm -> requireNonNull(plan.backlog().goals().get(vm)).halls().stream())
+              .distinct()
+              .sorted()
+              .toList();
       List<String> cordoned =
           plan.backlog().cordoned().stream()
-              .filter(host -> host.hall().equals(site.evacuation().to()))
+              .filter(host -> halls.contains(host.hall()))
               .map(Host::name)
               .toList();
       if (!cordoned.isEmpty()) {
         remedies.add(
             "lift cordons in %s, which has %,d: %s"
                 .formatted(
-                    site.evacuation().to(),
+                    String.join(" or ", halls),
                     cordoned.size(),
                     Shell.command("waves cordon --undo", cordoned.getFirst())));
       }
@@ -289,7 +305,7 @@ final class Advice {
           "%sadd hosts to %s%s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
               .formatted(
                   cordoned.isEmpty() ? "" : "or ",
-                  site.evacuation().to(),
+                  String.join(" or ", halls),
                   needs.isEmpty() ? "" : ", with the labels " + needs + ",",
                   Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),
@@ -300,10 +316,15 @@ final class Advice {
   }
 
   private List<String> blind() {
-    return trunk.members().stream()
+    return members()
         .filter(member -> member.state().blind())
         .map(member -> member.link().name())
+        .distinct()
         .toList();
+  }
+
+  private Stream<PlannedLinks.Member> members() {
+    return plan.hops(links.topology()).stream().map(links::member);
   }
 
   private void time(List<String> remedies) {
@@ -347,10 +368,16 @@ final class Advice {
 
   private String moreLinks(double moreBytesPerS, double excessGib) {
     double share = site.limits().migrationShare();
-    double capacity = trunk.members().stream().mapToDouble(Trunk.Member::capacity).sum();
-    double spare = trunk.members().stream().mapToDouble(Trunk.Member::spare).sum();
-    double moreRoom = moreBytesPerS * trunk.roomBytesPerS(0) / trunk.usableBytesPerS(0);
-    double budget = trunk.members().stream().mapToDouble(Trunk.Member::budget).sum();
+    List<PlannedLinks.Member> narrowest =
+        pairs.stream()
+            .flatMap(halls -> links.topology().bottlenecks(halls).stream())
+            .distinct()
+            .map(links::member)
+            .toList();
+    double capacity = narrowest.stream().mapToDouble(PlannedLinks.Member::capacity).sum();
+    double spare = narrowest.stream().mapToDouble(PlannedLinks.Member::spare).sum();
+    double moreRoom = moreBytesPerS * links.room().together(pairs) / links.usable().together(pairs);
+    double budget = narrowest.stream().mapToDouble(PlannedLinks.Member::budget).sum();
     // A budget that the operator has set does not follow migration_share.
     boolean steered = !plan.backlog().controls().budgets().isEmpty();
     double wanted =
@@ -368,9 +395,17 @@ final class Advice {
   }
 
   private double chatterLoss() {
+    Set<String> blocked = plan.blocked().stream().map(Blocked::vm).collect(Collectors.toSet());
+    Map<HallPair, Double> bytes = new LinkedHashMap<>();
+    plan.units().stream()
+        .filter(unit -> !blocked.contains(unit.vms().getFirst().name()) && !unit.halls().isLocal())
+        .forEach(unit -> bytes.merge(unit.halls(), unit.bytes(), Double::sum));
+    double quietBytesPerS =
+        bytes.values().stream().mapToDouble(Double::doubleValue).sum()
+            / links.usable().timeS(bytes);
     return forecast.bounds().stream()
         .filter(bound -> bound.kind() == Forecast.Kind.LINKS)
-        .mapToDouble(bound -> 1 - bound.bytes() / bound.timeS() / trunk.workingBytesPerS())
+        .mapToDouble(bound -> 1 - bound.bytes() / bound.timeS() / quietBytesPerS)
         .sum();
   }
 

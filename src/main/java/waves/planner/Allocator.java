@@ -3,8 +3,9 @@ package waves.planner;
 import java.util.Arrays;
 
 /**
- * Shares a list of {@link Resources} among moves, in the order in which they ask: each gets what it
- * wants, or what its tightest resource has left. The dispatcher and the forecast both use it.
+ * Shares the links and a list of {@link Resources} among moves, in the order in which they ask:
+ * each gets what it wants, or what its tightest resource has left. The dispatcher and the forecast
+ * both use it.
  *
  * <p>Its answers depend only on the calls since the last {@link #clear}, and on the limits. It
  * knows nothing of time, or of what a resource is, so a new kind is one more entry in {@link
@@ -17,7 +18,16 @@ public final class Allocator {
   private static final double LEAST_RAW_SHARE = 0.1;
 
   private final Load used = new Load();
+  private final LinkShares links;
   private double[] limits = new double[0];
+
+  public Allocator(LinkRates usable) {
+    links = new LinkShares(usable);
+  }
+
+  public LinkShares links() {
+    return links;
+  }
 
   /** Sets what a resource offers for the time being, where that is less than its capacity. */
   public void limit(Resource resource, double perS) {
@@ -55,7 +65,7 @@ public final class Allocator {
     for (int i = 0; i < needs.size() && free > 0; i++) {
       free = Math.min(free, free(needs.resource(i)) / needs.cost(i));
     }
-    return free;
+    return free > 0 && needs.isOnLinks() ? Math.min(free, links.free(needs.halls())) : free;
   }
 
   /** The resource that has least left for the move. It must need at least one. */
@@ -79,7 +89,7 @@ public final class Allocator {
     if (more <= 0) {
       return heldPerS;
     }
-    used.add(needs, more);
+    charge(needs, more);
     return heldPerS + more;
   }
 
@@ -93,7 +103,7 @@ public final class Allocator {
     double leastPerS =
         Math.max(
             QUICKER * heldPerS / compressed.packed(),
-            LEAST_RAW_SHARE * Math.min(raw.topPerS(), offered(Resource.LINKS)));
+            LEAST_RAW_SHARE * Math.min(raw.topPerS(), links.usable().between(raw.halls())));
     release(compressed, heldPerS);
     if (free(raw) > leastPerS) {
       return grant(raw, 0, Double.POSITIVE_INFINITY);
@@ -105,14 +115,18 @@ public final class Allocator {
   /** Counts a rate that is in use whether or not there is room for it. */
   public void charge(Needs needs, double perS) {
     used.add(needs, perS);
+    if (needs.isOnLinks()) {
+      links.add(needs.halls(), perS);
+    }
   }
 
   public void release(Needs needs, double perS) {
-    used.add(needs, -perS);
+    charge(needs, -perS);
   }
 
   /** Takes every rate back. The limits stay. */
   public void clear() {
     used.clear();
+    links.clear();
   }
 }

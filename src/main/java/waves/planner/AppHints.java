@@ -23,11 +23,11 @@ final class AppHints {
 
   private AppHints() {}
 
-  static void addTo(Tie ties, Traffic traffic) {
+  static void addTo(Tie ties, Traffic traffic, String hall) {
     List<Vm> vms = traffic.vms();
     double weight = weight(traffic);
     boolean[] reached = new boolean[vms.size()];
-    boolean[] behind = traffic.behind();
+    boolean[] behind = traffic.isIn(hall);
     ListMultimap<String, Integer> waiting = ArrayListMultimap.create();
     ListMultimap<String, Integer> crossed = LinkedListMultimap.create();
     for (int node = 0; node < vms.size(); node++) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import waves.site.Hop;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -98,14 +99,14 @@ public record Assessment(
 
   /** Plans a backlog and judges the result. The arguments are those of {@link Planner#plan}. */
   public static Assessment of(
-      Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
+      Backlog backlog, Map<String, Writes> measured, Map<Hop, LinkState> links) {
     return of(backlog, measured, links, PastMoves.NONE);
   }
 
   public static Assessment of(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> links,
       PastMoves pastMoves) {
     return of(backlog, measured, links, pastMoves, SideWork.IN_TURN);
   }
@@ -113,10 +114,10 @@ public record Assessment(
   public static Assessment of(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> links,
       PastMoves pastMoves,
       SideWork side) {
-    Planner.Ranged ranged = Planner.planRanged(backlog, measured, links, pastMoves, side);
+    Planner.Ranged ranged = Planner.planRanged(backlog.atStart(), measured, links, pastMoves, side);
     Plan plan = ranged.plan();
     Forecast forecast = plan.of(Goal.EVACUATION).forecast();
     // The range is of all the moves, of which other requests' may end later.
@@ -131,8 +132,8 @@ public record Assessment(
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double withHeadersS = ranged.withHeadersS() - laterS;
-    Trunk trunk = new Trunk(backlog, links);
-    Fit fit = Fit.of(plan, trunk);
+    var planned = new PlannedLinks(backlog, links);
+    Fit fit = Fit.of(plan, planned);
     return new Assessment(
         fit.fits(),
         fit.fits()
@@ -154,8 +155,8 @@ public record Assessment(
         (double) guessed / Math.max(1, moving.size()),
         (double) moving.stream().filter(backlog::knowsCompression).count()
             / Math.max(1, moving.size()),
-        backlog.site().crossings().stream()
-            .allMatch(link -> links.get(link.name()) instanceof LinkState state && !state.blind()),
+        plan.hops(planned.topology()).stream()
+            .allMatch(hop -> links.get(hop) instanceof LinkState state && !state.blind()),
         pastMoves.emptyShare(),
         fit.binds(),
         fit.remedies(),
@@ -171,8 +172,8 @@ public record Assessment(
         plan.waves().stream().map(wave -> view(wave, ranged)).toList(),
         new Basis(
             backlog.site(),
-            new LinkForecast(trunk, forecast.spells()),
-            backlog.beginsEpochMs(),
+            new LinkForecast(backlog.site(), planned, forecast.spells()),
+            plan.backlog().beginsEpochMs(),
             backlog.controls().acknowledgedEpochMs()));
   }
 

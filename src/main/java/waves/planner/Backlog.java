@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import waves.site.Flow;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -17,7 +18,7 @@ import waves.site.Vm;
  * @param goals by VM, for those that still have to move, in the inventory's order
  * @param inFlight by VM, the destination on which an undecided attempt holds room
  * @param compressions by VM, those that have been measured
- * @param roundTripS between the halls
+ * @param roundTripsS between the halls for which one is known
  */
 public record Backlog(
     Site site,
@@ -27,7 +28,7 @@ public record Backlog(
     long epochMs,
     Impediments impediments,
     Map<String, Compression> compressions,
-    double roundTripS) {
+    Map<HallPair, Double> roundTripsS) {
   /** With nothing known against any guest or host. */
   public Backlog(
       Site site,
@@ -35,22 +36,32 @@ public record Backlog(
       Map<String, String> inFlight,
       Controls controls,
       long epochMs) {
-    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of(), 0);
+    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of(), Map.of());
   }
 
   public Backlog with(Impediments known) {
     Site labelled = Impediments.labelled(site, known.refusals());
     return new Backlog(
-        labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripS);
+        labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS);
   }
 
   public Backlog withCompressions(Map<String, Compression> measured) {
-    return new Backlog(site, goals, inFlight, controls, epochMs, impediments, measured, roundTripS);
+    return new Backlog(
+        site, goals, inFlight, controls, epochMs, impediments, measured, roundTripsS);
   }
 
-  public Backlog apart(double otherRoundTripS) {
+  /** With this round trip between any two halls. */
+  public Backlog apart(double roundTripS) {
+    return apart(site.longestBetweenHalls(_ -> roundTripS));
+  }
+
+  public Backlog apart(Map<HallPair, Double> othersS) {
     return new Backlog(
-        site, goals, inFlight, controls, epochMs, impediments, compressions, otherRoundTripS);
+        site, goals, inFlight, controls, epochMs, impediments, compressions, othersS);
+  }
+
+  double roundTripS(HallPair halls) {
+    return roundTripsS.getOrDefault(halls, 0.0);
   }
 
   boolean knowsCompression(Vm vm) {
@@ -63,12 +74,25 @@ public record Backlog(
 
   public Backlog withGoals(Map<String, Goal> others) {
     return new Backlog(
-        site, others, inFlight, controls, epochMs, impediments, compressions, roundTripS);
+        site, others, inFlight, controls, epochMs, impediments, compressions, roundTripsS);
   }
 
-  /** What a plan's times count from. */
+  /** What a plan's times count from: the first moment at which some drain may move. */
   public long beginsEpochMs() {
-    return Math.max(epochMs, controls.startEpochMs());
+    return Math.max(epochMs, controls.firstStartEpochMs());
+  }
+
+  /** The same work at the evacuation's start, which is what its assessment counts from. */
+  Backlog atStart() {
+    return new Backlog(
+        site,
+        goals,
+        inFlight,
+        controls,
+        Math.max(epochMs, controls.startEpochMs()),
+        impediments,
+        compressions,
+        roundTripsS);
   }
 
   /** With these hosts at the rates that they have been found to carry. */
@@ -90,7 +114,7 @@ public record Backlog(
 
   private Backlog withSite(Site other) {
     return new Backlog(
-        other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripS);
+        other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS);
   }
 
   /** The hosts that would take VMs but for their failures. */
@@ -123,7 +147,10 @@ public record Backlog(
     Map<String, Goal> goals = new LinkedHashMap<>();
     site.vms().stream()
         .filter(vm -> leaving.contains(vm.host()))
-        .forEach(vm -> goals.put(vm.name(), new Goal(site.evacuation().to(), vm.host(), 0)));
+        .forEach(vm ->
+            goals.put(
+                vm.name(),
+                new Goal(site.evacuation().targets(), vm.host(), 0, null, Goal.EVACUATION)));
     long deadline = site.evacuation().deadlineEpochMs(epochMs);
     Controls controls =
         new Controls(

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -30,14 +32,19 @@ public interface ClusterView {
   /** The inventory as it was given. Use {@link #vm} for where a VM is. */
   Site inventory();
 
-  /** What moves cost on this cluster. */
-  default CostModel costs() {
+  /** What moves between these halls cost. */
+  default CostModel costs(HallPair halls) {
     return CostModel.of(inventory());
   }
 
   Controls controls();
 
   long epochMs();
+
+  /** Whether a pause or its start time holds the drain back now. */
+  default boolean holds(String drain) {
+    return controls().holds(controls().termsOf(drain), epochMs());
+  }
 
   /** The VM on its present owner, or null if it is gone. */
   @Nullable Vm vm(String name);
@@ -98,14 +105,14 @@ public interface ClusterView {
     return null;
   }
 
-  /**
-   * All that agents have reported sending over a link, into the hall being emptied or out of it.
-   */
-  double carriedBytes(String link, boolean inward);
+  /** All that agents have reported sending over a link in one direction. */
+  double carriedBytes(Hop hop);
 
-  /** Whether a {@code return} has swapped the halls. The links' counters do not turn with it. */
-  default boolean isReturning() {
-    return false;
+  /**
+   * The inventory whose {@link Site#outward} is the direction that the links' counters call out.
+   */
+  default Site outbound() {
+    return inventory();
   }
 
   /** For how much of this span the lanes on a link waited, and none was answered. */
@@ -118,8 +125,8 @@ public interface ClusterView {
     return List.of();
   }
 
-  /** The chatter that a leader last logged while VMs were left to move, or 0. */
-  double loggedChatterBytesPerS();
+  /** A link's chatter as a leader last logged it while VMs were left to move, or 0. */
+  double loggedChatterBytesPerS(String link);
 
   /** One direction by its last counters in the log, with chatter among its tenants, or null. */
   default @Nullable LinkState loggedState(String link, boolean inward) {

@@ -116,7 +116,11 @@ public record Controls(
   }
 
   public DrainTerms termsOf(Goal goal) {
-    DrainTerms terms = drains.get(goal.drain());
+    return termsOf(goal.drain());
+  }
+
+  public DrainTerms termsOf(String drain) {
+    DrainTerms terms = drains.get(drain);
     return terms == null ? new DrainTerms(0, startEpochMs, deadlineEpochMs) : terms;
   }
 
@@ -136,13 +140,32 @@ public record Controls(
 
   /** Whether both lead to the same plan. A pause and the times play no part in one. */
   public boolean plansLike(Controls other) {
-    return budgets.equals(other.budgets)
+    return pacesLike(other)
         && cordoned.equals(other.cordoned)
+        && drains.equals(other.drains)
+        && emptied.equals(other.emptied)
+        && emptiedLater.equals(other.emptiedLater);
+  }
+
+  /** Whether both let each move go in the same way, and as fast. */
+  boolean pacesLike(Controls other) {
+    return budgets.equals(other.budgets)
         && stagingAll == other.stagingAll
         && stagingGroups.equals(other.stagingGroups);
   }
 
-  /** Whether only groups that are already split may move. */
+  long firstStartEpochMs() {
+    return drains.values().stream()
+        .mapToLong(DrainTerms::startEpochMs)
+        .reduce(startEpochMs, Math::min);
+  }
+
+  /** Whether, of such a drain, only groups that are already split may move. */
+  public boolean holds(DrainTerms terms, long epochMs) {
+    return paused || epochMs < terms.startEpochMs();
+  }
+
+  /** The same for the evacuation. */
   public boolean holds(long epochMs) {
     return paused || epochMs < startEpochMs;
   }

@@ -7,10 +7,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
 import waves.site.Site;
@@ -24,6 +26,9 @@ import waves.site.Vm;
 public final class Destinations {
   /** Bounds the pairs of VMs that one call looks at, since it runs on the leader's thread. */
   private static final long MOST_TRIALS = 2_000_000;
+
+  /** Any other host is better than one from which the VM would have to move again. */
+  private static final double EMPTIED_LATER_COST = 40;
 
   private final Backlog backlog;
   private final Map<String, Vm> moving = new HashMap<>();
@@ -123,22 +128,55 @@ public final class Destinations {
     }
     HostCapacity old = drop(mover);
     HostCapacity found =
-        choices(mover).stream()
-            .filter(capacity -> capacity.fits(mover) && usable.test(capacity.host))
-            .min(
-                Comparator.comparingDouble(capacity ->
-                    slowness(capacity.host) + capacity.fillWith(mover) + capacity.crowding(mover)))
+        halls(mover, old).stream()
+            .map(hall -> findIn(hall(hall), mover, usable))
+            .filter(Objects::nonNull)
+            .findFirst()
             .orElse(null);
-    if (found == null) {
-      BiPredicate<Vm, Host> suits =
-          (other, host) -> other.equals(mover) ? usable.test(host) : !harms(other, host);
-      found = new Repacker(this, suits, MOST_TRIALS).makeRoom(mover);
-    }
     HostCapacity kept = found != null ? found : old;
     if (kept != null) {
       plan(mover, kept);
     }
     return found == null ? null : found.host;
+  }
+
+  /** The hall in which it was booked comes first, and a member of a group has no other. */
+  private List<String> halls(Vm vm, @Nullable HostCapacity booked) {
+    List<String> allowed = Objects.requireNonNull(backlog.goals().get(vm.name())).halls();
+    if (allowed.size() == 1 || booked == null) {
+      return allowed.size() == 1 ? allowed : List.of();
+    }
+    String from = Objects.requireNonNull(capacities.get(vm.host())).host.hall();
+    return Stream.concat(
+            Stream.of(booked.host.hall()),
+            allowed.stream()
+                .filter(hall ->
+                    vm.affinityGroup().isEmpty() && !backlog.site().paths(from, hall).isEmpty()))
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable HostCapacity findIn(List<HostCapacity> hall, Vm mover, Predicate<Host> usable) {
+    BiPredicate<Vm, Host> suits =
+        (other, host) -> other.equals(mover) ? usable.test(host) : !harms(other, host);
+    HostCapacity found =
+        hall.stream()
+            .filter(capacity -> capacity.fits(mover) && usable.test(capacity.host))
+            .min(
+                Comparator.comparingDouble(capacity ->
+                    slowness(capacity.host)
+                        + capacity.fillWith(mover)
+                        + capacity.crowding(mover)
+                        + secondMoveCost(capacity)))
+            .orElse(null);
+    return found != null ? found : new Repacker(this, suits, MOST_TRIALS).makeRoom(mover, hall);
+  }
+
+  /** What it costs that a drain will empty the host later, if one will. */
+  double secondMoveCost(HostCapacity capacity) {
+    return backlog.controls().emptiedLater().contains(capacity.host.name())
+        ? EMPTIED_LATER_COST
+        : 0;
   }
 
   private boolean harms(Vm vm, Host host) {
@@ -179,12 +217,15 @@ public final class Destinations {
     return goal != null && host != null && host.name().equals(goal.home());
   }
 
-  /** The open hosts of the hall that a VM is due in. */
-  List<HostCapacity> choices(Vm vm) {
-    Goal goal = backlog.goals().get(vm.name());
-    return goal == null ? List.of() : hall(goal.hall());
+  /** What the hall's open hosts can take of VMs that have so much memory for each vCPU. */
+  double freeBytes(String hall, double bytesPerVcpu) {
+    return hall(hall).stream()
+        .mapToDouble(
+            host -> Math.max(0, Math.min(host.freeBytes(), host.freeVcpus() * bytesPerVcpu)))
+        .sum();
   }
 
+  /** Its open hosts. */
   List<HostCapacity> hall(String hall) {
     return halls.getOrDefault(hall, List.of());
   }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.site.Hop;
 
 /**
  * Decides which VMs move when, and how fast. A leader makes one for its term, once it has an
@@ -26,15 +27,10 @@ public interface Dispatcher {
   void counted(LinkReading reading, double nowS);
 
   /** What migration may put on a link now. Asked before each {@link #steer}. */
-  double roomBytesPerS(String link, double nowS);
-
-  /** The share of that room which moves against the evacuation's direction may have. */
-  default double backShare(String link) {
-    return 1;
-  }
+  double roomBytesPerS(Hop hop, double nowS);
 
   /** What may be leased of that room until counters that stand still are seen to count. */
-  default double trialBytesPerS(String link) {
+  default double trialBytesPerS(Hop hop) {
     return Double.POSITIVE_INFINITY;
   }
 
@@ -43,12 +39,12 @@ public interface Dispatcher {
    * below its {@link Pace#stopBelowBytes}, finishes its final copy or ends.
    *
    * @param moves every undecided attempt, oldest first
-   * @param usableBytesPerS the rate that all paces may add up to: the links' room, less allowances
+   * @param usable the rates that all paces may add up to: the links' room, less allowances
    * @param mayAdmit false while earlier admissions are on their way through the log; those that do
    *     not then appear among the moves were refused
    */
   Directives steer(
-      Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS);
+      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS);
 
   /** Also told of what others ended: the operator, an agent's restart, a late switchover. */
   void ended(String vm, Ending ending, String reason, double nowS);

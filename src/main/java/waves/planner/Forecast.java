@@ -1,6 +1,8 @@
 package waves.planner;
 
 import java.util.List;
+import java.util.Map;
+import waves.site.HallPair;
 
 /**
  * How the rest of the night goes, for the VMs that can move.
@@ -52,11 +54,16 @@ public record Forecast(
   }
 
   /**
-   * From the spell before until this time: the share of the links' room in use, and the chatter.
+   * From the spell before until this time: the share of the links' room in use, and what migration
+   * and chatter send between each two halls.
    */
-  public record Spell(double untilS, double usedShare, double chatterBytesPerS) {
+  public record Spell(
+      double untilS,
+      double usedShare,
+      Map<HallPair, Double> migration,
+      Map<HallPair, Double> chatter) {
     Spell delayed(double byS) {
-      return new Spell(untilS + byS, usedShare, chatterBytesPerS);
+      return new Spell(untilS + byS, usedShare, migration, chatter);
     }
   }
 

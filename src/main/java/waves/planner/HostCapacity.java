@@ -71,7 +71,11 @@ final class HostCapacity {
   }
 
   boolean fits(Vm vm) {
-    return open && hasRoom(vm) && broken(vm) == null;
+    return isOpenTo(vm) && hasRoom(vm) && broken(vm) == null;
+  }
+
+  private boolean isOpenTo(Vm vm) {
+    return open && !vm.host().equals(host.name());
   }
 
   boolean hasRoom(Vm vm) {
@@ -79,7 +83,7 @@ final class HostCapacity {
   }
 
   boolean fitsInPlaceOf(Vm vm, Vm leaving) {
-    return open
+    return isOpenTo(vm)
         && vm.memoryBytes() <= freeBytes + leaving.memoryBytes()
         && vm.vcpus() <= freeVcpus + leaving.vcpus() + VCPU_ROUNDING
         && breaches(vm, leaving, null) == 0;

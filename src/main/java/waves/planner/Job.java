@@ -1,16 +1,18 @@
 package waves.planner;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.SwitchWindow;
@@ -77,7 +79,7 @@ final class Job {
    */
   private static final double MOST_RESENT = 3;
 
-  private record Key(String group, String hall) {}
+  private record Key(String group, List<String> halls) {}
 
   final String name;
   final boolean declared;
@@ -87,7 +89,23 @@ final class Job {
   boolean split;
 
   boolean inFlight;
+
+  /** The most urgent of its VMs' drains, and that one's priority. */
+  String drain = "";
+
+  int drainPriority = Integer.MIN_VALUE;
+
+  /** Its {@link Goal#priority} within that drain. */
   int priority;
+
+  /** When that drain may begin, on the plan's clock, if that is still to come. */
+  double heldUntilS = Double.NEGATIVE_INFINITY;
+
+  /** The halls that it may go to, and the one that it is planned for. */
+  List<String> halls;
+
+  String hall;
+
   SwitchWindow window = SwitchWindow.ALWAYS;
 
   /** Its window's first and last moments for a stop, on the plan's clock. */
@@ -141,7 +159,7 @@ final class Job {
   double unsentBytes;
   boolean waitedForWindow;
   boolean crossed;
-  Precedence precedence = Precedence.IN_TURN;
+  Precedence precedence = Precedence.LAST;
 
   /** When the first member of a staged group crossed. */
   double splitAtS;
@@ -156,18 +174,23 @@ final class Job {
   /** The chatter that it must converge under, besides that within its group. */
   double underBytesPerS;
 
-  private Job(String name, boolean declared) {
+  private Job(String name, boolean declared, List<String> halls) {
+    this.halls = halls;
+    hall = halls.getFirst();
     this.name = name;
     this.declared = declared;
   }
 
-  /** One job for each declared group and each lone VM that has a goal, in the inventory's order. */
+  /**
+   * One job for each declared group and each lone VM that has a goal, in the inventory's order. A
+   * member that stays in its hall splits nothing, and so is a lone VM.
+   */
   static List<Job> of(Backlog backlog) {
     Map<String, Host> hosts = new HashMap<>();
     backlog.site().hosts().forEach(host -> hosts.put(host.name(), host));
     List<Job> jobs = new ArrayList<>();
     Map<Key, Job> groups = new HashMap<>();
-    Set<Key> present = new HashSet<>();
+    SetMultimap<String, String> hallsOfGroups = HashMultimap.create();
     List<Vm> vms = backlog.site().vms();
     for (int node = 0; node < vms.size(); node++) {
       Vm vm = vms.get(node);
@@ -175,25 +198,30 @@ final class Job {
       Goal goal = backlog.goals().get(vm.name());
       boolean declared = !vm.affinityGroup().isEmpty();
       if (from != null && declared) {
-        present.add(new Key(vm.affinityGroup(), from.hall()));
+        hallsOfGroups.put(vm.affinityGroup(), from.hall());
       }
       if (from == null || goal == null) {
         continue;
       }
       Job job =
-          declared
+          declared && !goal.halls().contains(from.hall())
               ? groups.computeIfAbsent(
-                  new Key(vm.affinityGroup(), goal.hall()), key -> new Job(key.group(), true))
-              : new Job(vm.name(), false);
+                  new Key(vm.affinityGroup(), goal.halls()),
+                  key -> new Job(key.group(), true, key.halls()))
+              : new Job(vm.name(), false, declared ? List.of(from.hall()) : goal.halls());
       if (job.moves.isEmpty()) {
 
         jobs.add(job);
       }
       job.moves.add(new PlannedMove(vm, from, goal, node));
-      job.inFlight |= backlog.inFlight().containsKey(vm.name());
-      job.priority = Math.max(job.priority, goal.priority());
+      job.serve(goal, backlog);
+      if (hosts.get(backlog.inFlight().get(vm.name())) instanceof Host to) {
+        job.inFlight = true;
+        job.narrowTo(to.hall()::equals);
+      }
     }
-    groups.forEach((key, job) -> job.split = present.contains(key));
+    groups.forEach(
+        (key, job) -> job.split = job.narrowTo(hallsOfGroups.get(key.group())::contains));
     var timed =
         Multimaps.index(Iterables.filter(vms, vm -> vm.rules().hasWindow()), Vm::affinityGroup);
     long acknowledgedMs = backlog.controls().acknowledgedEpochMs();
@@ -204,6 +232,36 @@ final class Job {
       }
     }
     return jobs;
+  }
+
+  private void serve(Goal goal, Backlog backlog) {
+    priority = Math.max(priority, goal.priority());
+    DrainTerms terms = backlog.controls().termsOf(goal);
+    if (drain.isEmpty() || terms.priority() > drainPriority) {
+      drain = goal.drain();
+      drainPriority = terms.priority();
+      double waitS = (double) (terms.startEpochMs() - backlog.beginsEpochMs()) / 1e3;
+      heldUntilS = waitS > 0 ? waitS : Double.NEGATIVE_INFINITY;
+    }
+  }
+
+  /** Keeps it to such of its halls, if there are any, and returns whether there are. */
+  boolean narrowTo(Predicate<String> such) {
+    List<String> left = halls.stream().filter(such).toList();
+    if (!left.isEmpty()) {
+      halls = left;
+      hall = left.contains(hall) ? hall : left.getFirst();
+    }
+    return !left.isEmpty();
+  }
+
+  /** The hall that it leaves, and the one that it is planned for. */
+  HallPair pair() {
+    return pair(hall);
+  }
+
+  HallPair pair(String to) {
+    return new HallPair(moves.getFirst().from.hall(), to);
   }
 
   /** Takes off what a job with a window has sent, or others that share it would seem late. */
@@ -237,7 +295,10 @@ final class Job {
 
   /** The same work on the same hosts, to be predicted and rehearsed apart from this. */
   Job unpredictedCopy() {
-    var copy = new Job(name, declared);
+    var copy = new Job(name, declared, List.of(hall));
+    copy.drain = drain;
+    copy.drainPriority = drainPriority;
+    copy.heldUntilS = heldUntilS;
     copy.split = split;
     copy.inFlight = inFlight;
     copy.priority = priority;
@@ -275,11 +336,16 @@ final class Job {
    * When it may begin to copy, so as to be ready once its window opens. Where that is brief beside
    * the copy, it had better be early and wait. A staged group's first commit comes soon.
    */
-  double releaseS() {
+  double windowReleaseS() {
     double spareS = Math.max(0, COPY_DOUBT * timeS - Math.max(0, closesS - opensS) / 2);
     return Double.isInfinite(opensS) || staged
         ? opensS
         : opensS - timeS - spareS - slowedS - aheadS;
+  }
+
+  /** The same, and no sooner than its drain may begin. */
+  double releaseS() {
+    return split ? windowReleaseS() : Math.max(windowReleaseS(), heldUntilS);
   }
 
   /** Whether its group is in both halls at this point of a rehearsal. */

@@ -1,9 +1,13 @@
 package waves.planner;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
+import java.util.function.Supplier;
+import waves.site.Hop;
 import waves.site.Link;
+import waves.site.Site;
 
-/** Each link's load through a planned night. Links share migration by their room. */
+/** Each link's load through a planned night, in the direction in which migration uses it most. */
 public final class LinkForecast {
   /** Takes one link's bytes a second, from the time last given until this one. */
   @FunctionalInterface
@@ -11,16 +15,24 @@ public final class LinkForecast {
     void until(double untilS, double migration, double chatter, double tenants, double budget);
   }
 
-  private final Trunk trunk;
+  private final Site site;
+  private final PlannedLinks links;
   private final List<Forecast.Spell> spells;
+  private final Supplier<List<LinkRates>> migration;
 
-  LinkForecast(Trunk trunk, List<Forecast.Spell> spells) {
-    this.trunk = trunk;
+  LinkForecast(Site site, PlannedLinks links, List<Forecast.Spell> spells) {
+    this.site = site;
+    this.links = links;
     this.spells = spells;
+    migration =
+        Suppliers.memoize(() ->
+            spells.stream()
+                .map(spell -> links.room(spell.chatter()).carrying(spell.migration()))
+                .toList());
   }
 
   public List<Link> links() {
-    return trunk.members().stream().map(Trunk.Member::link).toList();
+    return site.links();
   }
 
   public double endS() {
@@ -29,14 +41,18 @@ public final class LinkForecast {
 
   /** Plays the night of the link at this place in {@link #links}. */
   public void play(int link, Listener listener) {
-    Trunk.Member member = trunk.members().get(link);
-    double capacity = trunk.members().stream().mapToDouble(Trunk.Member::capacity).sum();
-    for (Forecast.Spell spell : spells) {
-      double chatter = spell.chatterBytesPerS();
+    Hop out = site.outward(links().get(link));
+    List<LinkRates> loads = migration.get();
+    Hop hop =
+        loads.stream().mapToDouble(load -> load.of(out) - load.of(out.reversed())).sum() < 0
+            ? out.reversed()
+            : out;
+    PlannedLinks.Member member = links.member(hop);
+    for (int i = 0; i < spells.size(); i++) {
       listener.until(
-          spell.untilS(),
-          spell.usedShare() * trunk.roomBytesPerS(member, chatter),
-          capacity > 0 ? chatter * member.capacity() / capacity : 0,
+          spells.get(i).untilS(),
+          loads.get(i).of(hop),
+          links.spread(spells.get(i).chatter()).of(hop),
           member.capacity() - member.spare(),
           member.budget());
     }

@@ -1,6 +1,7 @@
 package waves.planner;
 
 import org.jspecify.annotations.Nullable;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -27,6 +28,10 @@ public interface Move {
 
   Host destination();
 
+  default HallPair halls() {
+    return HallPair.of(source(), destination());
+  }
+
   boolean staged();
 
   Stage stage();
@@ -51,7 +56,7 @@ public interface Move {
   /** The throttle that the source last reported. */
   double throttle();
 
-  /** The rate that it is leased now, over all links. */
+  /** The rate that it is leased now, over all paths. */
   double leasedBytesPerS();
 
   /** The memory that its lease is enough for, as far as its compression has been measured. */

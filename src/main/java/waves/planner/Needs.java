@@ -2,12 +2,18 @@ package waves.planner;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import waves.site.HallPair;
 
 /**
  * What one move takes from each shared resource for every byte that it sends, and the limit of its
  * own stream, which it shares with no other. Bytes are on the wire. Immutable.
  */
 public final class Needs {
+  /** The halls of a move that has no destination yet. No path joins them. */
+  public static final HallPair NOWHERE = new HallPair("", " ");
+
+  private final HallPair halls;
+  private final boolean onLinks;
   private final Resource[] resources;
   private final double[] costs;
   private final double streamPerS;
@@ -19,11 +25,15 @@ public final class Needs {
   private final @Nullable Needs raw;
 
   private Needs(
+      HallPair halls,
+      boolean onLinks,
       Resource[] resources,
       double[] costs,
       double streamPerS,
       Compression compression,
       @Nullable Needs raw) {
+    this.halls = halls;
+    this.onLinks = onLinks;
     this.compression = compression;
     this.raw = raw;
     this.resources = resources;
@@ -38,7 +48,11 @@ public final class Needs {
 
   /** A move that needs nothing but its own stream. */
   public static Needs stream(double perS) {
-    return new Needs(new Resource[0], new double[0], perS, Compression.RAW, null);
+    return stream(perS, NOWHERE);
+  }
+
+  static Needs stream(double perS, HallPair halls) {
+    return new Needs(halls, false, new Resource[0], new double[0], perS, Compression.RAW, null);
   }
 
   /** This raw move, compressed. Its stream's limit counts memory, so it fills less of a link. */
@@ -47,7 +61,8 @@ public final class Needs {
     double nanos = Resources.NANOS_A_SECOND / (share * compression.coreBytesPerS());
     Needs all = and(sourceCores, nanos);
     all = otherCores == null ? all : all.and(otherCores, nanos / Compression.UNPACK_SPEEDUP);
-    return new Needs(all.resources, all.costs, share * streamPerS, compression, this);
+    return new Needs(
+        halls, onLinks, all.resources, all.costs, share * streamPerS, compression, this);
   }
 
   public Needs raw() {
@@ -80,7 +95,33 @@ public final class Needs {
     more[at] = resource;
     moreCosts[at] += cost;
     return new Needs(
-        more, moreCosts, streamPerS, compression, raw == null ? null : raw.and(resource, cost));
+        halls,
+        onLinks,
+        more,
+        moreCosts,
+        streamPerS,
+        compression,
+        raw == null ? null : raw.and(resource, cost));
+  }
+
+  /** The same needs, and the paths between its halls too. */
+  public Needs withLinks() {
+    return new Needs(
+        halls,
+        true,
+        resources,
+        costs,
+        streamPerS,
+        compression,
+        raw == null ? null : raw.withLinks());
+  }
+
+  public HallPair halls() {
+    return halls;
+  }
+
+  boolean isOnLinks() {
+    return onLinks;
   }
 
   public int size() {

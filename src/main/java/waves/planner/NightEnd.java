@@ -1,5 +1,6 @@
 package waves.planner;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
@@ -72,6 +73,11 @@ public final class NightEnd {
 
   Spell of(Spell spell) {
     double usedShare = spell.untilS() > fromS ? spell.usedShare() / share : spell.usedShare();
-    return new Spell(at(spell.untilS()), Math.min(1, usedShare), spell.chatterBytesPerS());
+    double times = usedShare > 0 ? Math.min(1, usedShare) / spell.usedShare() : 1;
+    return new Spell(
+        at(spell.untilS()),
+        Math.min(1, usedShare),
+        Maps.transformValues(spell.migration(), bytesPerS -> times * bytesPerS),
+        spell.chatter());
   }
 }

@@ -1,10 +1,15 @@
 package waves.planner;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -13,6 +18,7 @@ import waves.planner.graph.Arrangement;
 import waves.planner.graph.Clustering;
 import waves.planner.graph.Graph;
 import waves.planner.graph.Partition;
+import waves.site.HallPair;
 
 /**
  * The group and order steps. Chatter depends on when VMs switch over, so the traffic graph decides
@@ -30,22 +36,28 @@ final class Ordering {
 
   private static final Comparator<Job> MOST_URGENT_FIRST =
       Comparator.<Job, Boolean>comparing(job -> !job.split)
+          .thenComparing(job -> job.drainPriority, Comparator.reverseOrder())
           .thenComparing(job -> !job.inFlight)
           .thenComparingInt(job -> -job.priority)
           .thenComparing(job -> !job.leads);
 
+  /** What is ordered together: the jobs of one drain that leave one hall, or that stay in it. */
+  private record Batch(String drain, String from, boolean local) {}
+
   private final Traffic traffic;
+  private final String hall;
   private final boolean[] behind;
   private final int[] jobOf;
   private final Graph.Builder builder;
 
-  private Ordering(Traffic traffic, List<Job> urgent, List<Job> free) {
+  private Ordering(Traffic traffic, String hall, List<Job> urgent, List<Job> free) {
     this.traffic = traffic;
-    behind = traffic.behind();
+    this.hall = hall;
+    behind = traffic.isIn(hall);
     jobOf = new int[behind.length];
     builder = new Graph.Builder(free.size());
     Arrays.fill(jobOf, -1);
-    urgent.forEach(job -> job.moves.forEach(move -> behind[move.node] ^= true));
+    urgent.forEach(job -> job.moves.forEach(move -> behind[move.node] = job.hall.equals(hall)));
     for (int i = 0; i < free.size(); i++) {
       builder.addSize(i, free.get(i).sizeBytes());
       for (PlannedMove move : free.get(i).moves) {
@@ -54,12 +66,91 @@ final class Ordering {
     }
   }
 
-  /** Gives each job a cluster and an end, and returns them by their ends. */
-  static List<Job> byEnd(List<Job> jobs, Traffic traffic, double roomBytesPerS) {
+  /** The jobs that are ordered together, each list in their present order. */
+  static Collection<List<Job>> batches(List<Job> jobs) {
+    return jobs.stream()
+        .collect(
+            groupingBy(
+                job ->
+                    new Batch(
+                        job.drain, job.pair().from(), job.halls.equals(List.of(job.pair().from()))),
+                LinkedHashMap::new,
+                toList()))
+        .values();
+  }
+
+  /** Gives each job a cluster, and returns each batch in the order that its traffic asks for. */
+  static List<List<Job>> arrange(List<Job> jobs, Traffic traffic, PlannedLinks links) {
+    List<Job> urgent = jobs.stream().filter(Job::urgent).toList();
+    List<List<Job>> orders = new ArrayList<>();
+    int clusters = 0;
+    for (List<Job> batch : batches(jobs)) {
+      boolean local = batch.stream().allMatch(job -> job.halls.size() == 1 && job.pair().isLocal());
+      orders.add(
+          local
+              ? hostsInTurn(batch)
+              : byTraffic(batch, urgent, traffic, links.workingBytesPerS(batch.getFirst().pair())));
+      for (Job job : batch) {
+        job.cluster += clusters;
+      }
+      clusters += batch.size();
+    }
+    return orders;
+  }
+
+  /** Moves within a hall cause no chatter. Each host sends its largest first, and none waits. */
+  private static List<Job> hostsInTurn(List<Job> jobs) {
+    Map<String, Double> busyS = new HashMap<>();
+    int cluster = 0;
+    for (Job job :
+        jobs.stream().sorted(MOST_URGENT_FIRST.thenComparingDouble(each -> -each.bytes)).toList()) {
+      job.cluster = cluster++;
+      job.startS =
+          busyS.merge(job.moves.getFirst().from.name(), job.timeS, Double::sum) - job.timeS;
+    }
+    return sortedByStart(jobs);
+  }
+
+  /**
+   * Gives each job an end, once it has a hall, and returns them all by their ends. A batch's moves
+   * to each of its halls are spread over the same time.
+   */
+  static List<Job> byEnd(List<List<Job>> batches, PlannedLinks links) {
+    List<Job> all = new ArrayList<>();
+    for (List<Job> batch : batches) {
+      Map<HallPair, List<Job>> byPair =
+          batch.stream().collect(groupingBy(Job::pair, LinkedHashMap::new, toList()));
+      Map<HallPair, Double> bytes = new LinkedHashMap<>();
+      batch.forEach(job -> bytes.merge(job.pair(), job.bytes, Double::sum));
+      double linksS = links.rehearsed(Map.of(), bytes.keySet()).timeS(bytes);
+      byPair.forEach((halls, jobs) -> {
+        double timeS = halls.isLocal() ? sourcesS(jobs) : linksS;
+        double bytesPerS = timeS > 0 ? bytes.getOrDefault(halls, 0.0) / timeS : 1;
+        all.addAll(withEnds(withinWindows(withEnds(jobs, bytesPerS), bytesPerS), bytesPerS));
+      });
+    }
+    all.sort(Comparator.comparingDouble(job -> job.endS));
+    return all;
+  }
+
+  /** How long the busiest of their hosts and racks needs. */
+  private static double sourcesS(List<Job> jobs) {
+    var load = new Load();
+    double longestS = 0;
+    for (Job job : jobs) {
+      PlannedMove move = job.moves.getFirst();
+      load.add(move.ports, move.bytes);
+      longestS = Math.max(longestS, load.longestS(move.ports));
+    }
+    return longestS;
+  }
+
+  private static List<Job> byTraffic(
+      List<Job> jobs, List<Job> urgent, Traffic traffic, double roomBytesPerS) {
     List<Job> order =
         new ArrayList<>(jobs.stream().filter(Job::urgent).sorted(MOST_URGENT_FIRST).toList());
     List<Job> free = jobs.stream().filter(job -> !job.urgent()).toList();
-    Graph graph = new Ordering(traffic, order, free).graph();
+    Graph graph = new Ordering(traffic, jobs.getFirst().pair().from(), urgent, free).graph();
     double bytes = free.stream().mapToDouble(Job::sizeBytes).sum();
     int vms = free.stream().mapToInt(job -> job.moves.size()).sum();
     double mostBytes = bytes * Math.min(0.5, (double) CLUSTER_VMS / Math.max(1, vms));
@@ -78,7 +169,7 @@ final class Ordering {
     double mostExtra = MOST_EXTRA_CHATTER * roomBytesPerS * bytes;
     boolean holds = cost(graph, free, published) - Arrangement.cost(graph, best) <= mostExtra;
     order.addAll(holds ? published : arranged);
-    return withEnds(withinWindows(withEnds(order, roomBytesPerS), roomBytesPerS), roomBytesPerS);
+    return order;
   }
 
   private static double cost(Graph graph, List<Job> byNode, List<Job> order) {
@@ -163,7 +254,7 @@ final class Ordering {
         }
       }
     }
-    AppHints.addTo(this::tie, traffic);
+    AppHints.addTo(this::tie, traffic, hall);
     return builder.build();
   }
 

@@ -63,7 +63,7 @@ public record Outlook(
   /**
    * One link's load as last measured, and the age of that measurement.
    *
-   * @param state what to plan from, and {@code back} the same for the other direction
+   * @param state the way out, to plan from, and {@code back} the same for the other direction
    * @param countedOut the way out by this leader's own counters, with chatter among its tenants, or
    *     null if it has had none; {@code countedIn} is the same for the way in
    */

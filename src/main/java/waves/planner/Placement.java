@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Job.PlannedMove;
 import waves.site.Host;
@@ -48,7 +49,12 @@ final class Placement {
       Job job, PlannedMove move, long options, boolean bound, boolean choosy, double size) {}
 
   private final Destinations book;
+  private final String hallName;
   private final List<HostCapacity> hall;
+
+  /** For moves within the hall, its emptiest hosts, such as those that a drain has given back. */
+  private final List<HostCapacity> emptiest;
+
   private final Map<String, Double> wantedBytesPerS = new HashMap<>();
 
   /** By VM, the rate without which it cannot cross, where only some hosts have it. */
@@ -66,6 +72,7 @@ final class Placement {
 
   private Placement(Backlog backlog, Destinations book, String hallName, List<Job> jobs) {
     this.book = book;
+    this.hallName = hallName;
     hall = new ArrayList<>(book.hall(hallName));
     // Inventories list like hosts together, and candidates should be a fair sample.
     Collections.shuffle(hall, new Random(0));
@@ -73,6 +80,20 @@ final class Placement {
       spareBytes += Math.max(0, capacity.freeBytes());
       spareVcpus += Math.max(0, capacity.freeVcpus());
     }
+    long sources =
+        jobs.stream()
+            .filter(job -> job.pair().isLocal())
+            .map(job -> job.moves.getFirst().from.name())
+            .distinct()
+            .count();
+    emptiest =
+        hall.stream()
+            .sorted(
+                Comparator.comparingDouble(host ->
+                    book.secondMoveCost(host)
+                        - (double) host.freeBytes() / host.host.memoryBytes()))
+            .limit(2 * sources)
+            .toList();
     arrivals = new ArrivalLoad(backlog.site().limits());
     rackBytesPerS = backlog.site().limits().rackBudgetBytesPerS();
     streamBytesPerS = Math.min(rackBytesPerS, backlog.site().limits().streamBytesPerS());
@@ -86,24 +107,44 @@ final class Placement {
    * @return for the other jobs, the VM that found none
    */
   static Map<Job, Vm> place(Backlog backlog, Destinations book, List<Job> byEnd) {
-    Map<Job, Vm> homeless = new LinkedHashMap<>();
-    byHall(byEnd).forEach((hall, jobs) -> homeless.putAll(place(backlog, book, hall, jobs)));
-    return homeless;
+    return inSomeHall(byEnd, (hall, jobs) -> place(backlog, book, hall, jobs));
   }
 
   /** The same, where the jobs that can cross keep their earlier hosts as far as those have room. */
   static Map<Job, Vm> keep(
       Backlog backlog, Destinations book, List<Job> byEnd, Map<String, String> earlier) {
+    for (Job job : byEnd) {
+      if (book.capacity(earlier.getOrDefault(job.moves.getFirst().vm.name(), ""))
+              instanceof HostCapacity was
+          && job.halls.contains(was.host.hall())) {
+        job.hall = was.host.hall();
+      }
+    }
+    return inSomeHall(
+        byEnd, (hall, jobs) -> new Placement(backlog, book, hall, jobs).refill(jobs, earlier));
+  }
+
+  /** A job that finds no room in the hall that it was planned for tries each of its others. */
+  private static Map<Job, Vm> inSomeHall(
+      List<Job> byEnd, BiFunction<String, List<Job>, Map<Job, Vm>> place) {
     Map<Job, Vm> homeless = new LinkedHashMap<>();
-    byHall(byEnd)
-        .forEach((hall, jobs) ->
-            homeless.putAll(new Placement(backlog, book, hall, jobs).refill(jobs, earlier)));
+    List<Job> left = byEnd;
+    for (int tried = 1; !left.isEmpty(); tried++) {
+      left.forEach(homeless::remove);
+      byHall(left).forEach((hall, jobs) -> homeless.putAll(place.apply(hall, jobs)));
+      int halls = tried;
+      left =
+          left.stream()
+              .filter(job -> homeless.containsKey(job) && job.halls.size() > halls)
+              .toList();
+      left.forEach(
+          job -> job.hall = job.halls.get((job.halls.indexOf(job.hall) + 1) % job.halls.size()));
+    }
     return homeless;
   }
 
   private static Map<String, List<Job>> byHall(List<Job> jobs) {
-    return jobs.stream()
-        .collect(groupingBy(job -> job.moves.getFirst().goal.hall(), LinkedHashMap::new, toList()));
+    return jobs.stream().collect(groupingBy(job -> job.hall, LinkedHashMap::new, toList()));
   }
 
   /** Sharing out by racks packs a little less tightly, and is given up if that leaves more out. */
@@ -132,7 +173,9 @@ final class Placement {
   /** Where not all fit, the urgent jobs get room first, then those that can cross, in order. */
   private static List<Job> deservingFirst(List<Job> jobs) {
     return jobs.stream()
-        .sorted(Comparator.comparingInt(job -> job.urgent() ? 0 : job.obstacle == null ? 1 : 2))
+        .sorted(
+            Comparator.<Job>comparingInt(job -> job.urgent() ? 0 : job.obstacle == null ? 1 : 2)
+                .thenComparing(job -> job.drainPriority, Comparator.reverseOrder()))
         .toList();
   }
 
@@ -284,8 +327,14 @@ final class Placement {
     if (capacity == null || capacity.crowding(move.vm) > 0) {
       capacity = choose(move, hall, racks.nightS);
     }
+    if (capacity != null
+        && move.from.hall().equals(hallName)
+        && choose(move, emptiest, racks.nightS) instanceof HostCapacity empty
+        && cost(empty, move, racks.nightS) < cost(capacity, move, racks.nightS)) {
+      capacity = empty;
+    }
     if (capacity == null && mayRepack) {
-      capacity = repacker.makeRoom(move.vm);
+      capacity = repacker.makeRoom(move.vm, hall);
     }
     // It gives up the speed that it would like, and then the speed that it needs.
     if (capacity == null
@@ -310,9 +359,7 @@ final class Placement {
 
   private boolean bookOn(PlannedMove move, String host) {
     HostCapacity capacity = book.capacity(host);
-    if (capacity == null
-        || !capacity.host.hall().equals(move.goal.hall())
-        || !capacity.fits(move.vm)) {
+    if (capacity == null || !capacity.host.hall().equals(hallName) || !capacity.fits(move.vm)) {
       return false;
     }
     book.plan(move.vm, capacity);
@@ -334,10 +381,7 @@ final class Placement {
       HostCapacity capacity = hosts.get(cursor);
       if (capacity.fits(move.vm) && capacity.host.migrationBytesPerS() >= wanted) {
         found++;
-        double cost =
-            arrivals.cost(capacity, move, nightS)
-                + capacity.fillWith(move.vm)
-                + GOOD_COST * capacity.crowding(move.vm);
+        double cost = cost(capacity, move, nightS);
         if (cost < bestCost) {
           best = capacity;
           bestCost = cost;
@@ -345,6 +389,15 @@ final class Placement {
       }
     }
     return best;
+  }
+
+  private double cost(HostCapacity capacity, PlannedMove move, double nightS) {
+    // Within a hall the sources set the pace, so a destination may be as busy as they are.
+    double spanS = move.from.hall().equals(hallName) ? nightS / ArrivalLoad.SAFE_SHARE : nightS;
+    return arrivals.cost(capacity, move, spanS)
+        + capacity.fillWith(move.vm)
+        + GOOD_COST * capacity.crowding(move.vm)
+        + book.secondMoveCost(capacity);
   }
 
   private boolean suits(Vm vm, Host host) {

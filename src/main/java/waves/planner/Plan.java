@@ -3,10 +3,16 @@ package waves.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import waves.site.HallPair;
+import waves.site.Hop;
+import waves.site.Site;
 
 /**
  * What to move, in what order and where to. It never changes, so any thread may read it.
@@ -15,6 +21,7 @@ import java.util.function.Predicate;
  *     writes change; a unit with no destination is left out
  * @param destinations a host for each VM of those units
  * @param contested the VMs that compete for windows which not all of them can keep
+ * @param room what it took the links to have
  */
 public record Plan(
     Backlog backlog,
@@ -24,20 +31,54 @@ public record Plan(
     List<Wave> waves,
     List<Blocked> blocked,
     List<String> contested,
-    Forecast forecast) {
+    Forecast forecast,
+    LinkRates room) {
 
   public Plan withUnits(List<Unit> others) {
-    return new Plan(backlog, traffic, others, destinations, waves, blocked, contested, forecast);
+    return new Plan(
+        backlog, traffic, others, destinations, waves, blocked, contested, forecast, room);
   }
 
   /** The chatter at the moment of the backlog, for the caller to keep current. */
-  public Cut newCut() {
-    return new Cut(traffic);
+  public HallTraffic newChatter() {
+    return new HallTraffic(traffic);
+  }
+
+  /** Every pair of halls between which some of its VMs may move. */
+  public Set<HallPair> choices() {
+    Set<HallPair> pairs = new LinkedHashSet<>();
+    for (Unit unit : units) {
+      requireNonNull(backlog.goals().get(unit.vms().getFirst().name()))
+          .halls()
+          .forEach(hall -> pairs.add(new HallPair(unit.halls().from(), hall)));
+    }
+    return pairs;
+  }
+
+  /** The hops between those, or with no moves the evacuation's. */
+  List<Hop> hops(Topology topology) {
+    Site site = backlog.site();
+    return units.isEmpty()
+        ? site.crossings().stream().map(site::outward).toList()
+        : choices().stream().flatMap(halls -> topology.hops(halls).stream()).distinct().toList();
   }
 
   /** The planned destinations, for the caller to keep current. */
   public Destinations newDestinations() {
     return new Destinations(backlog, destinations);
+  }
+
+  /** How long the moves between such halls take, once their drains may begin. */
+  public double busyS(Predicate<HallPair> such) {
+    Comparator<Unit> byEnd = Comparator.comparingDouble(Unit::endS);
+    Unit last = units.stream().filter(unit -> such.test(unit.halls())).max(byEnd).orElse(null);
+    if (last == null) {
+      return 0;
+    }
+    long waitMs = backlog.controls().termsOf(last.drain()).startEpochMs() - backlog.beginsEpochMs();
+    double endS =
+        last.endS() < Collections.max(units, byEnd).endS() ? last.endS() : forecast.timeS();
+    return Math.max(0, endS - (double) Math.max(0, waitMs) / 1e3);
   }
 
   /** The requests that the unit's moves serve. */
@@ -81,6 +122,7 @@ public record Plan(
         waves,
         blocked.stream().filter(vm -> own.test(vm.vm())).toList(),
         contested.stream().filter(own).toList(),
-        forecast.until(endS));
+        forecast.until(endS),
+        room);
   }
 }

@@ -15,15 +15,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
 /**
- * Plans what is left of an evacuation: predict, group, order, place, then rehearse. The same inputs
+ * Plans what is left of every drain: predict, group, order, place, then rehearse. The same inputs
  * always give the same plan.
  */
 public final class Planner {
@@ -58,7 +61,9 @@ public final class Planner {
   private final PastMoves pastMoves;
   private final Set<String> givenUp;
   private final Traffic traffic;
-  private final Trunk trunk;
+  private final Map<Hop, LinkState> states;
+  private final PlannedLinks links;
+  private final double floorS;
   private final List<Job> jobs = new ArrayList<>();
   private final List<Blocked> immovable = new ArrayList<>();
   private final Destinations book;
@@ -68,7 +73,7 @@ public final class Planner {
   private Planner(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> states,
       PastMoves pastMoves,
       Progress progress,
       boolean keepHosts) {
@@ -78,19 +83,26 @@ public final class Planner {
     givenUp = progress.givenUp();
 
     traffic = new Traffic(backlog.site());
-    trunk = new Trunk(backlog, links);
+    this.states = states;
+    links = new PlannedLinks(backlog, states);
     Impediments impediments = StoresInTheWay.addedTo(backlog);
     for (Job job : Job.of(backlog)) {
-      List<Blocked> members = impediments.blocking(job);
+      List<Blocked> members = hasPath(job) ? impediments.blocking(job) : pathless(job);
       immovable.addAll(members);
       if (members.isEmpty()) {
         jobs.add(job);
         job.resume(progress);
       }
     }
+    Predictor predictor = predictor();
+    var unplanned = new Destinations(backlog, Map.of());
+    floorS = floorS(unplanned);
+    jobs.forEach(job -> HallChoice.narrow(job, unplanned, links, predictor));
     route(jobs);
-    Stranding.find(jobs, traffic, trunk, predictor(1, backlog.site()));
-    List<Job> byEnd = Ordering.byEnd(jobs, traffic, trunk.workingBytesPerS());
+    Stranding.find(jobs, traffic, links, predictor);
+    List<List<Job>> batches = Ordering.arrange(jobs, traffic, links);
+    HallChoice.choose(batches, traffic, unplanned, links);
+    List<Job> byEnd = Ordering.byEnd(batches, links);
     Destinations hosts = place(byEnd, progress.hosts(), keepHosts);
     List<Job> order = start(byEnd);
     if (homeless.keySet().stream().anyMatch(job -> job.obstacle == null)
@@ -103,8 +115,50 @@ public final class Planner {
     byStart = order;
     if (byStart.stream().anyMatch(job -> job.leads)) {
       rehearse(byStart);
-      Stranding.block(byStart, predictor(1, backlog.site()));
+      Stranding.block(byStart, predictor());
     }
+  }
+
+  /** Keeps the job to the halls to which a path leads, and returns whether there are any. */
+  private boolean hasPath(Job job) {
+    return job.narrowTo(hall ->
+        job.moves.stream()
+            .allMatch(
+                move -> links.topology().paths(new HallPair(move.from.hall(), hall)).length > 0));
+  }
+
+  private static List<Blocked> pathless(Job job) {
+    var reason =
+        new Obstacle(
+            "no path leads from %s to %s; add one to site.yaml"
+                .formatted(
+                    job.moves.stream()
+                        .map(move -> move.from.hall())
+                        .distinct()
+                        .collect(Collectors.joining(" and ")),
+                    String.join(" or ", job.halls)),
+            null);
+    return job.vms().stream()
+        .map(vm -> new Blocked(vm.name(), Blocked.Cause.NO_ROOM, reason))
+        .toList();
+  }
+
+  /**
+   * The least time in which the paths could carry all moving memory once, to halls that have room.
+   */
+  private double floorS(Destinations unplanned) {
+    Map<HallShares.Demand, Double> bytes = new LinkedHashMap<>();
+    Map<String, Double> heldBytes = new HashMap<>();
+    for (Job job : jobs) {
+      bytes.merge(HallShares.Demand.of(job), job.sizeBytes(), Double::sum);
+      heldBytes.merge(job.hall, job.inFlight ? job.sizeBytes() : 0, Double::sum);
+    }
+    var shares =
+        new HallShares(
+            bytes,
+            hall -> unplanned.freeBytes(hall, Double.MAX_VALUE) + heldBytes.getOrDefault(hall, 0.0),
+            links.room());
+    return (1 - pastMoves.emptyShare()) * shares.timeS();
   }
 
   /**
@@ -113,7 +167,11 @@ public final class Planner {
    */
   private List<Job> start(List<Job> all) {
     List<Job> byEnd = all.stream().filter(not(homeless::containsKey)).toList();
-    Rehearsal.playBackwards(byEnd, traffic, trunk, resources);
+    for (List<Job> batch : Ordering.batches(byEnd)) {
+      if (batch.stream().anyMatch(job -> job.halls.size() > 1 || !job.pair().isLocal())) {
+        Rehearsal.playBackwards(batch, traffic, links, resources);
+      }
+    }
     List<Job> order = Ordering.sortedByStart(byEnd);
     if (keepsWindows(order)) {
       return order;
@@ -145,7 +203,7 @@ public final class Planner {
   }
 
   private List<Job> late(List<Job> order, double stretch) {
-    SharedWindows.stagger(order, trunk.workingBytesPerS(), stretch);
+    SharedWindows.stagger(order, links, stretch);
     return late(order);
   }
 
@@ -163,19 +221,19 @@ public final class Planner {
    * Makes a plan.
    *
    * @param measured by VM; the others count as the operator guessed, or as typical guests
-   * @param links by link; the others count as up and free of tenants
+   * @param states by hop; the others count as up and free of tenants
    */
   public static Plan plan(
-      Backlog backlog, Map<String, Writes> measured, Map<String, LinkState> links) {
-    return plan(backlog, measured, links, PastMoves.NONE);
+      Backlog backlog, Map<String, Writes> measured, Map<Hop, LinkState> states) {
+    return plan(backlog, measured, states, PastMoves.NONE);
   }
 
   static Plan plan(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> states,
       PastMoves pastMoves) {
-    return new Planner(backlog, measured, links, pastMoves, Progress.NONE, false).toPlan();
+    return new Planner(backlog, measured, states, pastMoves, Progress.NONE, false).toPlan();
   }
 
   /**
@@ -186,14 +244,14 @@ public final class Planner {
   public static Plan replan(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> states,
       Progress progress) {
-    var planner = new Planner(backlog, measured, links, PastMoves.NONE, progress, false);
+    var planner = new Planner(backlog, measured, states, PastMoves.NONE, progress, false);
     Plan fresh = planner.toPlan();
     if (progress.hosts().isEmpty() || !planner.mayHaveWorseHosts(fresh)) {
       return fresh;
     }
-    Plan kept = new Planner(backlog, measured, links, PastMoves.NONE, progress, true).toPlan();
+    Plan kept = new Planner(backlog, measured, states, PastMoves.NONE, progress, true).toPlan();
     int fewer = fresh.blocked().size() - kept.blocked().size();
     boolean quicker = kept.forecast().timeS() < KEPT_TIME_SHARE * fresh.forecast().timeS();
     return fewer > 0 || (fewer == 0 && quicker) ? kept : fresh;
@@ -211,10 +269,10 @@ public final class Planner {
   public static Ranged planRanged(
       Backlog backlog,
       Map<String, Writes> measured,
-      Map<String, LinkState> links,
+      Map<Hop, LinkState> states,
       PastMoves pastMoves,
       SideWork side) {
-    Planner planner = new Planner(backlog, measured, links, pastMoves, Progress.NONE, false);
+    Planner planner = new Planner(backlog, measured, states, pastMoves, Progress.NONE, false);
     Site site = backlog.site();
     boolean sure =
         measured.keySet().containsAll(backlog.goals().keySet())
@@ -300,7 +358,7 @@ public final class Planner {
   /** Routes the jobs by the hosts that they have now, and predicts them there. */
   private void route(List<Job> some) {
     some.forEach(job -> job.route(resources, backlog));
-    some.forEach(predictor(1, backlog.site())::predict);
+    some.forEach(predictor()::predict);
     for (Job job : some) {
       job.fitWindow(backlog);
       double neededS = job.inFlight || job.staged ? 0 : job.timeS;
@@ -309,16 +367,19 @@ public final class Planner {
     }
   }
 
-  private Predictor predictor(double doubt, Site site) {
-    var costs =
-        new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS(), backlog.roundTripS());
+  private Predictor predictor() {
+    return predictor(1, backlog.site(), links);
+  }
+
+  private Predictor predictor(double doubt, Site site, PlannedLinks links) {
+    var costs = new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS());
     var rates = new Rates(measured, doubt, pastMoves);
-    return new Predictor(backlog, rates, costs, trunk, traffic);
+    return new Predictor(backlog, rates, costs, links, traffic);
   }
 
   /**
    * The same plan's time on other terms. What it can move stays what it can move. Any thread may
-   * work it out: it has copies of the jobs, and all else is only read by now.
+   * work it out: it has copies of the jobs and the links, and all else is only read by now.
    */
   private Supplier<Double> timeS(double doubt, Site site) {
     Map<Job, Job> copies = new LinkedHashMap<>();
@@ -329,21 +390,15 @@ public final class Planner {
         job.follows.stream().map(copies::get).filter(Objects::nonNull).forEach(copy.follows::add));
     List<Job> movable = List.copyOf(copies.values());
     return () -> {
-      movable.forEach(predictor(doubt, site)::predict);
+      var own = new PlannedLinks(backlog, states);
+      movable.forEach(predictor(doubt, site, own)::predict);
       movable.forEach(job -> job.obstacle = null);
-      return rehearse(movable).timeS();
+      return Rehearsal.play(movable, traffic, own, resources, floorS, pastMoves.startS()).timeS();
     };
   }
 
   private Forecast rehearse(List<Job> order) {
-    double memory = 0;
-    for (Job job : jobs) {
-      for (PlannedMove move : job.moves) {
-        memory += (1 - pastMoves.emptyShare()) * (double) move.vm.memoryBytes();
-      }
-    }
-    double floorS = memory == 0 ? 0 : memory / trunk.roomBytesPerS(0);
-    return Rehearsal.play(order, traffic, trunk, resources, floorS, pastMoves.startS());
+    return Rehearsal.play(order, traffic, links, resources, floorS, pastMoves.startS());
   }
 
   private Plan toPlan() {
@@ -368,7 +423,8 @@ public final class Planner {
         waves(units),
         blocked(),
         CrowdedWindows.contested(byStart),
-        forecast);
+        forecast,
+        links.room());
   }
 
   private static Unit unit(Job job, double pressingS) {
@@ -376,6 +432,8 @@ public final class Planner {
         job.name,
         job.declared,
         job.vms(),
+        job.drain,
+        job.pair(),
         job.split,
         job.staged,
         job.throttled,
@@ -384,7 +442,7 @@ public final class Planner {
         Math.max(0, job.startS),
         job.endS,
         job.window,
-        job.releaseS(),
+        job.windowReleaseS(),
         pressingS,
         job.closesS,
         job.timeS,
@@ -417,22 +475,27 @@ public final class Planner {
   private Wave wave(int number, List<Job> members, Map<Job, Unit> units) {
     double endS = 0;
     double chatter = 0;
-    double bytes = 0;
+    Map<HallPair, Double> bytes = new LinkedHashMap<>();
     double streamS = 0;
     int vms = 0;
     for (Job job : members) {
       endS = Math.max(endS, job.endS);
       chatter = Math.max(chatter, job.chatterBytesPerS);
-      bytes += job.bytes;
-      vms += job.moves.size();
-      for (PlannedMove move : job.moves) {
-        streamS += move.timeS();
+      if (!job.pair().isLocal()) {
+        bytes.merge(job.pair(), job.bytes, Double::sum);
+        vms += job.moves.size();
+        streamS += job.moves.stream().mapToDouble(PlannedMove::timeS).sum();
       }
     }
+    double allBytes = bytes.values().stream().mapToDouble(Double::doubleValue).sum();
+    double streams = streamS / links.room().timeS(bytes);
+    LinkRates carried = links.room().carrying(bytes);
     Map<String, Integer> concurrency = new LinkedHashMap<>();
-    for (Trunk.Member link : trunk.members()) {
-      double streams = trunk.roomBytesPerS(link, 0) * streamS / bytes;
-      concurrency.put(link.link().name(), Math.min(vms, (int) Math.ceil(streams - 1e-6)));
+    for (HallPair halls : bytes.keySet()) {
+      for (Hop hop : links.topology().hops(halls)) {
+        int own = (int) Math.ceil(streams * carried.of(hop) / allBytes - 1e-6);
+        concurrency.merge(hop.link().name(), Math.min(vms, own), Math::max);
+      }
     }
     return new Wave(
         number,

@@ -13,6 +13,7 @@ import java.util.function.ToDoubleFunction;
  *
  * <ol>
  *   <li>split groups that have no time in hand;
+ *   <li>drains of a higher priority, and within one priority:
  *   <li>units whose windows press, the first to close first;
  *   <li>other groups that are split or being staged;
  *   <li>all the rest, whose order changes only what the night costs.
@@ -21,7 +22,7 @@ import java.util.function.ToDoubleFunction;
  * @param dueS on the plan's clock, when a window that presses closes; otherwise infinite
  * @param apart the unit's declared group is split, or about to be
  */
-public record Precedence(boolean hurried, double dueS, boolean apart)
+public record Precedence(boolean hurried, int priority, double dueS, boolean apart)
     implements Comparable<Precedence> {
   /** The close of a window that does not press, or of none. */
   public static final double NOT_DUE = Double.POSITIVE_INFINITY;
@@ -29,13 +30,18 @@ public record Precedence(boolean hurried, double dueS, boolean apart)
   /** A window that is forecast to be missed is still tried, but after all that can be kept. */
   public static final double DUE_LAST = Double.MAX_VALUE;
 
-  /** That of a unit which only waits for its turn. */
-  public static final Precedence IN_TURN = new Precedence(false, NOT_DUE, false);
+  /** That of a unit which takes only what no other wants. */
+  public static final Precedence LAST = inTurn(Integer.MIN_VALUE);
 
   // A split group has time in hand while it has its crossing's time twice, and a share of its
   // limit.
   private static final double CALM_TIMES = 2;
   private static final double CALM_SHARE = 0.25;
+
+  /** That of a unit which only waits for its turn, in a drain of that priority. */
+  public static Precedence inTurn(int priority) {
+    return new Precedence(false, priority, NOT_DUE, false);
+  }
 
   /**
    * That of a unit whose turn has come. A split group's window counts only towards its time in
@@ -43,8 +49,9 @@ public record Precedence(boolean hurried, double dueS, boolean apart)
    *
    * @param hurried {@link #inHandS} has run out
    */
-  public static Precedence of(boolean split, boolean staged, boolean hurried, double dueS) {
-    return new Precedence(split && hurried, split ? NOT_DUE : dueS, split || staged);
+  public static Precedence of(
+      int priority, boolean split, boolean staged, boolean hurried, double dueS) {
+    return new Precedence(split && hurried, priority, split ? NOT_DUE : dueS, split || staged);
   }
 
   /**
@@ -95,6 +102,7 @@ public record Precedence(boolean hurried, double dueS, boolean apart)
   public int compareTo(Precedence other) {
     return ComparisonChain.start()
         .compareTrueFirst(hurried, other.hurried)
+        .compare(other.priority, priority)
         .compare(dueS, other.dueS)
         .compareTrueFirst(apart, other.apart)
         .result();

@@ -26,19 +26,24 @@ final class Predictor {
 
   private final Backlog backlog;
   private final Rates rates;
-  private final CostModel costs;
-  private final Trunk trunk;
+  private final CostModel sideBySide;
+  private final PlannedLinks links;
   private final Traffic traffic;
-  private final WireRate room;
+
   private final double hallBytes;
 
-  Predictor(Backlog backlog, Rates rates, CostModel costs, Trunk trunk, Traffic traffic) {
+  // Those of the job in hand.
+  private CostModel costs;
+  private WireRate room = new WireRate(0);
+
+  Predictor(Backlog backlog, Rates rates, CostModel costs, PlannedLinks links, Traffic traffic) {
     this.backlog = backlog;
     this.rates = rates;
     this.costs = costs;
-    this.trunk = trunk;
+    sideBySide = costs;
+    this.links = links;
     this.traffic = traffic;
-    room = new WireRate(trunk.workingBytesPerS());
+
     hallBytes =
         backlog.site().vms().stream()
             .filter(vm -> backlog.goals().containsKey(vm.name()))
@@ -46,8 +51,14 @@ final class Predictor {
             .sum();
   }
 
+  private void takeUp(Job job) {
+    costs = sideBySide.apart(backlog.roundTripS(job.pair()));
+    room = new WireRate(links.workingBytesPerS(job.pair()));
+  }
+
   /** The job must have been routed. */
   void predict(Job job) {
+    takeUp(job);
 
     List<Member> expected = new ArrayList<>(job.moves.size());
     List<Copy> copies = new ArrayList<>(job.moves.size());
@@ -117,27 +128,32 @@ final class Predictor {
 
   /** How the job could cross by what is known of its writes, while there is this much chatter. */
   Feasibility under(Job job, double chatterBytesPerS) {
+    takeUp(job);
     List<Member> known = known(job);
-    double taken = trunk.takenBy(chatterBytesPerS);
+    double taken = links.takenBy(job.pair(), chatterBytesPerS);
     return Feasibility.of(
         known,
         job.split,
         backlog.site(),
         backlog.controls(),
         costs,
-        roomUnder(chatterBytesPerS),
-        () -> trunk.takenBy(chatterBytesPerS + traffic.mostWithin(job.name, known.size())) - taken);
+        roomUnder(job, chatterBytesPerS),
+        () ->
+            links.takenBy(job.pair(), chatterBytesPerS + traffic.mostWithin(job.name, known.size()))
+                - taken);
   }
 
   /** How long its moves would take then. */
   double timeUnderS(Job job, double chatterBytesPerS) {
-    var crossing = new CrossingTime(costs, roomUnder(chatterBytesPerS));
+    takeUp(job);
+    var crossing = new CrossingTime(costs, roomUnder(job, chatterBytesPerS));
     known(job).forEach(member -> crossing.add(member, rates.filledBytes(member.vm())));
     return crossing.timeS();
   }
 
-  private WireRate roomUnder(double chatterBytesPerS) {
-    return new WireRate(Math.max(1, room.bytesPerS() - trunk.takenBy(chatterBytesPerS)));
+  private WireRate roomUnder(Job job, double chatterBytesPerS) {
+    return new WireRate(
+        Math.max(1, room.bytesPerS() - links.takenBy(job.pair(), chatterBytesPerS)));
   }
 
   private List<Member> known(Job job) {

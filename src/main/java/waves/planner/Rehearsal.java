@@ -1,15 +1,24 @@
 package waves.planner;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
+import waves.site.HallPair;
+import waves.site.Hop;
 
 /**
  * Plays the night as a flow of bytes: by {@link Precedence} and in order, each move takes what the
@@ -19,9 +28,6 @@ import waves.planner.Job.PlannedMove;
 final class Rehearsal {
   /** How many moves may be passed over for want of a host or rack, before the links wait too. */
   private static final int LOOKAHEAD = 512;
-
-  /** Where chatter leaves no room, the night is played on at this share of the links. */
-  private static final double CHOKED_SHARE = 0.02;
 
   /** Starts are set as if hosts and racks were this much slower, so a delay can be made up. */
   private static final double BOOKED_SHARE = 0.8;
@@ -48,10 +54,19 @@ final class Rehearsal {
   /** Stale once one of the rack's moves has ended. */
   private record Queued(double leftS, Resource rack) {}
 
-  private final Trunk trunk;
-  private final Cut cut;
+  private final PlannedLinks links;
+  private final HallTraffic chatter;
   private final Resources resources;
-  private final Allocator allocator = new Allocator();
+  private final Allocator allocator;
+
+  /** Of each job that has yet to cross, the halls that its moves go between. */
+  private final Multiset<HallPair> pairs = LinkedHashMultiset.create();
+
+  /** What the links carry between each pair in all. */
+  private final Map<HallPair, Double> linkBytes = new LinkedHashMap<>();
+
+  /** What each hop has offered so far. */
+  private final Map<Hop, Double> offeredBytes = new HashMap<>();
 
   /** What each resource carries in all, and has yet to carry. */
   private final Load carried = new Load();
@@ -82,43 +97,47 @@ final class Rehearsal {
   private double criticalS;
 
   /** How many moves that wait for a rack have been passed over in this round. */
-  private int passed;
+  private final Multiset<HallPair> passed = HashMultiset.create();
 
-  private boolean linksHaveRoom;
+  /** The pairs whose paths have rate left. */
+  private final Set<HallPair> open = new HashSet<>();
+
+  private Map<HallPair, Double> chatterNow = Map.of();
+  private double leftLinkBytes;
   private double nowS;
   private double roomBytesPerS;
 
-  private double offeredBytes;
   private double chatterBytes;
   private double peakChatterBytesPerS;
   private double chokedS;
 
-  private Rehearsal(Traffic traffic, Trunk trunk, Resources resources, boolean forwards) {
+  private Rehearsal(Traffic traffic, PlannedLinks links, Resources resources, boolean forwards) {
     this.resources = resources;
     this.forwards = forwards;
+    allocator = new Allocator(links.usable());
     waiting = new WaitingMoves(forwards, this::makeWay);
     double portShare = forwards ? BUSY_SHARE : BOOKED_SHARE;
     resources.all().forEach(resource -> allocator.limit(resource, portShare * resource.perS()));
-    this.trunk = trunk;
-    this.cut = new Cut(traffic);
+    this.links = links;
+    chatter = new HallTraffic(traffic);
   }
 
   /** Nothing is sent until {@code startS}. Later moves get ready while earlier ones copy. */
   static Forecast play(
       List<Job> byStart,
       Traffic traffic,
-      Trunk trunk,
+      PlannedLinks links,
       Resources resources,
       double floorS,
       double startS) {
-    Rehearsal night = new Rehearsal(traffic, trunk, resources, true);
+    Rehearsal night = new Rehearsal(traffic, links, resources, true);
     List<Job> movable = byStart.stream().filter(job -> job.obstacle == null).toList();
 
     movable.forEach(night::enqueue);
     night.run();
     double bytes = movable.stream().mapToDouble(job -> job.bytes).sum() + night.uncompressedBytes;
-    boolean stopped = bytes > 0 && trunk.roomBytesPerS(0) <= 0;
-    List<Bound> bounds = night.bounds(movable, bytes);
+    boolean stopped = Double.isInfinite(links.room().timeS(night.linkBytes));
+    List<Bound> bounds = night.bounds(movable);
     double streamS =
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
     NightEnd end =
@@ -172,11 +191,12 @@ final class Rehearsal {
    * Plays the night from its end to its beginning, which gives each job the latest start that keeps
    * the ends in order. The last moves so end together, and a slow host works from the start.
    */
-  static void playBackwards(List<Job> byEnd, Traffic traffic, Trunk trunk, Resources resources) {
-    Rehearsal night = new Rehearsal(traffic, trunk, resources, false);
+  static void playBackwards(
+      List<Job> byEnd, Traffic traffic, PlannedLinks links, Resources resources) {
+    Rehearsal night = new Rehearsal(traffic, links, resources, false);
     for (Job job : byEnd.reversed()) {
       if (job.obstacle == null) {
-        night.cut.flip(job);
+        night.chatter.move(job);
         night.enqueue(job);
       }
     }
@@ -213,15 +233,28 @@ final class Rehearsal {
     job.copying = job.moves.size();
     job.unsentBytes = job.bytes;
     job.crossed = false;
-    job.precedence = Precedence.IN_TURN;
+    job.precedence = Precedence.inTurn(job.drainPriority);
     job.waitedForWindow = forwards && job.aheadS > 0;
     boolean firstBinds = forwards && job.staged && Double.isFinite(job.closesS);
     for (PlannedMove move : Precedence.ofMembers(job.moves, PlannedMove::timeS, firstBinds)) {
       var stream = new Transfer(job, move, waiting.size());
 
       carried.add(stream.needs, move.bytes);
-      left.add(stream.needs, move.bytes);
+      addLeft(stream, move.bytes);
+      addToLinks(stream, move.bytes);
+      pairs.add(stream.needs.halls());
       waiting.add(stream);
+    }
+  }
+
+  private void addLeft(Transfer stream, double bytes) {
+    left.add(stream.needs, bytes);
+    leftLinkBytes += stream.needs.halls().isLocal() ? 0 : bytes;
+  }
+
+  private void addToLinks(Transfer stream, double bytes) {
+    if (!stream.needs.halls().isLocal()) {
+      linkBytes.merge(stream.needs.halls(), bytes, Double::sum);
     }
   }
 
@@ -282,23 +315,43 @@ final class Rehearsal {
 
   private void pass(double spanS) {
     nowS += spanS;
-    offeredBytes += spanS * roomBytesPerS;
-    chatterBytes += spanS * cut.bytesPerS();
-    if (spanS > 0) {
-      double usedShare = Math.clamp(allocator.used(Resource.LINKS) / roomBytesPerS, 0, 1);
-      spells.add(new Forecast.Spell(nowS, usedShare, cut.bytesPerS()));
-      peakChatterBytesPerS = Math.max(peakChatterBytesPerS, cut.bytesPerS());
-    }
-    if (trunk.roomBytesPerS(cut.bytesPerS()) <= 0) {
-      chokedS += spanS;
+    if (forwards && spanS > 0) {
+      record(spanS);
     }
     for (Transfer stream : raw) {
-      uncompressedBytes += spanS * stream.bytesPerS * (1 / stream.needs.packed() - 1);
+      double moreBytes = spanS * stream.bytesPerS * (1 / stream.needs.packed() - 1);
+      uncompressedBytes += moreBytes;
+      addToLinks(stream, moreBytes);
       allocator.release(stream.needs.raw(), stream.bytesPerS / stream.needs.packed());
       setRate(stream, 0);
     }
     hungry.addAll(0, raw);
     raw.clear();
+  }
+
+  /** Notes for the forecast what the links carried in the span that has just passed. */
+  private void record(double spanS) {
+    LinkRates usable = allocator.links().usable();
+    usable
+        .topology()
+        .hops()
+        .forEach(hop -> offeredBytes.merge(hop, spanS * usable.of(hop), Double::sum));
+    double chatterBytesPerS = chatter.bytesPerS();
+    chatterBytes += spanS * chatterBytesPerS;
+    peakChatterBytesPerS = Math.max(peakChatterBytesPerS, chatterBytesPerS);
+    Map<HallPair, Double> used = allocator.links().used();
+    double usedBytesPerS = used.values().stream().mapToDouble(Double::doubleValue).sum();
+    double usedShare = roomBytesPerS > 0 ? Math.min(usedBytesPerS / roomBytesPerS, 1) : 1;
+    spells.add(new Forecast.Spell(nowS, usedShare, used, chatterNow));
+    LinkRates room = links.room(chatterNow);
+    if (pairs.elementSet().stream().anyMatch(halls -> room.between(halls) <= 0)) {
+      chokedS += spanS;
+    }
+  }
+
+  /** The VM switches over, or where the night is played backwards, has yet to. */
+  private void cross(PlannedMove move) {
+    chatter.move(move.node, forwards ? move.ports.halls().to() : move.from.hall());
   }
 
   private void finish(Transfer stream) {
@@ -311,15 +364,16 @@ final class Rehearsal {
       hungry.addFirst(stream);
       return;
     }
-    left.add(stream.needs, -stream.move.bytes);
+    addLeft(stream, -stream.move.bytes);
     job.unsentBytes -= stream.move.bytes;
-    double before = cut.bytesPerS();
+    double before = chatter.on(job.pair());
     if (job.staged) {
       if (job.copying == job.moves.size()) {
         job.splitAtS = nowS;
-        job.underBytesPerS = before + (job.split ? 0 : cut.riseWithOthers(job.vms()));
+        job.underBytesPerS =
+            before + (job.split ? 0 : chatter.riseWithOthers(job.vms(), job.pair()));
       }
-      cut.flip(stream.move);
+      cross(stream.move);
     }
     if (--job.copying > 0) {
       return;
@@ -337,49 +391,59 @@ final class Rehearsal {
   private void hold(Job job, int sign) {
     for (PlannedMove move : job.moves) {
       double bytesPerS = Math.min(move.topBytesPerS, HOLD_TIMES * move.writesBytesPerS);
-      allocator.charge(move.ports.and(Resource.LINKS, 1), sign * bytesPerS);
+      allocator.charge(move.ports.withLinks(), sign * bytesPerS);
     }
   }
 
   private void commit(Job job) {
-    double before = job.staged ? job.chatterBytesPerS : cut.bytesPerS();
+    HallPair halls = job.pair();
+    double before = job.staged ? job.chatterBytesPerS : chatter.on(halls);
+    job.moves.forEach(move -> pairs.remove(move.ports.halls()));
     job.endS = nowS;
     if (!job.staged) {
       job.underBytesPerS = before;
-      cut.flip(job);
+      job.moves.forEach(this::cross);
     }
-    if (cut.bytesPerS() > before
-        && trunk.roomBytesPerS(0) > 0
-        && trunk.roomBytesPerS(cut.bytesPerS() + Trunk.CHATTER_RESERVE * before) <= 0) {
+    if (forwards && chatter.on(halls) > before && chokes(halls, HallTraffic.RESERVE * before)) {
       // The night would not begin this move, however soon the next one relieved the links.
       chokedS += job.timeS;
-      peakChatterBytesPerS = Math.max(peakChatterBytesPerS, cut.bytesPerS());
+      peakChatterBytesPerS = Math.max(peakChatterBytesPerS, chatter.bytesPerS());
     }
     waiting.crossed(job);
   }
 
+  /** Whether chatter, with so much more of their own, takes all the room that the halls have. */
+  private boolean chokes(HallPair halls, double moreBytesPerS) {
+    Map<HallPair, Double> all = chatter.byPair();
+    all.merge(halls, moreBytesPerS, Double::sum);
+    return links.room().between(halls) > 0 && links.room(all).between(halls) <= 0;
+  }
+
   private void feed() {
-    double working = trunk.workingBytesPerS();
-    roomBytesPerS =
-        trunk.roomBytesPerS(0) <= 0
-            ? working
-            : Math.max(CHOKED_SHARE * working, trunk.usableBytesPerS(cut.bytesPerS()));
-    allocator.limit(Resource.LINKS, roomBytesPerS);
+    chatterNow = chatter.byPair();
+    allocator.links().offer(links.rehearsed(chatterNow, linkBytes.keySet()));
+    roomBytesPerS = allocator.links().usable().together(pairs.elementSet());
     double rackS = busiestRackS();
     criticalS =
-        Lookahead.linksCanIdle(leftS(Resource.LINKS), rackS) ? Lookahead.IDLE_SHARE * rackS : 0;
-    passed = 0;
+        Lookahead.linksCanIdle(leftLinkBytes / roomBytesPerS, rackS)
+            ? Lookahead.IDLE_SHARE * rackS
+            : 0;
+    passed.clear();
     waiting.review(nowS);
     noteLinks();
     hungry.removeIf(this::topUp);
-    while (hungry.size() < LOOKAHEAD
-        && linksHaveRoom
-        && waiting.next(nowS) instanceof Transfer stream) {
+    Multiset<HallPair> unfed = HashMultiset.create();
+    if (!open.isEmpty()) {
+      hungry.forEach(stream -> unfed.add(stream.needs.halls()));
+    }
+    while (waiting.next(halls -> open.contains(halls) && unfed.count(halls) < LOOKAHEAD, nowS)
+        instanceof Transfer stream) {
       if (!topUp(stream)) {
         hungry.add(stream);
+        unfed.add(stream.needs.halls());
       }
     }
-    if (linksHaveRoom) {
+    if (!open.isEmpty()) {
       hungry.removeIf(stream -> stream.bytesPerS == 0 && sendRaw(stream));
       List.copyOf(running).stream().filter(this::sendRaw).forEach(hungry::remove);
     }
@@ -411,16 +475,23 @@ final class Rehearsal {
   }
 
   private void noteLinks() {
-    linksHaveRoom = allocator.free(Resource.LINKS) > NEGLIGIBLE * roomBytesPerS;
+    LinkShares shares = allocator.links();
+    open.clear();
+    for (HallPair halls : pairs.elementSet()) {
+      if (shares.free(halls) > NEGLIGIBLE * shares.usable().between(halls)) {
+        open.add(halls);
+      }
+    }
   }
 
   /** Returns whether the stream now has all the rate that it can use. */
   private boolean topUp(Transfer stream) {
-    if (!linksHaveRoom) {
+    HallPair halls = stream.needs.halls();
+    if (open.isEmpty() || !open.contains(halls)) {
       return false;
     }
     boolean begun = stream.isBegun();
-    boolean far = !begun && passed >= Lookahead.NEAR;
+    boolean far = !begun && !halls.isLocal() && passed.count(halls) >= Lookahead.NEAR;
     if (far && stream.job.moves.size() > 1 && stream.job.startS > nowS) {
       return false; // A group does not begin out of turn for the sake of one member.
     }
@@ -431,7 +502,7 @@ final class Rehearsal {
       waits = allocator.free(stream.awaited) <= NEGLIGIBLE * top;
     }
     if (waits) {
-      passed += !begun && stream.awaited.kind() == Resource.Kind.RACK ? 1 : 0;
+      passed.add(halls, !begun && stream.awaited.kind() == Resource.Kind.RACK ? 1 : 0);
       return false;
     } else if (far && !isWorthRunningAhead(stream.move.ports)) {
       return false;
@@ -449,7 +520,7 @@ final class Rehearsal {
     return critical;
   }
 
-  private List<Bound> bounds(List<Job> jobs, double bytes) {
+  private List<Bound> bounds(List<Job> jobs) {
     if (jobs.isEmpty()) {
       return List.of();
     }
@@ -459,7 +530,11 @@ final class Rehearsal {
             .max(Comparator.comparingDouble(this::leastS))
             .orElseThrow();
     List<Bound> bounds = new ArrayList<>();
-    bounds.add(new Bound(Kind.LINKS, "", bytes, bytes * nowS / offeredBytes));
+    if (!linkBytes.isEmpty()) {
+      LinkRates mean = links.topology().rates(hop -> offeredBytes.getOrDefault(hop, 0.0) / nowS);
+      double bytes = linkBytes.values().stream().mapToDouble(Double::doubleValue).sum();
+      bounds.add(new Bound(Kind.LINKS, "", bytes, mean.timeS(linkBytes)));
+    }
     bounds.add(new Bound(Kind.GUEST, longest.vm.name(), longest.bytes, leastS(longest)));
     bounds.add(busiest(Kind.HOST, Resource.Kind.HOST));
     bounds.add(busiest(Kind.RACK, Resource.Kind.RACK));
@@ -473,7 +548,8 @@ final class Rehearsal {
 
   /** How long a move takes by itself, compressed or raw. */
   private double leastS(PlannedMove move) {
-    double rawBytesPerS = Math.min(move.ports.raw().topPerS(), trunk.workingBytesPerS());
+    double rawBytesPerS =
+        Math.min(move.ports.raw().topPerS(), links.workingBytesPerS(move.ports.halls()));
     return Math.min(move.timeS(), move.bytes / move.ports.packed() / rawBytesPerS);
   }
 

@@ -36,12 +36,12 @@ final class Repacker {
     this.trialsLeft = mostTrials;
   }
 
-  /** A host that now fits the VM, or null with nothing changed. */
-  @Nullable HostCapacity makeRoom(Vm vm) {
+  /** One of these hosts that now fits the VM, or null with nothing changed. */
+  @Nullable HostCapacity makeRoom(Vm vm, List<HostCapacity> hall) {
     if (trialsLeft <= 0) {
       return null;
     }
-    List<HostCapacity> hall = book.choices(vm);
+
     trialsLeft -= hall.size();
     List<HostCapacity> targets =
         hall.stream()

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Resource.Kind;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
 
@@ -15,22 +16,23 @@ import waves.site.Limits;
 public final class Resources {
   static final double NANOS_A_SECOND = 1e9;
 
-  private final List<Resource> all = new ArrayList<>(List.of(Resource.LINKS, Resource.WAY_BACK));
+  private final List<Resource> all = new ArrayList<>();
   private final Map<Kind, Map<String, Resource>> byName = new EnumMap<>(Kind.class);
 
   /**
    * What a move needs besides the links: its hosts' ports and their racks' uplinks, a byte of each
-   * for every byte on the wire.
+   * for every byte on the wire. A move within a rack needs no uplink.
    *
    * @param to null while the move has no destination
    */
   public Needs between(Host from, @Nullable Host to, Limits limits) {
-    Needs needs = Needs.stream(limits.streamBytesPerS());
+    Needs needs =
+        Needs.stream(limits.streamBytesPerS(), to == null ? Needs.NOWHERE : HallPair.of(from, to));
     for (Host host : to == null ? List.of(from) : List.of(from, to)) {
-      needs =
-          needs
-              .and(named(Kind.HOST, host.name(), host.migrationBytesPerS()), 1)
-              .and(named(Kind.RACK, host.rackKey(), limits.rackBudgetBytesPerS()), 1);
+      needs = needs.and(named(Kind.HOST, host.name(), host.migrationBytesPerS()), 1);
+      if (to == null || !to.hall().equals(from.hall()) || !to.rack().equals(from.rack())) {
+        needs = needs.and(named(Kind.RACK, host.rackKey(), limits.rackBudgetBytesPerS()), 1);
+      }
     }
     return needs;
   }
@@ -74,7 +76,7 @@ public final class Resources {
     return resource;
   }
 
-  /** In the order in which they were first needed, after the links. */
+  /** In the order in which they were first needed. */
   public List<Resource> all() {
     return Collections.unmodifiableList(all);
   }

@@ -24,11 +24,11 @@ final class SharedWindows {
    *
    * @param stretch how many times as long as predicted each copy is taken to need
    */
-  static void stagger(List<Job> jobs, double linksBytesPerS, double stretch) {
+  static void stagger(List<Job> jobs, PlannedLinks links, double stretch) {
     jobs.forEach(job -> job.aheadS = 0);
-    Map<Resource, Double> freeUntilS = new HashMap<>();
+    Map<Record, Double> freeUntilS = new HashMap<>();
     for (Job job : lastFirst(jobs)) {
-      Map<Resource, Double> busyS = busyS(job, linksBytesPerS);
+      Map<Record, Double> busyS = busyS(job, links);
       double endS = Ordering.aimS(job);
       double startS = endS - job.timeS;
       for (var busy : busyS.entrySet()) {
@@ -36,7 +36,7 @@ final class SharedWindows {
         freeUntilS.put(busy.getKey(), untilS - stretch * busy.getValue());
         startS = Math.min(startS, untilS - stretch * job.timeS);
       }
-      job.aheadS = Math.clamp(job.releaseS() - startS, 0, job.longestWaitS());
+      job.aheadS = Math.clamp(job.windowReleaseS() - startS, 0, job.longestWaitS());
     }
   }
 
@@ -52,7 +52,7 @@ final class SharedWindows {
         .forEach(job -> lastEndsS.merge(job.window, job.endS, Math::max));
     return job ->
         job.aheadS + job.slowedS > 0
-            ? job.releaseS()
+            ? job.windowReleaseS()
             : Math.min(
                 Math.max(0, job.startS)
                     + (job.closesS - lastEndsS.getOrDefault(job.window, job.endS)) / 2,
@@ -70,12 +70,14 @@ final class SharedWindows {
         .toList();
   }
 
-  /** How long the job would keep each resource busy. */
-  private static Map<Resource, Double> busyS(Job job, double linksBytesPerS) {
-    Map<Resource, Double> busyS = new HashMap<>();
+  /**
+   * How long the job would keep each {@link Resource} busy, and the paths of its {@link HallPair}.
+   */
+  private static Map<Record, Double> busyS(Job job, PlannedLinks links) {
+    Map<Record, Double> busyS = new HashMap<>();
     for (PlannedMove move : job.moves) {
       double bytes = move.leftShare * move.bytes;
-      busyS.merge(Resource.LINKS, bytes / linksBytesPerS, Double::sum);
+      busyS.merge(job.pair(), bytes / links.workingBytesPerS(job.pair()), Double::sum);
       for (int i = 0; i < move.ports.size(); i++) {
         Resource port = move.ports.resource(i);
         busyS.merge(port, bytes * move.ports.cost(i) / port.perS(), Double::sum);

@@ -1,9 +1,11 @@
 package waves.planner;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import waves.planner.Job.PlannedMove;
+import waves.site.HallPair;
 import waves.site.Units;
 
 /**
@@ -24,21 +26,26 @@ final class Stranding {
   private Stranding() {}
 
   /** Sets which of the jobs lead, and which follow them. They must have been predicted. */
-  static void find(List<Job> jobs, Traffic traffic, Trunk trunk, Predictor predictor) {
-    List<Job> movable = jobs.stream().filter(job -> job.obstacle == null).toList();
-    var end = new Cut(traffic);
+  static void find(List<Job> jobs, Traffic traffic, PlannedLinks links, Predictor predictor) {
+    List<Job> movable =
+        jobs.stream().filter(job -> job.obstacle == null && !job.pair().isLocal()).toList();
+    var end = new HallTraffic(traffic);
     Map<String, Job> byVm = new HashMap<>();
     for (Job job : movable) {
-      end.flip(job);
+      end.move(job);
       job.moves.forEach(move -> byVm.put(move.vm.name(), job));
     }
     for (Job job : movable) {
-      double chatter = end.bytesPerS() + end.changeIfCrossed(job.vms());
+      HallPair halls = job.pair();
+      Map<String, String> stays = new LinkedHashMap<>();
+      job.moves.forEach(move -> stays.put(move.vm.name(), move.from.hall()));
+      double chatter = end.on(halls) + end.changeIfMoved(stays, halls);
+      double taken = links.takenBy(halls, chatter);
       job.leads =
-          trunk.takenBy(chatter) > 0
-              && trunk.usableBytesPerS(chatter) > 0
+          taken > 0
+              && taken < links.usable().between(halls)
               && (predictor.under(job, chatter).obstacle() != null
-                  || !canBeInTime(job, chatter, end.bytesPerS(), predictor));
+                  || !canBeInTime(job, chatter, end.on(halls), predictor));
     }
     for (Job leader : movable.stream().filter(job -> job.leads).toList()) {
       for (PlannedMove move : leader.moves) {
@@ -73,6 +80,8 @@ final class Stranding {
 
   private static boolean canWait(Job job, Job leader) {
     return !job.urgent()
+        && job.drainPriority <= leader.drainPriority
+        && job.heldUntilS >= leader.heldUntilS
         && !job.follows.contains(leader)
         && job.closesS > Math.max(leader.timeS, leader.opensS) + job.timeS;
   }

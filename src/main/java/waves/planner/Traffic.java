@@ -6,21 +6,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import waves.planner.graph.Graph;
 import waves.site.Flow;
-import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 
 /**
- * Who talks to whom, and which side of the links each VM is on. An edge weighs what its pair sends
- * in the migration's direction while the two are apart: half of both ways added.
+ * Who talks to whom, and which hall each VM is in. An edge weighs what its pair sends each way
+ * while the two are apart: half of both ways added.
  */
 public final class Traffic {
   private final List<Vm> vms;
   private final Map<String, Integer> nodes;
-  private final boolean[] behind;
+  private final Site site;
+  private final List<String> halls;
+  private final int[] hallsOfNodes;
+
   private final Graph graph;
 
   /** By declared group, what each pair of its members sends each way. */
@@ -29,15 +30,14 @@ public final class Traffic {
   Traffic(Site site) {
     vms = site.vms();
     nodes = Maps.newHashMapWithExpectedSize(vms.size());
-    behind = new boolean[vms.size()];
-    Set<String> leaving =
-        site.hosts().stream()
-            .filter(host -> host.hall().equals(site.evacuation().from()))
-            .map(Host::name)
-            .collect(Collectors.toSet());
+    this.site = site;
+    halls = List.copyOf(site.halls());
+    hallsOfNodes = new int[vms.size()];
+    Map<String, Integer> hallsOfHosts = new HashMap<>();
+    site.hosts().forEach(host -> hallsOfHosts.put(host.name(), halls.indexOf(host.hall())));
     for (int node = 0; node < vms.size(); node++) {
       nodes.put(vms.get(node).name(), node);
-      behind[node] = leaving.contains(vms.get(node).host());
+      hallsOfNodes[node] = hallsOfHosts.getOrDefault(vms.get(node).host(), 0);
     }
     Graph.Builder edges = new Graph.Builder(vms.size());
     for (Flow flow : site.traffic()) {
@@ -82,9 +82,28 @@ public final class Traffic {
     return nodes.getOrDefault(vm, -1);
   }
 
-  /** By node, whether it is in the hall that is being emptied. The array is the caller's own. */
-  boolean[] behind() {
-    return behind.clone();
+  /** By number. */
+  List<String> halls() {
+    return halls;
+  }
+
+  /** By node, the number of its hall. The array is the caller's own. */
+  int[] hallsOfNodes() {
+    return hallsOfNodes.clone();
+  }
+
+  /** By node, whether it is in that hall. */
+  boolean[] isIn(String hall) {
+    int number = halls.indexOf(hall);
+    boolean[] inside = new boolean[hallsOfNodes.length];
+    for (int node = 0; node < inside.length; node++) {
+      inside[node] = hallsOfNodes[node] == number;
+    }
+    return inside;
+  }
+
+  Site site() {
+    return site;
   }
 
   Graph graph() {

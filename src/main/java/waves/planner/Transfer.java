@@ -24,7 +24,7 @@ final class Transfer {
   double bytes;
 
   /** What it last waited for. A long queue mostly waits for the same as before. */
-  Resource awaited = Resource.LINKS;
+  Resource awaited;
 
   /** When it would have sent those bytes at its top rate, once it has begun. */
   private double promptEndS = Double.NaN;
@@ -38,7 +38,8 @@ final class Transfer {
     this.turn = turn;
     this.job = job;
     this.move = move;
-    needs = move.ports.and(Resource.LINKS, 1);
+    needs = move.ports.withLinks();
+    awaited = needs.resource(0);
     bytes = move.leftShare * move.bytes;
   }
 

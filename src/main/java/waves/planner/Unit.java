@@ -1,6 +1,7 @@
 package waves.planner;
 
 import java.util.List;
+import waves.site.HallPair;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -9,6 +10,8 @@ import waves.site.Vm;
  *
  * @param name the group's, or the VM's
  * @param vms those that still have to move
+ * @param drain the most urgent of its VMs'
+ * @param halls the one that it leaves, and the one that it is planned for
  * @param split part of its declared group has crossed already
  * @param staged a declared group that cannot commit at once, and may cross VM by VM
  * @param throttled as far as its writes are known, it converges only under a throttle
@@ -25,6 +28,8 @@ public record Unit(
     String name,
     boolean declared,
     List<Vm> vms,
+    String drain,
+    HallPair halls,
     boolean split,
     boolean staged,
     boolean throttled,
@@ -37,4 +42,28 @@ public record Unit(
     double pressingS,
     double closesS,
     double timeS,
-    List<String> follows) {}
+    List<String> follows) {
+
+  /** On a clock that begins so much later. */
+  Unit sooner(double byS) {
+    return new Unit(
+        name,
+        declared,
+        vms,
+        drain,
+        halls,
+        split,
+        staged,
+        throttled,
+        cluster,
+        bytes,
+        startS - byS,
+        endS - byS,
+        window,
+        releaseS - byS,
+        pressingS - byS,
+        closesS - byS,
+        timeS,
+        follows);
+  }
+}

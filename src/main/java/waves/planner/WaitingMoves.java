@@ -5,12 +5,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.site.HallPair;
 
 /**
  * The moves of a {@link Rehearsal} that have no share of the links. Each comes up in the plan's
@@ -20,14 +24,37 @@ final class WaitingMoves {
   /** Times closer than this are taken for the same. */
   private static final double INSTANT_S = 1e-6;
 
+  private static final Comparator<Transfer> BY_PRECEDENCE =
+      Comparator.<Transfer, Precedence>comparing(stream -> stream.job.precedence)
+          .thenComparingInt(stream -> stream.turn);
+
+  /**
+   * The moves between one pair of halls.
+   *
+   * @param queue those whose turn has yet to come
+   * @param due those that wait only for rate
+   */
+  private record Line(Deque<Transfer> queue, PriorityQueue<Transfer> due) {
+    /** The one whose first move goes first. */
+    Queue<Transfer> first() {
+      return due.isEmpty()
+              || (!queue.isEmpty()
+                  && queue.element().job.precedence.outranks(due.element().job.precedence))
+          ? queue
+          : due;
+    }
+  }
+
   /** Windows and neighbours hold nothing back while the night is played backwards. */
   private final boolean forwards;
 
   /** Takes the rate from the moves that such a unit outranks. */
   private final Consumer<Precedence> makeWay;
 
-  /** Those whose turn has yet to come. */
-  private final Deque<Transfer> queue = new ArrayDeque<>();
+  /** By the halls that they go between, since each pair has its own room. */
+  private final Map<HallPair, Line> lines = new LinkedHashMap<>();
+
+  private int size;
 
   /** Those whose turn came before their window did. */
   private final PriorityQueue<Transfer> early =
@@ -35,12 +62,6 @@ final class WaitingMoves {
 
   /** Those that wait for another job to end: a neighbour that leads, or the group being staged. */
   private final List<Transfer> held = new ArrayList<>();
-
-  /** Those that wait only for rate. */
-  private final PriorityQueue<Transfer> due =
-      new PriorityQueue<>(
-          Comparator.<Transfer, Precedence>comparing(stream -> stream.job.precedence)
-              .thenComparingInt(stream -> stream.turn));
 
   /** The groups that are crossing VM by VM. Another is staged only once there is none. */
   private final List<Job> apart = new ArrayList<>();
@@ -54,17 +75,24 @@ final class WaitingMoves {
   }
 
   int size() {
-    return queue.size() + early.size();
+    return size;
+  }
+
+  private Line line(Transfer stream) {
+    return lines.computeIfAbsent(
+        stream.needs.halls(),
+        _ -> new Line(new ArrayDeque<>(), new PriorityQueue<>(BY_PRECEDENCE)));
   }
 
   /** Adds the next move in the plan's order. */
   void add(Transfer stream) {
-    (stream.job.waitedForWindow ? early : queue).add(stream);
+    (stream.job.waitedForWindow ? early : line(stream).queue).add(stream);
+    size++;
   }
 
   /** Takes back a move that has had to make way. */
   void resume(Transfer stream) {
-    due.add(stream);
+    line(stream).due.add(stream);
   }
 
   /** When a window next lets a move begin, or a split group's time in hand runs out. */
@@ -80,7 +108,7 @@ final class WaitingMoves {
   void review(double nowS) {
     while (early.peek() instanceof Transfer first && first.job.releaseS() <= nowS + INSTANT_S) {
       rank(first.job, nowS);
-      due.add(early.remove());
+      resume(early.remove());
       if (first.job.precedence.isDue() && !first.job.staged && first.job.follows.isEmpty()) {
         pressing.add(first.job);
       }
@@ -98,30 +126,36 @@ final class WaitingMoves {
     Precedence now =
         forwards
             ? Precedence.of(
+                job.drainPriority,
                 job.isSplitNow(),
                 apart.contains(job),
                 job.precedence.hurried() || job.hurriedAtS() <= nowS + INSTANT_S,
                 job.closesS)
-            : Precedence.IN_TURN;
+            : job.precedence;
     if (now.equals(job.precedence)) {
       return false;
     }
     // Only the moves of a staged group can be in line under an earlier rank.
-    List<Transfer> own = job.staged ? take(due, stream -> stream.job.equals(job)) : List.of();
+    List<Transfer> own = job.staged ? takeDue(job) : List.of();
     job.precedence = now;
-    due.addAll(own);
+    own.forEach(this::resume);
     return true;
   }
 
-  private static List<Transfer> take(PriorityQueue<Transfer> from, Predicate<Transfer> such) {
-    List<Transfer> taken = from.stream().filter(such).toList();
-    from.removeIf(such);
+  private List<Transfer> takeDue(Job job) {
+    List<Transfer> taken = new ArrayList<>();
+    lines
+        .values()
+        .forEach(line -> line.due.removeIf(stream -> stream.job.equals(job) && taken.add(stream)));
     return taken;
   }
 
-  /** The next move that waits for no window and for no other job, if there is one. */
-  @Nullable Transfer next(double nowS) {
-    while (nextDue(nowS) instanceof Transfer stream) {
+  /**
+   * The next move between such halls that waits for no window and for no other job, if there is
+   * one.
+   */
+  @Nullable Transfer next(Predicate<HallPair> open, double nowS) {
+    while (nextDue(open, nowS) instanceof Transfer stream) {
       Job job = stream.job;
       boolean setsOut = job.staged && !apart.contains(job);
       if ((setsOut && !job.split && !mayStage(job, nowS))
@@ -129,9 +163,10 @@ final class WaitingMoves {
         held.add(stream);
       } else if (setsOut) {
         apart.add(job);
-        due.add(stream);
+        resume(stream);
+        Deque<Transfer> queue = line(stream).queue;
         while (queue.peek() instanceof Transfer mate && mate.job.equals(job)) {
-          due.add(queue.remove());
+          resume(queue.remove());
         }
         rank(job, nowS);
         makeWay.accept(job.precedence);
@@ -151,20 +186,29 @@ final class WaitingMoves {
                         job.timeS, job.maxSplitS, other.opensS - nowS, other.timeS));
   }
 
-  private @Nullable Transfer nextDue(double nowS) {
-    if (!due.isEmpty()) {
-      return due.remove();
+  private @Nullable Transfer nextDue(Predicate<HallPair> open, double nowS) {
+    Queue<Transfer> best = null;
+    for (var pair : lines.entrySet()) {
+      Line line = pair.getValue();
+      if (!open.test(pair.getKey())) {
+        continue;
+      }
+      while (forwards
+          && line.queue.peek() instanceof Transfer first
+          && first.job.releaseS() > nowS + INSTANT_S) {
+        first.job.waitedForWindow = true;
+        early.add(line.queue.remove());
+      }
+      Queue<Transfer> own = line.first();
+      if (!own.isEmpty()
+          && (best == null || BY_PRECEDENCE.compare(own.element(), best.element()) < 0)) {
+        best = own;
+      }
     }
-    while (forwards
-        && queue.peek() instanceof Transfer first
-        && first.job.releaseS() > nowS + INSTANT_S) {
-      first.job.waitedForWindow = true;
-      early.add(queue.remove());
+    if (best instanceof Deque<Transfer> queue) {
+      rank(queue.element().job, nowS);
     }
-    if (queue.peek() instanceof Transfer first) {
-      rank(first.job, nowS);
-    }
-    return queue.poll();
+    return best == null ? null : best.remove();
   }
 
   /** The job has switched over, so those that waited for it may go. */
@@ -172,7 +216,7 @@ final class WaitingMoves {
     job.crossed = true;
     boolean wasInTheWay = job.staged ? apart.remove(job) : pressing.remove(job);
     if (wasInTheWay || job.leads) {
-      due.addAll(held);
+      held.forEach(this::resume);
       held.clear();
     }
   }

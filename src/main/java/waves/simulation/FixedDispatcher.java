@@ -17,6 +17,7 @@ import waves.planner.Compression;
 import waves.planner.Destinations;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
+import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Obstacle;
@@ -28,6 +29,8 @@ import waves.planner.Planner;
 import waves.planner.Waits;
 import waves.planner.Writes;
 import waves.planner.room.Rooms;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Units;
 import waves.site.Vm;
@@ -75,13 +78,13 @@ final class FixedDispatcher implements Dispatcher {
   }
 
   @Override
-  public double roomBytesPerS(String link, double nowS) {
-    return rooms.roomBytesPerS(link, nowS);
+  public double roomBytesPerS(Hop hop, double nowS) {
+    return rooms.roomBytesPerS(hop, nowS);
   }
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
+      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     if (plannedRevision != cluster.revision()) {
       plannedRevision = cluster.revision();
       Backlog backlog = cluster.backlog().get();
@@ -93,6 +96,9 @@ final class FixedDispatcher implements Dispatcher {
       perHost.merge(move.destination().name(), 1, Integer::sum);
     }
     var directives = new Directives();
+    List<HallPair> pairs = moves.stream().map(Move::halls).distinct().toList();
+    double usableBytesPerS =
+        pairs.stream().anyMatch(HallPair::isLocal) ? LinkRates.UNLIMITED : usable.together(pairs);
     share(moves, perHost, usableBytesPerS, nowS, directives);
     if (mayAdmit && destinations != null && !cluster.controls().holds(cluster.epochMs())) {
       admit(concurrency - moves.size(), destinations, perHost, directives);

@@ -39,4 +39,8 @@ public record Evacuation(
     }
     return java.util.Objects.requireNonNull(byEpochMs, "an evacuation needs a deadline");
   }
+
+  public List<HallPair> pairs() {
+    return targets.stream().map(to -> new HallPair(from, to)).toList();
+  }
 }

@@ -13,4 +13,15 @@ public record Hop(Link link, String from) {
   public Hop reversed() {
     return new Hop(link, to());
   }
+
+  /** It stays the same hop when later files change its link's speed. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Hop hop && link.name().equals(hop.link.name()) && from.equals(hop.from);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * link.name().hashCode() + from.hashCode();
+  }
 }

@@ -40,6 +40,10 @@ public record LinkPath(String name, String from, String to, List<Link> links) {
     return Optional.empty();
   }
 
+  public HallPair halls() {
+    return new HallPair(from, to);
+  }
+
   public LinkPath reversed() {
     return new LinkPath(name, to, from, links.reversed());
   }

@@ -1,8 +1,11 @@
 package waves.site;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -63,6 +66,16 @@ public record Site(
         .toList();
   }
 
+  /** For each two halls that a path joins, both ways round, the greatest length of their paths. */
+  public Map<HallPair, Double> longestBetweenHalls(ToDoubleFunction<LinkPath> length) {
+    Map<HallPair, Double> longest = new HashMap<>();
+    for (LinkPath path : allPaths()) {
+      longest.merge(path.halls(), length.applyAsDouble(path), Math::max);
+      longest.merge(path.halls().reversed(), length.applyAsDouble(path), Math::max);
+    }
+    return longest;
+  }
+
   private Stream<LinkPath> linksAndPaths() {
     return Stream.concat(
         links.stream().map(LinkPath::of),
@@ -97,11 +110,11 @@ public record Site(
     return link.bytesPerS() * limits.migrationShare();
   }
 
-  /** The part of what migration may put on the crossings that is not packet headers. */
+  /** The part of what migration may put on the links that is not packet headers. */
   public double payloadShare() {
     double all = 0;
     double payload = 0;
-    for (Link link : crossings()) {
+    for (Link link : links) {
       all += link.bytesPerS();
       payload += link.bytesPerS() * link.payloadShare();
     }
@@ -109,7 +122,7 @@ public record Site(
   }
 
   public boolean namesEveryMtu() {
-    return crossings().stream().allMatch(link -> link.mtu() > 0);
+    return links.stream().allMatch(link -> link.mtu() > 0);
   }
 
   /** The same site as real agents take it, with {@link Link#ASSUMED_MTU} where it names none. */

@@ -155,13 +155,24 @@ public final class SiteReader {
   private static void noteIdleLinks(
       Settings settings, List<Host> hosts, Consumer<String> warnings) {
     Set<String> halls = hosts.stream().map(Host::hall).collect(Collectors.toSet());
-    for (Link link : settings.links()) {
-      Stream.of(link.hallA(), link.hallB())
+    List<LinkPath> paths = new ArrayList<>();
+    settings.paths().forEach(path -> path.over(settings.links()).ifPresent(paths::add));
+    Set<Link> onPaths =
+        paths.stream().flatMap(path -> path.links().stream()).collect(Collectors.toSet());
+    settings.links().stream()
+        .filter(link -> !onPaths.contains(link))
+        .map(LinkPath::of)
+        .forEach(paths::add);
+    for (LinkPath path : paths) {
+      Stream.of(path.from(), path.to())
           .filter(hall -> !halls.contains(hall))
           .forEach(hall ->
               warnings.accept(
-                  "warning: link %s carries nothing, since hosts.csv has no host in %s."
-                      .formatted(Problems.quote(link.name()), Problems.quote(hall))));
+                  "warning: %s %s carries nothing, since hosts.csv has no host in %s."
+                      .formatted(
+                          path.links().size() == 1 ? "link" : "path",
+                          Problems.quote(path.name()),
+                          Problems.quote(hall))));
     }
   }
 

@@ -50,7 +50,7 @@ final class AgreementBench {
     }
 
     Advice advice() {
-      return new Advice(plan, new Trunk(plan.backlog(), Map.of()), 0);
+      return new Advice(plan, new PlannedLinks(plan.backlog(), Map.of()), 0);
     }
 
     List<String> disagreements() {

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.planner.Resource.Kind;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
 
@@ -22,19 +23,24 @@ class AllocatorTest {
   private static final double ALL = Double.POSITIVE_INFINITY;
 
   private final Resources resources = new Resources();
-  private final Allocator allocator = new Allocator();
+  private final Topology links = new Topology(Hall.of(1, 1).site());
+  private final Allocator allocator = new Allocator(links.rates(_ -> 1000 * GBPS));
+
+  private void offer(double bytesPerS) {
+    allocator.links().offer(links.rates(_ -> bytesPerS));
+  }
 
   private static Host host(String hall, String rack, int number, double gbps) {
     return new Host(hall + number, hall, rack, 1L << 40, 64, gbps * GBPS);
   }
 
   private Needs move(Host from, Host to) {
-    return resources.between(from, to, LIMITS).and(Resource.LINKS, 1);
+    return resources.between(from, to, LIMITS).withLinks();
   }
 
   @Test
   void movesAreServedInOrderUntilTheLinksAreFull() {
-    allocator.limit(Resource.LINKS, 3000 * MB);
+    offer(3000 * MB);
     List<Double> rates = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
       rates.add(
@@ -57,7 +63,7 @@ class AllocatorTest {
     double rate = allocator.grant(needs, 0, 1000 * MB);
     assertThat(allocator.grant(needs, rate, 10 * MB)).isEqualTo(1000 * MB);
     assertThat(allocator.grant(needs, rate, ALL)).isEqualTo(1250 * MB);
-    assertThat(allocator.used(Resource.LINKS)).isEqualTo(1250 * MB);
+    assertThat(allocator.links().used().get(new HallPair("a", "b"))).isEqualTo(1250 * MB);
   }
 
   @Test
@@ -79,11 +85,11 @@ class AllocatorTest {
   @Test
   void aMoveGoesRawOnlyWhereTheLinksLeaveItMoreMemoryASecond() {
     Needs needs = compressed(2, 8);
-    allocator.limit(Resource.LINKS, 800 * MB);
+    offer(800 * MB);
     double held = allocator.grant(needs, 0, ALL);
     assertThat(allocator.rawInstead(needs, held)).isZero();
-    assertThat(allocator.used(Resource.LINKS)).isCloseTo(held, within(1.0));
-    allocator.limit(Resource.LINKS, 1000 * MB);
+    assertThat(allocator.links().used().get(new HallPair("a", "b"))).isCloseTo(held, within(1.0));
+    offer(1000 * MB);
     assertThat(allocator.rawInstead(needs, held)).isCloseTo(1000 * MB, within(1.0));
   }
 
@@ -91,15 +97,13 @@ class AllocatorTest {
   private Needs compressed(double sourceCores, double destinationCores) {
     Host from = host("a", "r", 0, 25).withMigrationCores(sourceCores);
     Host to = host("b", "r", 0, 25).withMigrationCores(destinationCores);
-    return resources
-        .between(from, to, LIMITS, new Compression(0.5, 400 * MB))
-        .and(Resource.LINKS, 1);
+    return resources.between(from, to, LIMITS, new Compression(0.5, 400 * MB)).withLinks();
   }
 
   @Test
   void aChargeBeyondTheRoomLeavesNothingUntilItIsReleased() {
     Needs needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25));
-    allocator.limit(Resource.LINKS, 100 * MB);
+    offer(100 * MB);
     allocator.charge(needs, 300 * MB);
     assertThat(allocator.free(needs)).isZero();
     allocator.release(needs, 250 * MB);
@@ -126,7 +130,7 @@ class AllocatorTest {
     var dice = new Random(1);
     for (int round = 0; round < 200; round++) {
       allocator.clear();
-      allocator.limit(Resource.LINKS, dice.nextDouble(10_000 * MB));
+      offer(dice.nextDouble(10_000 * MB));
       for (int i = dice.nextInt(30); i > 0; i--) {
         int from = dice.nextInt(8);
         int to = dice.nextInt(8);
@@ -139,7 +143,7 @@ class AllocatorTest {
                     dice.nextBoolean()
                         ? Compression.RAW
                         : new Compression(dice.nextDouble(0.2, 1), 250 * MB))
-                .and(Resource.LINKS, 1);
+                .withLinks();
         double wanted = dice.nextDouble(1250 * MB);
         if (allocator.grant(needs, 0, wanted) < wanted) {
           assertThat(allocator.free(needs)).isLessThan(1);

@@ -13,6 +13,8 @@ import waves.simulation.Order;
 import waves.simulation.Policies;
 import waves.simulation.Setup;
 import waves.simulation.Simulation;
+import waves.site.Hop;
+import waves.site.Link;
 import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
@@ -75,12 +77,15 @@ final class ForecastBench {
     return writes;
   }
 
-  static Map<String, LinkState> links(World world) {
-    Map<String, LinkState> links = new HashMap<>();
-    world
-        .links()
-        .forEach((link, load) ->
-            links.put(link, new LinkState(load.at(0).bytesPerS(), load.at(0).tenantBytesPerS())));
+  static Map<Hop, LinkState> links(World world) {
+    Map<Hop, LinkState> links = new HashMap<>();
+    for (Link link : world.site().links()) {
+      if (world.links().containsKey(link.name())) {
+        var load = world.links().get(link.name()).at(0);
+        links.put(
+            world.site().outward(link), new LinkState(load.bytesPerS(), load.tenantBytesPerS()));
+      }
+    }
     return links;
   }
 

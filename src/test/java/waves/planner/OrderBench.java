@@ -46,7 +46,7 @@ final class OrderBench {
                 backlog,
                 new Rates(Map.of(), 1, PastMoves.NONE),
                 CostModel.of(site),
-                new Trunk(backlog, Map.of()),
+                new PlannedLinks(backlog, Map.of()),
                 new Traffic(site))
             ::predict);
   }
@@ -91,7 +91,8 @@ final class OrderBench {
   private List<Job> byWaves(List<Flow> flows) {
     Site told =
         new Site(site.links(), site.limits(), site.evacuation(), site.hosts(), site.vms(), flows);
-    return Ordering.byEnd(units, new Traffic(told), budgetBytesPerS);
+    var links = new PlannedLinks(Backlog.of(told, 0), Map.of());
+    return Ordering.byEnd(Ordering.arrange(units, new Traffic(told), links), links);
   }
 
   /** Recursive bisection numbers its parts from one end of the tree to the other. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.site.Hop;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Chatter;
@@ -183,19 +184,19 @@ class PlannerTest {
   }
 
   @Test
-  void theCutFollowsTheWorldsChatter() {
+  void thePlanFollowsTheWorldsChatter() {
     Site site = Generator.hall(400, 1).site();
     Plan plan = plan(site);
-    Cut cut = plan.newCut();
+    HallTraffic chatter = plan.newChatter();
     Chatter truth = new Chatter(World.asGuessed(site));
     for (Unit unit : plan.units()) {
-      double expected = cut.bytesPerS() + cut.changeIfCrossed(unit.vms());
+      double expected = chatter.bytesPerS() + chatter.changeIfMoved(unit.vms(), unit.halls());
       for (Vm vm : unit.vms()) {
-        cut.cross(vm.name());
-        cut.cross(vm.name());
+        chatter.move(vm.name(), unit.halls().to());
+        chatter.move(vm.name(), unit.halls().to());
         truth.runs(vm.name(), site.hosts().getLast().name());
       }
-      assertThat(cut.bytesPerS())
+      assertThat(chatter.bytesPerS())
           .isCloseTo(expected, within(1.0))
           .isCloseTo(truth.onLinks(0).values().stream().reduce(0.0, Double::sum), within(1.0));
     }
@@ -376,7 +377,7 @@ class PlannerTest {
     Hall hall = Hall.of(2, 2);
     hall.add("vm", "a0", 8, "");
     Backlog backlog = Backlog.of(hall.site(), 0);
-    Map<String, LinkState> down = Map.of("link", new LinkState(0, 0));
+    var down = Map.of(new Hop(backlog.site().links().getFirst(), "a"), new LinkState(0, 0));
     assertThat(Planner.plan(backlog, Map.of(), down).units()).hasSize(1);
     Assessment assessment = Assessment.of(backlog, Map.of(), down);
     assertThat(assessment.fits()).isFalse();
@@ -408,11 +409,11 @@ class PlannerTest {
   }
 
   private static double chatter(Plan plan, List<Unit> order) {
-    Cut cut = plan.newCut();
+    HallTraffic chatter = plan.newChatter();
     double sum = 0;
     for (Unit unit : order) {
-      sum += cut.bytesPerS() * unit.bytes();
-      unit.vms().forEach(vm -> cut.cross(vm.name()));
+      sum += chatter.bytesPerS() * unit.bytes();
+      unit.vms().forEach(vm -> chatter.move(vm.name(), unit.halls().to()));
     }
     return sum;
   }

@@ -134,7 +134,7 @@ class ReportTest {
   @Test
   void linksWithNoRoomGiveNoTimes() {
     Site site = OddNames.site();
-    var down = Map.of(site.links().getFirst().name(), new LinkState(0, 0));
+    var down = Map.of(site.outward(site.links().getFirst()), new LinkState(0, 0));
     Report report = PlanReport.of(Assessment.of(Backlog.of(site, 0), Map.of(), down), 0);
 
     assertThat(report.vms()).extracting(VmRow::switchS).allMatch(Objects::isNull);

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.function.Supplier;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
+import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Waits;
 import waves.planner.Writes;
+import waves.site.Hop;
 
 /** Admits nothing, so that a test sees requests exactly as the log left them. */
 public record StillDispatcher(double remainingS, Map<String, String> blocked)
@@ -24,13 +26,13 @@ public record StillDispatcher(double remainingS, Map<String, String> blocked)
   public void counted(LinkReading reading, double nowS) {}
 
   @Override
-  public double roomBytesPerS(String link, double nowS) {
+  public double roomBytesPerS(Hop hop, double nowS) {
     return 0;
   }
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, double usable, boolean mayAdmit, double nowS) {
+      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     return new Directives();
   }
 

@@ -242,7 +242,7 @@ final class Flight implements Move {
   }
 
   boolean commitsAlone() {
-    return attempt.getStaged() || vm.affinityGroup().isEmpty();
+    return attempt.getStaged() || vm.affinityGroup().isEmpty() || halls().isLocal();
   }
 
   double grantedThrottle() {

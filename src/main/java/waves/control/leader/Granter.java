@@ -1,7 +1,5 @@
 package waves.control.leader;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.List;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
@@ -13,7 +11,8 @@ import waves.control.proto.Grant;
 import waves.control.proto.Lane;
 import waves.control.proto.Order;
 import waves.control.proto.ToAgent;
-import waves.site.Link;
+import waves.site.HallPair;
+import waves.site.LinkPath;
 
 /** Writes a host's leases into a grant, and notes in the book what that grant may cause. */
 final class Granter {
@@ -165,7 +164,7 @@ final class Granter {
           || last.getBytesPerS() != bytesPerS
           || last.getAllowanceBytes() != lane.grantedAllowanceBytes
           || last.getBudgetBytesPerS() != lane.raisedUnderBytesPerS
-          || last.getMtu() != lane.account.link.mtu()) {
+          || last.getMtu() != lane.account.mtu) {
         changed = true;
         lane.stated =
             Lane.newBuilder()
@@ -173,7 +172,7 @@ final class Granter {
                 .setAddress(last == null ? address(flight, lane) : last.getAddress())
                 .setBytesPerS(bytesPerS)
                 .setAllowanceBytes(lane.grantedAllowanceBytes)
-                .setMtu(lane.account.link.mtu())
+                .setMtu(lane.account.mtu)
                 .setBudgetBytesPerS(lane.raisedUnderBytesPerS)
                 .build();
       }
@@ -184,7 +183,12 @@ final class Granter {
   /** It cannot change during an attempt, which names one incarnation of the destination. */
   private String address(Flight flight, LaneLease lane) {
     AgentState agent = ledger.agent(flight.receiver.host);
-    List<Link> links = ledger.fleet().site().crossings();
-    return requireNonNullElse(LinkAddresses.of(agent, lane.account.name, links), "");
+    HallPair halls = lane.account.halls;
+    List<LinkPath> paths = ledger.fleet().site().paths(halls.from(), halls.to());
+    return paths.stream()
+        .filter(path -> path.name().equals(lane.account.name))
+        .findAny()
+        .map(path -> LinkAddresses.of(agent, path, paths))
+        .orElse("");
   }
 }

@@ -255,7 +255,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
     return tracked != null
         && goal != null
         && fleet.site().hosts().stream()
-            .filter(host -> host.hall().equals(goal.hall()) && untried.test(host.name()))
+            .filter(host -> goal.halls().contains(host.hall()) && untried.test(host.name()))
             .filter(host -> reachable.test(host.name()) && !hosts.isClosed(host.name()))
             .filter(host -> !misfits.bars(vm, host.name()))
             .anyMatch(host -> Admissions.fits(ledger, tracked, host));

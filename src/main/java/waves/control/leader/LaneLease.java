@@ -4,14 +4,14 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Lane;
 
 /**
- * One move's lease on one link. Each of its rate and its allowance is wanted, then granted, and is
+ * One move's lease on one path. Each of its rate and its allowance is wanted, then granted, and is
  * held against the limits until the agent is known to have let go of it.
  */
 final class LaneLease {
   /** In place of a grant's number, for a change that no grant has carried yet. */
   static final long UNSENT = Long.MAX_VALUE;
 
-  final LinkAccount account;
+  PathAccount account;
 
   /** The rate that the router has given it. */
   long targetBytesPerS;
@@ -39,7 +39,7 @@ final class LaneLease {
   /** What it may soon want. Logged ahead, it lets the lane take over a rate with no commit. */
   long foreseenAllowanceBytes;
 
-  /** Its link's budget when it last came to hold more. */
+  /** Its path's budget when it last came to hold more. */
   long raisedUnderBytesPerS;
 
   boolean dialled;
@@ -55,13 +55,28 @@ final class LaneLease {
   /** As the last grant stated it. */
   @Nullable Lane stated;
 
-  LaneLease(LinkAccount account) {
+  LaneLease(PathAccount account) {
     this.account = account;
   }
 
   void holdAllowance(long bytes) {
-    account.heldAllowanceBytes += bytes - heldAllowanceBytes;
+    for (LinkAccount link : account.links) {
+      link.holdAllowance(bytes - heldAllowanceBytes);
+    }
     heldAllowanceBytes = bytes;
+  }
+
+  /** Counts what it holds against these links from now on, in place of the last. */
+  void moveTo(PathAccount next) {
+    for (LinkAccount link : account.links) {
+      link.holdAllowance(-heldAllowanceBytes);
+      link.heldBytesPerS -= heldBytesPerS;
+    }
+    account = next;
+    for (LinkAccount link : account.links) {
+      link.holdAllowance(heldAllowanceBytes);
+      link.heldBytesPerS += heldBytesPerS;
+    }
   }
 
   /** The log's figure only has to be no less than what is held. */

@@ -34,9 +34,11 @@ import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.Dispatcher.Ending;
+import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.Pace;
 import waves.planner.Restriction;
+import waves.site.Hop;
 
 /**
  * One term of leadership. Nothing here is logged: the next leader rebuilds it from the ledger and
@@ -193,8 +195,8 @@ public final class Leader {
     }
     revision = ledger.revision();
     Fleet fleet = ledger.fleet();
-    leases.configure(fleet, ledger.controls());
     flights.undecided().forEach(flight -> flight.follow(fleet));
+    leases.configure(fleet, ledger.controls());
     registry.checkAll();
     planner.start();
   }
@@ -512,21 +514,19 @@ public final class Leader {
   }
 
   private @Nullable Directives directives(double nowS) {
-    Map<String, Double> rooms = new HashMap<>();
+    Map<Hop, Double> rooms = new HashMap<>();
     planner.tell(dispatcher -> {
-      for (LinkAccount link : leases.crossings()) {
-        rooms.put(link.name, dispatcher.roomBytesPerS(link.name, nowS));
-        link.backShare = dispatcher.backShare(link.name);
-        link.trialBytesPerS = (long) dispatcher.trialBytesPerS(link.name);
+      for (LinkAccount link : leases.accounts().links()) {
+        rooms.put(link.hop, dispatcher.roomBytesPerS(link.hop, nowS));
+        link.trialBytesPerS = (long) dispatcher.trialBytesPerS(link.hop);
       }
     });
     if (!planner.isUp(nowS)) {
       return null;
     }
-    double usableBytesPerS = leases.review(link -> rooms.getOrDefault(link, 0.0), nowS);
+    LinkRates usable = leases.review(link -> rooms.getOrDefault(link, 0.0), nowS);
     boolean backedUp = gate.isBackedUp(ledger.fleet().site().limits().maxDowntimeS(), nowS);
     boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken() && !backedUp;
-    return planner.ask(
-        dispatcher -> dispatcher.steer(flights.undecided(), usableBytesPerS, mayAdmit, nowS));
+    return planner.ask(dispatcher -> dispatcher.steer(flights.undecided(), usable, mayAdmit, nowS));
   }
 }

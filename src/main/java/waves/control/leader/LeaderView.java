@@ -55,7 +55,7 @@ public final class LeaderView {
     }
   }
 
-  /** What is leased on a link, and what is carried. */
+  /** What is leased on a link in its busier direction, and what is carried. */
   public record LinkLeases(
       String link,
       double budgetBytesPerS,
@@ -240,21 +240,24 @@ public final class LeaderView {
   }
 
   public List<LinkLeases> links() {
-    return leases.crossings().stream()
+    return leases
+        .accounts()
+        .busierWays(way -> way.heldBytesPerS + way.heldAllowanceBytes + way.carriedBytesPerS(nowS))
+        .stream()
         .map(account ->
             new LinkLeases(
                 account.name,
                 (double) account.budgetBytesPerS,
                 (double) account.heldBytesPerS,
                 account.carriedBytesPerS(nowS),
-                account.roundTrip.seconds(),
+                leases.accounts().roundTripS(account.name),
                 (double) account.heldAllowanceBytes,
-                (int) leases.flights().stream().filter(f -> flowsOn(f, account.name)).count()))
+                (int) leases.flights().stream().filter(f -> flowsOn(f, account)).count()))
         .toList();
   }
 
-  private static boolean flowsOn(Flight flight, String link) {
-    LaneLease lane = flight.lease.lane(link);
-    return lane != null && lane.targetBytesPerS > 0 && lane.grantedBytesPerS > 0;
+  private static boolean flowsOn(Flight flight, LinkAccount link) {
+    return flight.lease.crosses(
+        link, lane -> lane.targetBytesPerS > 0 && lane.grantedBytesPerS > 0);
   }
 }

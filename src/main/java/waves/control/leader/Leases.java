@@ -1,27 +1,29 @@
 package waves.control.leader;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import waves.control.RoundTrip;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.WayBack;
 import waves.planner.Controls;
+import waves.planner.LinkRates;
+import waves.site.Hop;
 import waves.site.Host;
-import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
 
 /**
  * The book of leases. A rate is lowered at once and raised only into what has been released or has
- * expired, on the link, both hosts, both racks and the stream. Allowances are in the log; rates are
- * not, so a new leader grants none until the longest lease has run out.
+ * expired, on every link of the path, both hosts, both racks and the stream. Allowances are in the
+ * log; rates are not, so a new leader grants none until the longest lease has run out.
  */
 final class Leases {
   /**
@@ -40,8 +42,7 @@ final class Leases {
   private final Tuning tuning;
   private final Set<Session> toGrant;
   private final Consumer<Throwable> onFault;
-  private final Map<String, LinkAccount> accounts = new LinkedHashMap<>();
-  private final List<LinkAccount> crossings = new ArrayList<>();
+  private final Accounts accounts = new Accounts();
   private final Map<String, Gauge> hosts = new HashMap<>();
   private final Map<String, Gauge> racks = new HashMap<>();
   private final List<Flight> flights = new ArrayList<>();
@@ -50,9 +51,6 @@ final class Leases {
   private final Untangler untangler;
   private final Window window;
   private final Receipts receipts;
-
-  /** A return has swapped the halls. That does not turn the links' counters round. */
-  private boolean returning;
 
   private double opensAtS;
   private double seenAtS;
@@ -76,7 +74,7 @@ final class Leases {
     slowHosts = new SlowHosts(flights, window);
     untangler = new Untangler(tuning.leastAllowanceBytes());
     receipts = new Receipts(window, slowHosts, this::changed);
-    router = new Router(crossings, tuning.leastAllowanceBytes());
+    router = new Router(accounts, tuning.leastAllowanceBytes());
   }
 
   SlowHosts slowHosts() {
@@ -87,23 +85,15 @@ final class Leases {
     return tuning;
   }
 
-  /** Between the halls, over the longest link with a budget that has been measured for a while. */
-  double roundTripS() {
-    double longestS = 0;
-    for (LinkAccount link : crossings) {
-      longestS = Math.max(longestS, link.budgetBytesPerS > 0 ? link.roundTrip.settledS() : 0);
-    }
-    return longestS;
-  }
-
   /** The silent sources whose allowances take much of a link's room, if they do. */
   List<String> hostsThatClog(String link) {
     List<String> clogging = new ArrayList<>();
     for (Flight flight : flights) {
-      LaneLease lane = flight.lease.lane(link);
-      if (lane != null
-          && lane.account.isClogged()
-          && lane.heldAllowanceBytes > lane.wantedAllowanceBytes
+      if (flight.lease.lanes.stream()
+              .anyMatch(lane ->
+                  lane.heldAllowanceBytes > lane.wantedAllowanceBytes
+                      && lane.account.links.stream()
+                          .anyMatch(way -> way.isClogged() && way.name.equals(link)))
           && flight.sender.silentS(seenAtS) > Timing.LEASE_WAIT_S) {
         clogging.add(flight.sender.host);
       }
@@ -134,16 +124,12 @@ final class Leases {
     return Math.max(ask.arrivedAtS(), leaptAtS) + Timing.LEASE_WAIT_S;
   }
 
-  boolean isReturning() {
-    return returning;
-  }
-
   double opensAtS() {
     return opensAtS;
   }
 
-  Collection<LinkAccount> crossings() {
-    return crossings;
+  Accounts accounts() {
+    return accounts;
   }
 
   List<Flight> flights() {
@@ -151,37 +137,38 @@ final class Leases {
   }
 
   void configure(Fleet fleet, Controls controls) {
-    Site site = fleet.site();
-    returning = WayBack.hasBegun(fleet.all());
-    for (LinkAccount account : accounts.values()) {
-      account.budgetBytesPerS = 0;
-      account.limitBytesPerS = 0;
-      account.usableBytesPerS = 0;
-    }
-    crossings.clear();
-    for (Link link : site.crossings()) {
-      LinkAccount account = accounts.computeIfAbsent(link.name(), _ -> new LinkAccount(link));
-      account.link = link;
-      account.budgetBytesPerS = (long) controls.budgetBytesPerS(site, link);
-      crossings.add(account);
-    }
+
+    accounts.configure(fleet.site(), controls);
     for (Flight flight : flights) {
       setLimits(flight, fleet);
       toGrant.add(flight.sender);
-      flight.lease.lanes.stream()
-          .filter(lane -> !crossings.contains(lane.account))
-          .forEach(lane -> lane.targetBytesPerS = 0);
+      for (LaneLease lane : flight.lease.lanes) {
+        path(flight, lane.account.name).ifPresentOrElse(lane::moveTo, () -> retire(lane));
+      }
     }
     reroute = true;
+  }
+
+  private static Optional<PathAccount> path(Flight flight, String name) {
+    return flight.lease.paths.stream().filter(path -> path.name.equals(name)).findAny();
+  }
+
+  /** Closes a lane whose path the files have dropped. */
+  private static void retire(LaneLease lane) {
+    lane.targetBytesPerS = 0;
+    lane.wanted = false;
   }
 
   /** Enters a move, with the allowances that the log holds for it. */
   void open(Flight flight, Fleet fleet, Map<String, Long> allowances) {
     setLimits(flight, fleet);
-    allowances.forEach((link, bytes) -> {
+    allowances.forEach((name, bytes) -> {
+      Optional<PathAccount> known = path(flight, name);
+      var dropped = new LinkPath(name, "", "", List.of());
       LaneLease lane =
           flight.lease.openLane(
-              accounts.computeIfAbsent(link, _ -> new LinkAccount(new Link(link, "", "", 0, 0))));
+              known.orElseGet(() -> new PathAccount(dropped, List.of(), new RoundTrip())));
+      lane.wanted = known.isPresent();
       lane.holdAllowance(bytes);
       lane.grantedAllowanceBytes = bytes;
       lane.loggedAllowanceBytes = bytes;
@@ -202,32 +189,32 @@ final class Leases {
       Gauge port = hosts.computeIfAbsent(known.name(), _ -> new Gauge());
       Gauge rack = racks.computeIfAbsent((host == null ? known : host).rackKey(), _ -> new Gauge());
       gauges.add(port.limitTo(host == null ? 0 : host.migrationBytesPerS()));
-      gauges.add(rack.limitTo(site.limits().rackBudgetBytesPerS()));
+      if (!flight.source().rackKey().equals(flight.destination().rackKey())) {
+        gauges.add(rack.limitTo(site.limits().rackBudgetBytesPerS()));
+      }
     }
     flight.lease.countAgainst(gauges);
-    flight.lease.back = !flight.source().hall().equals(site.evacuation().from());
-    flight.lease.outbound = flight.lease.back == returning;
+    flight.lease.paths = accounts.between(flight.halls());
   }
 
-  /** Sets each link's limit, and returns the rate that all moves may add up to. */
-  double review(ToDoubleFunction<String> roomBytesPerS, double nowS) {
+  /** Sets each link's limit, and returns the rates that all moves may add up to. */
+  LinkRates review(ToDoubleFunction<Hop> roomBytesPerS, double nowS) {
     window.review(nowS);
     slowHosts.review(nowS);
-    long usable = 0;
-    for (LinkAccount account : crossings) {
-      double room = roomBytesPerS.applyAsDouble(account.name);
+    accounts.ageRoundTrips(nowS);
+    for (LinkAccount account : accounts.links()) {
+      double room = roomBytesPerS.applyAsDouble(account.hop);
       if (room < HostRate.SHORT_SHARE * account.heldBytesPerS) {
         slowHosts.excuse(account);
       }
       reroute |= account.review(room, window.marginS(), tuning, nowS);
-      usable += account.usableBytesPerS;
     }
-    return (double) usable;
+    return accounts.usable();
   }
 
   /** Whether a limit has to be reviewed before some lane can have its allowance. */
   boolean outgrown() {
-    for (LinkAccount account : crossings) {
+    for (LinkAccount account : accounts.links()) {
       if (account.outgrown()) {
         return true;
       }
@@ -270,7 +257,7 @@ final class Leases {
   }
 
   private void sizeAllowances(double nowS) {
-    for (LinkAccount account : crossings) {
+    for (LinkAccount account : accounts.links()) {
       account.wantedAllowanceBytes = 0;
       account.strandedBytes = 0;
     }
@@ -278,7 +265,9 @@ final class Leases {
       for (LaneLease lane : flight.lease.lanes) {
         double roundTripS = lane.account.roundTrip.seconds();
         long top =
-            Math.min(flight.lease.gauges.getFirst().limitBytesPerS, lane.account.limitBytesPerS);
+            Math.min(
+                flight.lease.gauges.getFirst().limitBytesPerS,
+                lane.account.least(link -> link.limitBytesPerS));
         // A new leader must hold all that is logged, so members that wait for a group get the
         // least.
         lane.foreseenAllowanceBytes =
@@ -293,15 +282,13 @@ final class Leases {
             > ALLOWANCE_SLACK * Math.min(fitting, window.marginBytes(lane.targetBytesPerS))) {
           lane.wantedAllowanceBytes = fitting;
         }
-        if (!flight.able() || nowS - lane.steadySinceS > DRAINING_S) {
-          lane.account.strandedBytes +=
-              Math.max(0, lane.heldAllowanceBytes - lane.wantedAllowanceBytes);
+        long excessBytes = Math.max(0, lane.heldAllowanceBytes - lane.wantedAllowanceBytes);
+        boolean stranded = !flight.able() || nowS - lane.steadySinceS > DRAINING_S;
+        for (LinkAccount link : lane.account.links) {
+          link.strandedBytes += stranded ? excessBytes : 0;
+          link.wantedAllowanceBytes +=
+              lane.wantedAllowanceBytes + (flight.able() ? 0 : excessBytes);
         }
-        boolean leaving = lane.heldAllowanceBytes > lane.wantedAllowanceBytes && flight.able();
-        lane.account.wantedAllowanceBytes +=
-            leaving
-                ? lane.wantedAllowanceBytes
-                : Math.max(lane.wantedAllowanceBytes, lane.heldAllowanceBytes);
       }
       flight.lease.checkLanes();
     }
@@ -332,7 +319,13 @@ final class Leases {
   }
 
   private boolean grantAndCheck(double nowS) {
-    List<LinkTotals> before = crossings.stream().map(link -> LinkTotals.of(link, flights)).toList();
+    Map<LinkAccount, LinkTotals> before = new LinkedHashMap<>();
+    for (Flight flight : flights) {
+      for (LaneLease lane : flight.lease.unfinished ? flight.lease.lanes : List.<LaneLease>of()) {
+        lane.account.links.forEach(
+            link -> before.computeIfAbsent(link, _ -> LinkTotals.of(link, flights)));
+      }
+    }
     boolean needsLog = false;
     List<Runnable> undo = new ArrayList<>();
     for (Flight flight : flights) {
@@ -341,16 +334,16 @@ final class Leases {
         needsLog |= grant(flight, nowS);
       }
     }
-    for (int i = 0; i < crossings.size(); i++) {
-      LinkAccount link = crossings.get(i);
+    for (var earlier : before.entrySet()) {
+      LinkAccount link = earlier.getKey();
       LinkTotals after = LinkTotals.of(link, flights);
-      if (!after.mayFollow(before.get(i), link.budgetBytesPerS)) {
+      if (!after.mayFollow(earlier.getValue(), link.budgetBytesPerS)) {
         // No host has heard of this round yet.
         undo.forEach(Runnable::run);
         onFault.accept(
             new IllegalStateException(
                 "the leases on %s went from %s to %s, with a budget of %d"
-                    .formatted(link.name, before.get(i), after, link.budgetBytesPerS)));
+                    .formatted(link.name, earlier.getValue(), after, link.budgetBytesPerS)));
       }
     }
     return needsLog;
@@ -383,10 +376,11 @@ final class Leases {
   }
 
   private boolean grantAllowance(LaneLease lane) {
-    long more = lane.account.reserve(lane.wantedAllowanceBytes - lane.heldAllowanceBytes);
+    long lacking = lane.wantedAllowanceBytes - lane.heldAllowanceBytes;
+    long more = Math.min(lacking, lane.account.least(link -> link.reservable(lacking)));
     if (more > 0) {
-      lane.heldAllowanceBytes += more;
-      lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS;
+      lane.holdAllowance(lane.heldAllowanceBytes + more);
+      lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS();
     }
     long logged = Math.min(lane.loggedAllowanceBytes, lane.loggingAllowanceBytes);
     long next = Math.min(lane.wantedAllowanceBytes, Math.min(lane.heldAllowanceBytes, logged));
@@ -406,10 +400,11 @@ final class Leases {
     if (next > lane.grantedBytesPerS && flight.sender.leaseLeftS(nowS) <= 0) {
       next = lane.grantedBytesPerS;
     }
-    LinkAccount link = lane.account;
-    // A move back cannot prove these counters. The router holds it to the room of its own.
-    long untried = flight.lease.back ? Long.MAX_VALUE : link.trialBytesPerS - link.heldBytesPerS;
-    long spare = Math.max(0, Math.min(link.spareBytesPerS(), untried));
+    long spare =
+        Math.max(
+            0,
+            lane.account.least(
+                link -> Math.min(link.limitBytesPerS, link.trialBytesPerS) - link.heldBytesPerS));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }
@@ -421,7 +416,7 @@ final class Leases {
     if (next < lane.grantedBytesPerS) {
       lane.rateLoweredSeq = LaneLease.UNSENT;
     } else if (next > lane.heldBytesPerS) {
-      lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS;
+      lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS();
     }
     boolean brisk = next * LinkAccount.DIAL_S > tuning.leastAllowanceBytes();
     lane.leasedSinceS = brisk ? Math.min(lane.leasedSinceS, nowS) : Flight.NEVER;

@@ -2,12 +2,11 @@ package waves.control.leader;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
-import waves.control.RoundTrip;
 import waves.control.Tuning;
-import waves.site.Link;
+import waves.site.Hop;
 
 /**
- * One link's budget, shared between rates and allowances.
+ * One link's budget in one direction, shared between rates and allowances.
  *
  * <p>A lane's bytes in any second are at most its allowance as the second began, plus the rate held
  * for it over that second. So the budget holds if the rates in use never pass the budget less the
@@ -39,9 +38,8 @@ final class LinkAccount extends Gauge {
   private record Count(double atS, double carriedBytes) {}
 
   final String name;
-  final RoundTrip roundTrip = new RoundTrip();
-  final Outages outages = new Outages();
-  Link link;
+  final Outages outages;
+  Hop hop;
   long budgetBytesPerS;
   long heldAllowanceBytes;
   long wantedAllowanceBytes;
@@ -55,10 +53,8 @@ final class LinkAccount extends Gauge {
   /** No rate is raised past this, while the counters that give the room have yet to be proved. */
   long trialBytesPerS = Long.MAX_VALUE;
 
-  /** The share of the usable rate for which the way back has room. */
-  double backShare = 1;
-
-  private long backBytesPerS;
+  /** What {@link PathShares} has yet to hand out of the usable rate. */
+  long unsharedBytesPerS;
 
   /** What is set aside for lanes that are opening ahead of their move. */
   long diallingBytesPerS;
@@ -66,13 +62,7 @@ final class LinkAccount extends Gauge {
   /** The sum of the lanes' targets, while they are being routed. */
   long routedBytesPerS;
 
-  /** The part of that sum which is for moves back. */
-  long routedBackBytesPerS;
-
   double carriedBytes;
-
-  /** The part of that which left the hall being emptied. */
-  double outboundBytes;
 
   private boolean clogged;
 
@@ -87,15 +77,16 @@ final class LinkAccount extends Gauge {
   /** Since the last review. */
   private long mostHeldBytes;
 
-  LinkAccount(Link link) {
-    this.link = link;
-    name = link.name();
+  LinkAccount(Hop hop, Outages outages) {
+    this.hop = hop;
+    this.outages = outages;
+    name = hop.link().name();
   }
 
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
   boolean review(double roomBytesPerS, double marginS, Tuning tuning, double nowS) {
     count(nowS);
-    roundTrip.age(nowS);
+
     double passedS = Math.min(nowS - reviewedAtS, Leases.LONGEST_TRUSTED_GAP_S);
     reviewedAtS = nowS;
     heldPeak.pass(passedS);
@@ -104,7 +95,7 @@ final class LinkAccount extends Gauge {
     wantedPeak.pass(passedS);
     wantedPeak.note(wantedAllowanceBytes - strandedBytes);
     long peakBytes = Longs.max(heldPeak.value(), wantedPeak.value(), wantedAllowanceBytes);
-    long step = Math.max(1, (long) (RESERVE_STEP * link.bytesPerS()));
+    long step = Math.max(1, (long) (RESERVE_STEP * hop.link().bytesPerS()));
     long reserve = Math.ceilDiv(peakBytes, step) * step;
     ceilingBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
     double madeWayBytesPerS = wayForStrandedBytesPerS(roomBytesPerS);
@@ -119,9 +110,7 @@ final class LinkAccount extends Gauge {
                 MOST_DIALLING_SHARE * limit,
                 DIALLING_LANES * tuning.leastAllowanceBytes() / DIAL_S);
     usableBytesPerS = limit - diallingBytesPerS;
-    long back = (long) (backShare * usableBytesPerS);
-    changed |= routedBackBytesPerS > 0 && back != backBytesPerS;
-    backBytesPerS = back;
+
     return changed;
   }
 
@@ -164,39 +153,27 @@ final class LinkAccount extends Gauge {
   }
 
   /**
-   * Takes more allowance, as far as the limit has made way for it and the rates have followed, and
-   * returns how much. Short of all, it takes only what keeps the sum within what is wanted: the sum
+   * How much more allowance may be taken, as far as the limit has made way for it and the rates
+   * have followed. Short of all, that is only what keeps the sum within what is wanted: the sum
    * would otherwise fill the reserve at each handover, and the reserve would never shrink.
    */
-  long reserve(long bytes) {
+  long reservable(long bytes) {
     long mostBytes =
         Math.min(budgetBytesPerS, ceilingBytesPerS) - Math.max(heldBytesPerS, limitBytesPerS);
     long taken =
         heldAllowanceBytes + bytes <= mostBytes
             ? bytes
             : Math.min(mostBytes, wantedAllowanceBytes) - heldAllowanceBytes;
-    if (taken <= 0) {
-      return 0;
-    }
-    heldAllowanceBytes += taken;
+    return Math.max(0, taken);
+  }
+
+  void holdAllowance(long moreBytes) {
+    heldAllowanceBytes += moreBytes;
     mostHeldBytes = Math.max(mostHeldBytes, heldAllowanceBytes);
-    return taken;
   }
 
   /** Whether lanes want more allowance than the limit has made way for. */
   boolean outgrown() {
     return limitBytesPerS > 0 && wantedAllowanceBytes + limitBytesPerS > ceilingBytesPerS;
-  }
-
-  /** What is left for a move that goes back, or for one that does not. */
-  long unroutedBytesPerS(boolean back) {
-    long unrouted = usableBytesPerS - routedBytesPerS;
-    return back ? Math.min(unrouted, backBytesPerS - routedBackBytesPerS) : unrouted;
-  }
-
-  /** Adds to the lanes' targets. */
-  void route(long bytesPerS, boolean back) {
-    routedBytesPerS += bytesPerS;
-    routedBackBytesPerS += back ? bytesPerS : 0;
   }
 }

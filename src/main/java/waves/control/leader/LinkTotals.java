@@ -16,7 +16,7 @@ record LinkTotals(long bytesPerS, long allowanceBytes, long unloggedBytes) {
     long unloggedBytes = 0;
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
-        if (lane.account.equals(link)) {
+        if (lane.account.links.contains(link)) {
           bytesPerS += Math.max(lane.grantedBytesPerS, lane.heldBytesPerS);
           allowanceBytes += Math.max(lane.grantedAllowanceBytes, lane.heldAllowanceBytes);
           unloggedBytes += Math.max(0, lane.grantedAllowanceBytes - lane.loggedAllowanceBytes);

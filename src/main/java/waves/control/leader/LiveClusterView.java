@@ -13,6 +13,7 @@ import waves.control.ledger.Admissions;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
+import waves.control.ledger.WayBack;
 import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
@@ -24,6 +25,8 @@ import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
 import waves.planner.SampledTraffic;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -70,8 +73,8 @@ final class LiveClusterView implements ClusterView {
     Supplier<Backlog> work = ledger.backlog(epochMs());
     Impediments known = registry.impediments.current();
     Map<String, Double> slow = slowHosts();
-    double roundTripS = leases.roundTripS();
-    return () -> work.get().with(known).slowedTo(slow).apart(roundTripS);
+    Map<HallPair, Double> roundTripsS = leases.accounts().roundTripsS();
+    return () -> work.get().with(known).slowedTo(slow).apart(roundTripsS);
   }
 
   @Override
@@ -85,9 +88,9 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public CostModel costs() {
+  public CostModel costs(HallPair halls) {
     return CostModel.of(ledger.assumesMtu() ? inventory().withAssumedMtu() : inventory())
-        .apart(leases.roundTripS());
+        .apart(leases.accounts().roundTripS(halls));
   }
 
   @Override
@@ -190,11 +193,12 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public double loggedChatterBytesPerS() {
+  public double loggedChatterBytesPerS(String link) {
     var points = ledger.history().usage();
     return points.isEmpty() || points.getLast().getVmsLeft() == 0
         ? 0
         : points.getLast().getLinksList().stream()
+            .filter(usage -> usage.getLink().equals(link))
             .mapToDouble(LinkUsage::getChatterBytesPerS)
             .sum();
   }
@@ -213,26 +217,18 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public boolean isReturning() {
-    return leases.isReturning();
+  public Site outbound() {
+    return WayBack.outbound(ledger.fleet());
   }
 
   @Override
-  public double carriedBytes(String link, boolean inward) {
-    for (LinkAccount account : leases.crossings()) {
-      if (account.name.equals(link)) {
-        return inward ? account.carriedBytes - account.outboundBytes : account.outboundBytes;
-      }
-    }
-    return 0;
+  public double carriedBytes(Hop hop) {
+    return leases.accounts().of(hop).carriedBytes;
   }
 
   @Override
   public double outageS(String link, double fromS, double toS) {
-    return leases.crossings().stream()
-        .filter(account -> account.name.equals(link))
-        .mapToDouble(account -> account.outages.secondsBetween(fromS, toS))
-        .sum();
+    return leases.accounts().outages(link).secondsBetween(fromS, toS);
   }
 
   @Override

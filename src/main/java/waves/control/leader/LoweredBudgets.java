@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,7 +37,7 @@ final class LoweredBudgets {
 
   /** A destination's order to reset its connections, and the first grant that carried it. */
   private static final class Reset {
-    final Set<String> links = new TreeSet<>();
+    final SetMultimap<LinkAccount, String> pathsByLink = LinkedHashMultimap.create();
     long seq = LaneLease.UNSENT;
   }
 
@@ -46,7 +48,7 @@ final class LoweredBudgets {
   private final Leases leases;
   private final Collection<Flight> flights;
   private final Set<Session> toGrant;
-  private final Map<String, Long> resetUnderBytesPerS = new HashMap<>();
+  private final Map<LinkAccount, Long> resetUnderBytesPerS = new HashMap<>();
   private final Map<Session, Reset> resets = new LinkedHashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
 
@@ -77,13 +79,13 @@ final class LoweredBudgets {
   }
 
   void review(double nowS) {
-    for (LinkAccount link : leases.crossings()) {
-      if (link.budgetBytesPerS >= SMALL_SHARE * link.link.bytesPerS()) {
-        resetUnderBytesPerS.remove(link.name);
-        resets.values().forEach(reset -> reset.links.remove(link.name));
+    for (LinkAccount link : leases.accounts().links()) {
+      if (link.budgetBytesPerS >= SMALL_SHARE * link.hop.link().bytesPerS()) {
+        resetUnderBytesPerS.remove(link);
+        resets.values().forEach(reset -> reset.pathsByLink.removeAll(link));
       } else if (fits(link)) {
         // Not before the sources have let go, since they could still draw more replies.
-        Long before = resetUnderBytesPerS.put(link.name, link.budgetBytesPerS);
+        Long before = resetUnderBytesPerS.put(link, link.budgetBytesPerS);
         if (before == null || before > link.budgetBytesPerS) {
           orderResets(link);
         }
@@ -109,11 +111,13 @@ final class LoweredBudgets {
 
   private void orderResets(LinkAccount link) {
     for (Flight flight : flights) {
-      if (receives(flight.receiver, flight)) {
-        Reset reset = resets.computeIfAbsent(flight.receiver, _ -> new Reset());
-        reset.links.add(link.name);
-        reset.seq = LaneLease.UNSENT;
-        toGrant.add(flight.receiver);
+      for (PathAccount path : flight.lease.paths) {
+        if (path.links.contains(link) && receives(flight.receiver, flight)) {
+          Reset reset = resets.computeIfAbsent(flight.receiver, _ -> new Reset());
+          reset.pathsByLink.put(link, path.name);
+          reset.seq = LaneLease.UNSENT;
+          toGrant.add(flight.receiver);
+        }
       }
     }
   }
@@ -134,7 +138,7 @@ final class LoweredBudgets {
     Reset reset = resets.get(host);
     if (reset != null) {
       reset.seq = Math.min(reset.seq, grant.getSeq());
-      grant.addAllResetLinks(reset.links);
+      grant.addAllResetLinks(new TreeSet<>(reset.pathsByLink.values()));
     }
   }
 
@@ -153,7 +157,7 @@ final class LoweredBudgets {
 
   private List<String> doubts(Predicate<LinkAccount> concerns, double leastSilentS, double nowS) {
     List<String> doubts = new ArrayList<>();
-    for (LinkAccount link : leases.crossings()) {
+    for (LinkAccount link : leases.accounts().links()) {
       if (concerns.test(link) && doubt(link, leastSilentS, nowS) instanceof String doubt) {
         doubts.add(doubt);
       }
@@ -165,13 +169,13 @@ final class LoweredBudgets {
     List<Session> holders = new ArrayList<>();
     if (!fits(link)) {
       for (Flight flight : leases.flights()) {
-        if (flight.lease.lane(link.name) instanceof LaneLease lane && lane.heldAllowanceBytes > 0) {
+        if (flight.lease.crosses(link, lane -> lane.heldAllowanceBytes > 0)) {
           holders.add(flight.sender);
         }
       }
     }
     resets.forEach((host, reset) -> {
-      if (reset.links.contains(link.name)) {
+      if (reset.pathsByLink.containsKey(link)) {
         holders.add(host);
       }
     });

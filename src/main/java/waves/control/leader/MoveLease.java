@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Order;
 
@@ -12,16 +13,13 @@ import waves.control.proto.Order;
 final class MoveLease {
   final List<LaneLease> lanes = new ArrayList<>(2);
 
-  /** Its stream, its two hosts and their racks. */
+  /** Its stream, its two hosts, and their racks if those differ. */
   final List<Gauge> gauges = new ArrayList<>(5);
 
   long wantedBytesPerS;
 
-  /** It goes the way that the links' counters call out, which a return does not turn round. */
-  boolean outbound;
-
-  /** It goes against the evacuation's direction. */
-  boolean back;
+  /** Those between its hosts' halls. */
+  List<PathAccount> paths = List.of();
 
   /**
    * Its final copy has lost rate to a link's limit, and may take it back wherever there is some.
@@ -61,16 +59,21 @@ final class MoveLease {
     return (double) gauges.getFirst().limitBytesPerS;
   }
 
-  @Nullable LaneLease lane(String link) {
+  @Nullable LaneLease lane(String path) {
     for (LaneLease lane : lanes) {
-      if (lane.account.name.equals(link)) {
+      if (lane.account.name.equals(path)) {
         return lane;
       }
     }
     return null;
   }
 
-  LaneLease openLane(LinkAccount account) {
+  /** Whether such a lane of it crosses the link. */
+  boolean crosses(LinkAccount link, Predicate<LaneLease> such) {
+    return lanes.stream().anyMatch(lane -> lane.account.links.contains(link) && such.test(lane));
+  }
+
+  LaneLease openLane(PathAccount account) {
     LaneLease lane = lane(account.name);
     if (lane == null) {
       lane = new LaneLease(account);
@@ -105,7 +108,9 @@ final class MoveLease {
   void holdRate(LaneLease lane, long bytesPerS) {
     long change = bytesPerS - lane.heldBytesPerS;
     lane.heldBytesPerS = bytesPerS;
-    lane.account.heldBytesPerS += change;
+    for (LinkAccount link : lane.account.links) {
+      link.heldBytesPerS += change;
+    }
     for (Gauge gauge : gauges) {
       gauge.heldBytesPerS += change;
     }

@@ -162,8 +162,7 @@ final class Receipts {
       lane.carriedAtS = flight.measuredAtS();
       // A lane's first figure may hold what an earlier leader or an earlier lane has counted.
       double moreBytes = lane.carriedBytes > 0 ? use.getCarriedBytes() - lane.carriedBytes : 0;
-      lane.account.carriedBytes += moreBytes;
-      lane.account.outboundBytes += flight.lease.outbound ? moreBytes : 0;
+      lane.account.links.forEach(link -> link.carriedBytes += moreBytes);
       lane.carriedBytes = use.getCarriedBytes();
     }
     if (!lane.dialled && use.getCarriedBytes() > 0 && use.getStalledS() == 0) {
@@ -184,11 +183,11 @@ final class Receipts {
     if (use.getCarriedBytes() <= lane.carriedBytes) {
       // A destination that has never answered says nothing of the link.
       if (stalledS > CUT_OFF_S + use.getRoundTripS() && flight.delivery.everFlowed()) {
-        lane.account.outages.stalled(nowS - stalledS, nowS);
+        lane.account.links.forEach(link -> link.outages.stalled(nowS - stalledS, nowS));
       }
     } else if (stalledS <= Timing.STALLED_S) {
       if (lane.dialled) {
-        lane.account.outages.answered(nowS - use.getStalledS());
+        lane.account.links.forEach(link -> link.outages.answered(nowS - use.getStalledS()));
       }
       // Dialling is counted as carried too, and a first figure holds earlier lanes' bytes.
       boolean answered =

@@ -20,7 +20,7 @@ final class Restrictions {
   static @Nullable Restriction of(Command command, Fleet fleet) {
     if (command.hasSetBudget()) {
       SetBudget change = command.getSetBudget();
-      for (Link link : fleet.site().crossings()) {
+      for (Link link : fleet.site().links()) {
         if (link.name().equals(change.getLink())) {
           double bytesPerS =
               change.hasBytesPerS() ? change.getBytesPerS() : fleet.site().budgetBytesPerS(link);

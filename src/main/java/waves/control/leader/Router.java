@@ -1,14 +1,15 @@
 package waves.control.leader;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Move.Stage;
+import waves.site.HallPair;
 
 /**
- * Spreads each move's rate over the links. A move keeps the lanes that it has, since opening one
+ * Spreads each move's rate over its paths. A move keeps the lanes that it has, since opening one
  * takes a handshake, and a fast one opens several ahead so that it can take over whatever comes
  * free at once. These are only targets: {@link Leases} decides when they are safe to grant.
  */
@@ -27,25 +28,38 @@ final class Router {
   /** A final copy keeps its rate for this long, which is enough for most, whatever a link has. */
   private static final double SPARED_S = 0.5;
 
-  private final List<LinkAccount> links;
+  private final Accounts accounts;
   private final long leastAllowanceBytes;
 
-  Router(List<LinkAccount> links, long leastAllowanceBytes) {
-    this.links = links;
+  Router(Accounts accounts, long leastAllowanceBytes) {
+    this.accounts = accounts;
     this.leastAllowanceBytes = leastAllowanceBytes;
   }
 
   void route(List<Flight> flights, double nowS) {
-    for (LinkAccount link : links) {
-      link.routedBytesPerS = 0;
-      link.routedBackBytesPerS = 0;
+    accounts.links().forEach(link -> link.routedBytesPerS = 0);
+    for (Flight flight : flights) {
+      for (PathAccount path : flight.lease.paths) {
+        path.routedBytesPerS = 0;
+        path.fixedBytesPerS = 0;
+      }
     }
+    Map<HallPair, Long> wanted = new LinkedHashMap<>();
     for (Flight flight : flights) {
       trim(flight, nowS);
+      long bytesPerS = shortfall(flight);
+      for (LaneLease lane : flight.lease.lanes) {
+        bytesPerS += lane.targetBytesPerS;
+        lane.account.fixedBytesPerS += isFixed(flight) ? lane.targetBytesPerS : 0;
+      }
+      wanted.merge(flight.halls(), bytesPerS, Long::sum);
     }
-    for (LinkAccount link : links) {
-      if (link.unroutedBytesPerS(true) < 0) {
-        shed(link, flights, nowS);
+    PathShares.divide(accounts, wanted);
+    for (HallPair halls : wanted.keySet()) {
+      for (PathAccount path : accounts.between(halls)) {
+        if (path.unroutedBytesPerS() < 0) {
+          shed(path, flights, nowS);
+        }
       }
     }
     for (Flight flight : flights) {
@@ -74,9 +88,9 @@ final class Router {
     return flight.lease.cutShort && !sentAll ? Math.max(0, shortfall) : 0;
   }
 
-  private static void add(Flight flight, LaneLease lane, long bytesPerS) {
+  private static void add(LaneLease lane, long bytesPerS) {
     lane.targetBytesPerS += bytesPerS;
-    lane.account.route(bytesPerS, flight.lease.back);
+    lane.account.route(bytesPerS);
   }
 
   /** Takes back what a move no longer wants, from its slowest lanes first. */
@@ -86,7 +100,7 @@ final class Router {
       if (!flight.streaming() || (!isFixed(flight) && nowS < lane.avoidUntilS)) {
         lane.targetBytesPerS = 0;
       }
-      lane.account.route(lane.targetBytesPerS, flight.lease.back);
+      lane.account.route(lane.targetBytesPerS);
     }
     for (long excess = -shortfall(flight); excess > 0; ) {
       LaneLease slowest = flight.lease.lanes.getFirst();
@@ -97,36 +111,34 @@ final class Router {
         }
       }
       long cut = Math.min(excess, slowest.targetBytesPerS);
-      add(flight, slowest, -cut);
+      add(slowest, -cut);
       excess -= cut;
     }
   }
 
   /**
-   * Brings a link back inside its limit, at the cost of the newest moves, and last of final copies.
+   * Brings a path back inside its share, at the cost of the newest moves, and last of final copies.
    */
-  private static void shed(LinkAccount link, List<Flight> flights, double nowS) {
+  private static void shed(PathAccount path, List<Flight> flights, double nowS) {
     for (Flight flight : flights.reversed()) {
       if (!isFixed(flight)) {
-        cut(flight, link);
+        cut(flight, path);
       }
     }
     for (Flight flight : flights.reversed()) {
       if (isFixed(flight) && nowS - flight.switchover.sinceS() > SPARED_S) {
-        flight.lease.cutShort |= cut(flight, link);
+        flight.lease.cutShort |= cut(flight, path);
       }
     }
   }
 
-  /** Takes from a move what a link has too much of, and returns whether that is anything. */
-  private static boolean cut(Flight flight, LinkAccount link) {
-    LaneLease lane = flight.lease.lane(link.name);
-    if (lane == null
-        || lane.targetBytesPerS == 0
-        || link.unroutedBytesPerS(flight.lease.back) >= 0) {
+  /** Takes from a move what a path has too much of, and returns whether that is anything. */
+  private static boolean cut(Flight flight, PathAccount path) {
+    LaneLease lane = flight.lease.lane(path.name);
+    if (lane == null || lane.targetBytesPerS == 0 || path.unroutedBytesPerS() >= 0) {
       return false;
     }
-    add(flight, lane, -Math.min(lane.targetBytesPerS, -link.unroutedBytesPerS(flight.lease.back)));
+    add(lane, -Math.min(lane.targetBytesPerS, -path.unroutedBytesPerS()));
     return true;
   }
 
@@ -134,32 +146,32 @@ final class Router {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       LaneLease best = null;
       for (LaneLease lane : flight.lease.lanes) {
-        long spare = lane.account.unroutedBytesPerS(flight.lease.back);
+        long spare = lane.account.unroutedBytesPerS();
         boolean crumb = Math.min(shortfall, spare) < CRUMB_SHARE * flight.lease.wantedBytesPerS;
         if (lane.wanted
             && !(crumb && lane.targetBytesPerS == 0)
             && nowS >= lane.avoidUntilS
-            && spare > (best == null ? 0 : best.account.unroutedBytesPerS(flight.lease.back))) {
+            && spare > (best == null ? 0 : best.account.unroutedBytesPerS())) {
           best = lane;
         }
       }
       if (best == null) {
         return;
       }
-      long more = Math.min(shortfall, best.account.unroutedBytesPerS(flight.lease.back));
-      add(flight, best, more);
+      long more = Math.min(shortfall, best.account.unroutedBytesPerS());
+      add(best, more);
       shortfall -= more;
     }
   }
 
   private void fillNewLanes(Flight flight, double nowS) {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
-      LinkAccount link = emptiestOpenTo(flight, nowS);
-      long more = link == null ? 0 : Math.min(shortfall, link.unroutedBytesPerS(flight.lease.back));
-      if (link == null || more <= LEAST_LANE_SHARE * flight.lease.wantedBytesPerS) {
+      PathAccount path = emptiestOpenTo(flight, nowS);
+      long more = path == null ? 0 : Math.min(shortfall, path.unroutedBytesPerS());
+      if (path == null || more <= LEAST_LANE_SHARE * flight.lease.wantedBytesPerS) {
         break;
       }
-      add(flight, flight.lease.openLane(link), more);
+      add(flight.lease.openLane(path), more);
       shortfall -= more;
     }
     boolean avoiding = false;
@@ -169,29 +181,30 @@ final class Router {
     flight.pathless = avoiding && emptiestOpenTo(flight, nowS) == null;
   }
 
-  private @Nullable LinkAccount emptiestOpenTo(Flight flight, double nowS) {
-    LinkAccount best = null;
-    for (LinkAccount link : links) {
-      if ((best == null
-              || link.unroutedBytesPerS(flight.lease.back)
-                  > best.unroutedBytesPerS(flight.lease.back))
-          && isOpenTo(flight, link, nowS)) {
-        best = link;
+  private @Nullable PathAccount emptiestOpenTo(Flight flight, double nowS) {
+    PathAccount best = null;
+    for (PathAccount path : flight.lease.paths) {
+      if ((best == null || path.unroutedBytesPerS() > best.unroutedBytesPerS())
+          && isOpenTo(flight, path, nowS)) {
+        best = path;
       }
     }
     return best;
   }
 
-  private static boolean isOpenTo(Flight flight, LinkAccount link, double nowS) {
-    LaneLease lane = flight.lease.lane(link.name);
-    return link.usableBytesPerS > 0 && (lane == null || nowS >= lane.avoidUntilS);
+  private static boolean isOpenTo(Flight flight, PathAccount path, double nowS) {
+    LaneLease lane = flight.lease.lane(path.name);
+    return path.usableBytesPerS() > 0 && (lane == null || nowS >= lane.avoidUntilS);
   }
 
   private void chooseIdleLanes(Flight flight, double nowS) {
+    List<PathAccount> paths = flight.lease.paths;
     boolean fast =
-        !links.isEmpty()
-            && flight.lease.gauges.getFirst().limitBytesPerS
-                >= FAST_SHARE * links.getFirst().link.bytesPerS();
+        !paths.isEmpty()
+            && (paths.getFirst().links.isEmpty()
+                || flight.lease.streamLimitBytesPerS()
+                    >= FAST_SHARE
+                        * paths.getFirst().least(link -> (long) link.hop.link().bytesPerS()));
     int spare = fast ? MOST_IDLE_LANES : 1;
     for (LaneLease lane : flight.lease.lanes) {
       spare -= lane.targetBytesPerS > 0 ? 1 : 0;
@@ -207,11 +220,11 @@ final class Router {
     if (!fast || !flight.able()) {
       return;
     }
-    for (int i = 0; i < links.size() && spare > 0; i++) {
-      LinkAccount link = links.get((int) ((flight.attempt() * MOST_IDLE_LANES + i) % links.size()));
-      LaneLease lane = flight.lease.lane(link.name);
-      if ((lane == null || !lane.wanted) && isOpenTo(flight, link, nowS)) {
-        flight.lease.openLane(link).wanted = true;
+    for (int i = 0; i < paths.size() && spare > 0; i++) {
+      PathAccount path = paths.get((int) ((flight.attempt() * MOST_IDLE_LANES + i) % paths.size()));
+      LaneLease lane = flight.lease.lane(path.name);
+      if ((lane == null || !lane.wanted) && isOpenTo(flight, path, nowS)) {
+        flight.lease.openLane(path).wanted = true;
         spare--;
       }
     }
@@ -219,7 +232,7 @@ final class Router {
 
   /** A handshake spends much of its time waiting for answers, so several share the trickle. */
   private void shareTrickles(List<Flight> flights) {
-    Map<LinkAccount, List<LaneLease>> opening = new HashMap<>();
+    Map<PathAccount, List<LaneLease>> opening = new LinkedHashMap<>();
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
         lane.trickleBytesPerS = 0;
@@ -233,13 +246,13 @@ final class Router {
       }
     }
     long trickle = (long) (leastAllowanceBytes / LinkAccount.DIAL_S);
-    opening.forEach((link, lanes) -> {
+    opening.forEach((path, lanes) -> {
       int atOnce = Math.min(lanes.size(), LinkAccount.DIALLING_LANES);
-      long share = Math.min(trickle, link.diallingBytesPerS / atOnce);
+      long share = Math.min(trickle, path.least(link -> link.diallingBytesPerS) / atOnce);
       for (LaneLease lane : lanes) {
-        if (link.limitBytesPerS - link.routedBytesPerS >= share) {
+        if (path.least(link -> link.limitBytesPerS - link.routedBytesPerS) >= share) {
           lane.trickleBytesPerS = share;
-          link.routedBytesPerS += share;
+          path.route(share);
         }
       }
     });

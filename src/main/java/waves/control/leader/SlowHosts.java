@@ -68,7 +68,7 @@ final class SlowHosts {
    */
   void excuse(LinkAccount link) {
     for (Flight flight : flights) {
-      if (flight.lease.lane(link.name) instanceof LaneLease lane && lane.heldBytesPerS > 0) {
+      if (flight.lease.crosses(link, lane -> lane.heldBytesPerS > 0)) {
         flight.throughput.interrupt(flight.measuredAtS());
         for (String host : List.of(flight.sender.host, flight.receiver.host)) {
           hosts.computeIfPresent(host, (_, rate) -> rate.isSlow() ? rate : null);

@@ -93,9 +93,9 @@ final class Switchovers {
    * @return the next time at which a switchover under way runs out
    */
   double decide(Collection<Flight> undecided, double nowS) {
-    double roundTripS = leases.roundTripS();
+
     for (Flight flight : undecided) {
-      abortIfBroken(flight, roundTripS, nowS);
+      abortIfBroken(flight, leases.accounts().roundTripS(flight.halls()), nowS);
     }
     return eachUnit(undecided, Flight::isSwitching, this::decideUnit, nowS);
   }

@@ -27,7 +27,9 @@ final class Untangler {
     for (Flight flight : flights) {
       if (isWorthGathering(flight, window)) {
         for (Flight other : spread) {
-          swap(flight, other);
+          if (flight.halls().equals(other.halls())) {
+            swap(flight, other);
+          }
         }
         spread.add(flight);
       }

@@ -21,7 +21,7 @@ final class UsageRecorder {
   private final Ledger ledger;
   private final Outbox outbox;
   private final Leases leases;
-  private final Map<String, Double> carriedBytes = new HashMap<>();
+  private final Map<LinkAccount, Double> carriedBytes = new HashMap<>();
   private double recordedAtS = Session.LONG_AGO;
 
   UsageRecorder(Ledger ledger, Outbox outbox, Leases leases) {
@@ -44,13 +44,11 @@ final class UsageRecorder {
             .setVmsLeft(left)
             .setBytesLeft((double) ledger.fleet().bytesLeft())
             .setForecastS(outlook.remainingS());
-    for (LinkAccount account : leases.crossings()) {
-      double sinceBytes = account.carriedBytes - carriedBytes.getOrDefault(account.name, 0.0);
-      carriedBytes.put(account.name, account.carriedBytes);
+    for (LinkAccount account : leases.accounts().busierWays(this::sinceBytes)) {
       LinkUsage.Builder link =
           LinkUsage.newBuilder()
               .setLink(account.name)
-              .setMigrationBytesPerS(sinceBytes / (nowS - recordedAtS))
+              .setMigrationBytesPerS(sinceBytes(account) / (nowS - recordedAtS))
               .setBudgetBytesPerS((double) account.budgetBytesPerS);
       // A leader with no counters of its own hands on what it was left.
       Optional.ofNullable(lastCounted(ledger, account.name, false)).ifPresent(link::setCounted);
@@ -66,8 +64,13 @@ final class UsageRecorder {
       }
       usage.addLinks(link);
     }
+    leases.accounts().links().forEach(way -> carriedBytes.put(way, way.carriedBytes));
     recordedAtS = nowS;
     outbox.submit(Entry.newBuilder().setUsage(usage), Outbox.Then.NOTHING);
+  }
+
+  private double sinceBytes(LinkAccount way) {
+    return way.carriedBytes - carriedBytes.getOrDefault(way, 0.0);
   }
 
   private static Optional<CountedLoad> load(@Nullable LinkState counted) {

@@ -11,6 +11,8 @@ import java.util.Set;
 import waves.control.proto.Inventory;
 import waves.control.proto.Settings;
 import waves.control.proto.VmSpec;
+import waves.site.Evacuation;
+import waves.site.Site;
 
 /**
  * The evacuation that undoes the present one.
@@ -68,6 +70,17 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
   /** Whether the present evacuation is a way back. */
   public static boolean hasBegun(Collection<VmState> vms) {
     return vms.stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
+  }
+
+  /** The inventory with the halls of the way out, which is how the links' counters stay. */
+  public static Site outbound(Fleet fleet) {
+    Site site = fleet.site();
+    var night = site.evacuation();
+    return night.targets().size() == 1 && hasBegun(fleet.all())
+        ? site.withEvacuation(
+            new Evacuation(
+                night.targets().getFirst(), night.from(), night.withinS(), night.byEpochMs()))
+        : site;
   }
 
   /**

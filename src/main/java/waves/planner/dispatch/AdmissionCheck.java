@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.Destinations;
@@ -9,6 +10,7 @@ import waves.planner.Feasibility;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Obstacle;
 import waves.planner.WireRate;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -114,8 +116,12 @@ final class AdmissionCheck {
 
   private @Nullable Start judge(
       QueueEntry entry, List<Member> planned, boolean split, Destinations book, double nowS) {
-    boolean back = bandwidth.goesBack(planned.getFirst().from());
-    WireRate room = bandwidth.oneWay(bandwidth.room(), back);
+    PairRoom paths = bandwidth.of(halls(planned));
+    if (!paths.isOpen()) {
+      queue.setAside(entry, Explainer.NO_ROOM, nowS + LOOK_AGAIN_S);
+      return null;
+    }
+    WireRate room = paths.now();
     List<Member> members = planned;
     Feasibility feasibility = feasibility(members, split, room);
     if (feasibility.obstacle() != null
@@ -128,7 +134,7 @@ final class AdmissionCheck {
       List<Member> faster =
           book.tryOut(
               canCross,
-              () -> DestinationPicker.faster(planned, together, book, cluster, room),
+              () -> DestinationPicker.faster(planned, together, book, cluster, paths),
               moved -> feasibility(moved, split, room).obstacle() == null);
       Feasibility there = feasibility(faster, split, room);
       if (there.obstacle() == null || !canCross) {
@@ -139,7 +145,7 @@ final class AdmissionCheck {
 
     Obstacle obstacle = feasibility.obstacle();
     if (hardship(feasibility, split) > 0
-        && hardship(feasibility(members, split, bandwidth.oneWay(bandwidth.usual(), back)), split)
+        && hardship(feasibility(members, split, paths.usual()), split)
             < hardship(feasibility, split)) {
       queue.setAside(entry, "it waits for the links to have their room back", nowS + LOOK_AGAIN_S);
       return null;
@@ -175,7 +181,11 @@ final class AdmissionCheck {
   }
 
   private Feasibility feasibility(List<Member> members, boolean split, WireRate room) {
-    return bandwidth.feasibility(members, split, room, cluster);
+    return bandwidth.feasibility(members, halls(members), split, room);
+  }
+
+  private static HallPair halls(List<Member> members) {
+    return HallPair.of(members.getFirst().from(), Objects.requireNonNull(members.getFirst().to()));
   }
 
   /** 2 for a unit that is blocked, and 1 for a whole group that would have to be split. */

@@ -1,22 +1,24 @@
 package waves.planner.dispatch;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Allocator;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
-import waves.planner.CostModel;
-import waves.planner.Cut;
+import waves.planner.Controls;
 import waves.planner.Feasibility;
+import waves.planner.HallTraffic;
 import waves.planner.JointConvergence.Member;
+import waves.planner.LinkRates;
 import waves.planner.Needs;
 import waves.planner.Resource;
 import waves.planner.Resources;
+import waves.planner.Topology;
 import waves.planner.WireRate;
+import waves.site.HallPair;
 import waves.site.Host;
 
 /**
@@ -30,65 +32,70 @@ final class Bandwidth {
   /** While the links are full, none begins on a host or rack that has less than this share. */
   private static final double PORT_SHARE = 0.3;
 
-  /** Room that has been lower for this long is no longer taken for a dip. */
-  private static final double LONGEST_DIP_S = 300;
-
-  /** A way back with this share of the room is held up only by the links as a whole. */
-  private static final double AMPLE_SHARE = 0.99;
-
-  /** The links had this room, and have had less ever since. */
-  private record Peak(double bytesPerS, double untilS) {}
-
-  private final Allocator allocator = new Allocator();
-  private final Backlogs backlogs = new Backlogs();
-  private final Deque<Peak> peaks = new ArrayDeque<>();
+  private final ClusterView cluster;
+  private final Allocator allocator;
+  private final Map<HallPair, PairRoom> rooms = new LinkedHashMap<>();
   private Resources resources = new Resources();
   private Map<String, Double> slowHosts = Map.of();
-  private CostModel costs;
-  private @Nullable Cut cut;
-  private DoubleSupplier slackBytesPerS = () -> 0;
-  private double budgetBytesPerS = Double.POSITIVE_INFINITY;
-  private String fromHall = "";
-  private double backShare = 1;
-  private double backShutSinceS = Double.POSITIVE_INFINITY;
-  private boolean linksWereIdle;
-  private double shutSinceS = Double.POSITIVE_INFINITY;
+  private @Nullable HallTraffic chatter;
+  private ToDoubleFunction<HallPair> slackBytesPerS = _ -> 0;
+  private LinkRates budgets;
 
-  Bandwidth(CostModel costs) {
-    this.costs = costs;
-    allocator.limit(Resource.LINKS, 0);
+  Bandwidth(ClusterView cluster) {
+    this.cluster = cluster;
+    budgets = new Topology(cluster.inventory()).rates(_ -> 0);
+    allocator = new Allocator(budgets);
+    cluster.inventory().evacuation().pairs().forEach(this::of);
+  }
+
+  /** The other direction is watched from then on too, so that a way back knows a dip. */
+  PairRoom of(HallPair halls) {
+    PairRoom room = rooms.get(halls);
+    if (room == null) {
+      room = new PairRoom(usable().between(halls), cluster.costs(halls));
+      rooms.put(halls, room);
+      of(halls.reversed());
+    }
+    return room;
+  }
+
+  Map<HallPair, PairRoom> rooms() {
+    return rooms;
   }
 
   /** Changes to a new plan's resources. Every migration must then be routed again. */
   void use(Resources planned) {
     resources = planned;
-    backlogs.use(planned);
+
     allocator.clear();
     limitPorts();
   }
 
   /** Takes the chatter as it stands, and how much more the links can take at no cost in room. */
-  void follow(Cut present, DoubleSupplier slack) {
-    cut = present;
+  void follow(HallTraffic present, ToDoubleFunction<HallPair> slack) {
+    chatter = present;
     slackBytesPerS = slack;
   }
 
   /** How a declared group or a lone VM could cross on that room, under its own chatter. */
-  Feasibility feasibility(List<Member> members, boolean split, WireRate room, ClusterView cluster) {
+  Feasibility feasibility(List<Member> members, HallPair halls, boolean split, WireRate room) {
     return Feasibility.of(
         members,
         split,
         cluster.inventory(),
         cluster.controls(),
-        costs,
+        of(halls).costs(),
         room,
-        () -> squeeze(members));
+        () -> squeeze(members, halls));
   }
 
   /** How much of the room a whole group's own chatter would take while it was split. */
-  double squeeze(List<Member> members) {
-    double rise = cut == null ? 0 : cut.riseWhileSplit(members.stream().map(Member::vm).toList());
-    return Math.max(0, rise - slackBytesPerS.getAsDouble());
+  double squeeze(List<Member> members, HallPair halls) {
+    double rise =
+        chatter == null
+            ? 0
+            : chatter.riseWhileSplit(members.stream().map(Member::vm).toList(), halls);
+    return Math.max(0, rise - slackBytesPerS.applyAsDouble(halls));
   }
 
   /** Takes the slow hosts' rates. If it returns true, every migration must be routed again. */
@@ -108,10 +115,7 @@ final class Bandwidth {
 
   /** The queue's entries know only the rates with which they were planned. */
   private void limitPorts() {
-    double room = usableBytesPerS();
     allocator.liftLimits();
-    allocator.limit(Resource.LINKS, room);
-    limitWayBack();
     slowHosts.forEach((host, bytesPerS) -> {
       if (resources.port(host) instanceof Resource port) {
         allocator.limit(port, bytesPerS);
@@ -119,114 +123,46 @@ final class Bandwidth {
     });
   }
 
-  /** Sets the links' room, and what moves cost. */
-  void offer(WireRate room, CostModel now, double nowS) {
-    costs = now;
-    linksWereIdle = linksBytesPerS() > 0.1 * usableBytesPerS();
-    double before = usableBytesPerS();
-    while (!peaks.isEmpty() && peaks.getLast().bytesPerS <= before) {
-      peaks.removeLast();
-    }
-    peaks.addLast(new Peak(before, nowS));
-    while (peaks.getFirst().untilS < nowS - LONGEST_DIP_S) {
-      peaks.removeFirst();
-    }
-    allocator.limit(Resource.LINKS, room.bytesPerS());
-    shutSinceS = room.bytesPerS() > 0 ? Double.POSITIVE_INFINITY : Math.min(shutSinceS, nowS);
-  }
-
-  /** Sets the hall that the evacuation leaves. A move from any other goes back. */
-  void leave(String hall) {
-    fromHall = hall;
-  }
-
-  /** Sets the share of the links' room that moves back may have. */
-  void offerBack(double share, double nowS) {
-    backShare = share < AMPLE_SHARE ? share : 1;
-    backShutSinceS =
-        share > SLIVER_SHARE ? Double.POSITIVE_INFINITY : Math.min(backShutSinceS, nowS);
-    limitWayBack();
-  }
-
-  private void limitWayBack() {
-    allocator.limit(
-        Resource.WAY_BACK,
-        backShare < 1 ? backShare * usableBytesPerS() : Double.POSITIVE_INFINITY);
-  }
-
-  boolean goesBack(Host from) {
-    return !from.hall().equals(fromHall);
-  }
-
-  /** So much of that room as there is for moves that go back, or for those that do not. */
-  WireRate oneWay(WireRate room, boolean back) {
-    return back && room.bytesPerS() > 0
-        ? new WireRate(Math.max(1, backShare * room.bytesPerS()))
-        : room;
-  }
-
-  /** Whether the way back has had next to no room for longer than a dip. */
-  boolean isShutBack(double nowS) {
-    return nowS - backShutSinceS > LONGEST_DIP_S;
-  }
-
-  /** Whether the links have had no room at all for longer than a dip. */
-  boolean isShut(double nowS) {
-    return nowS - shutSinceS > LONGEST_DIP_S;
-  }
-
-  /**
-   * Whether a dip has halved the headway that each byte makes against these writes.
-   *
-   * @param streamsBytesPerS the most that their moves could use
-   */
-  boolean dipMakesDear(double writesBytesPerS, double streamsBytesPerS) {
-    double now = Math.min(streamsBytesPerS, usableBytesPerS());
-    double usual = Math.min(streamsBytesPerS, usual().bytesPerS());
-    return now < usual && 1 - writesBytesPerS / now < (1 - writesBytesPerS / usual) / 2;
-  }
-
-  /** Sets the sum of the links' budgets. Room that the operator has taken away is no dip. */
-  void budget(WireRate sum) {
-    budgetBytesPerS = sum.bytesPerS();
+  /** Sets the links' room. */
+  void offer(LinkRates usable, double nowS) {
+    Controls controls = cluster.controls();
+    LinkRates set =
+        usable.topology().rates(hop -> controls.budgetBytesPerS(cluster.inventory(), hop.link()));
+    budgets = set.isSameAs(budgets) ? budgets : set;
+    rooms.forEach(
+        (halls, room) -> room.wasIdle = freeBytesPerS(halls) > 0.1 * room.now().bytesPerS());
+    allocator.links().offer(usable);
+    rooms.forEach((halls, room) ->
+        room.offer(usable().between(halls), budgets.between(halls), cluster.costs(halls), nowS));
   }
 
   Allocator allocator() {
     return allocator;
   }
 
-  Backlogs backlogs() {
-    return backlogs;
+  Resources resources() {
+    return resources;
   }
 
-  CostModel costs() {
-    return costs;
-  }
-
-  /** A move's hosts and racks, and the way back if it takes that. */
+  /** A move's hosts and racks. */
   Needs ports(Host from, Host to, Compression compression) {
-    Needs ports = resources.between(measured(from), measured(to), costs.limits(), compression);
-    return goesBack(from) ? ports.and(Resource.WAY_BACK, 1) : ports;
+    return resources.between(
+        measured(from), measured(to), cluster.inventory().limits(), compression);
   }
 
   /** All that the links have. */
-  double usableBytesPerS() {
-    return allocator.offered(Resource.LINKS);
+  LinkRates usable() {
+    return allocator.links().usable();
   }
 
-  WireRate room() {
-    return new WireRate(usableBytesPerS());
+  /** What the paths between the halls have left. */
+  double freeBytesPerS(HallPair halls) {
+    return allocator.links().free(halls);
   }
 
-  /** The most that they have lately had. Anything less is a dip, which can be waited out. */
-  WireRate usual() {
-    double peak = peaks.isEmpty() ? 0 : peaks.getFirst().bytesPerS;
-    return new WireRate(Math.max(Math.min(peak, budgetBytesPerS), usableBytesPerS()));
-  }
-
-  /** What the links have left. */
-  double linksBytesPerS() {
-    return allocator.free(Resource.LINKS);
+  /** Whether some host or rack of the move has no rate to waste. */
+  boolean isCritical(Needs ports) {
+    return of(ports.halls()).backlogs.isCritical(ports);
   }
 
   /**
@@ -240,11 +176,12 @@ final class Bandwidth {
         return false;
       }
     }
-    return backlogs.hasCriticalHost(ports);
+    return of(ports.halls()).backlogs.hasCriticalHost(ports);
   }
 
   boolean mayBegin(Needs ports) {
-    return linksBytesPerS() > SLIVER_SHARE * Math.min(ports.topPerS(), usableBytesPerS())
+    return freeBytesPerS(ports.halls())
+            > SLIVER_SHARE * ports.top(of(ports.halls()).now()).bytesPerS()
         && hasPorts(ports);
   }
 
@@ -254,8 +191,9 @@ final class Bandwidth {
    */
   boolean hasPorts(Needs ports) {
     double free = allocator.free(ports);
-    return free > PORT_SHARE * Math.min(ports.topPerS(), usableBytesPerS())
-        || (free > SLIVER_SHARE * Math.min(ports.streamPerS(), usableBytesPerS())
-            && (linksWereIdle || backlogs.isCritical(ports)));
+    PairRoom room = of(ports.halls());
+    return free > PORT_SHARE * ports.top(room.now()).bytesPerS()
+        || (free > SLIVER_SHARE * Math.min(ports.streamPerS(), room.now().bytesPerS())
+            && (room.wasIdle || isCritical(ports)));
   }
 }

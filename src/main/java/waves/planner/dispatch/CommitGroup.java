@@ -2,10 +2,13 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
+import waves.site.HallPair;
 import waves.site.Vm;
 
 /**
@@ -19,6 +22,7 @@ final class CommitGroup {
   private final GroupSchedule schedule;
   private final Convergence convergence;
 
+  private int priority;
   private boolean split;
   private boolean paused;
   private boolean heldByOperator;
@@ -37,7 +41,7 @@ final class CommitGroup {
       String unit, boolean staged, ClusterView cluster, Sampler sampler, Bandwidth bandwidth) {
     this.unit = unit;
     this.staged = staged;
-    schedule = new GroupSchedule(this, members, bandwidth);
+    schedule = new GroupSchedule(this, members);
     convergence = new Convergence(this, cluster, sampler, bandwidth);
   }
 
@@ -64,6 +68,26 @@ final class CommitGroup {
 
   List<Vm> vms() {
     return members.stream().map(Migration::vm).toList();
+  }
+
+  /** By VM, the hall that it goes to. */
+  Map<String, String> moves() {
+    Map<String, String> moves = new LinkedHashMap<>();
+    members.forEach(member -> moves.put(member.vm().name(), member.halls().to()));
+    return moves;
+  }
+
+  HallPair halls() {
+    return first().halls();
+  }
+
+  PairRoom paths() {
+    return first().paths();
+  }
+
+  /** That of its drain. */
+  int priority() {
+    return priority;
   }
 
   List<Member> toJudge() {
@@ -98,7 +122,8 @@ final class CommitGroup {
    * @param holding the operator lets it move only if that is so
    * @param tooSlow so does the limit on a split
    */
-  void follow(boolean apart, boolean holding, boolean tooSlow) {
+  void follow(boolean apart, boolean holding, boolean tooSlow, int drainPriority) {
+    priority = drainPriority;
     split = apart;
     heldByOperator = holding && !apart;
     paused = (holding || tooSlow) && !apart;

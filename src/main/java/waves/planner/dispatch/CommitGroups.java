@@ -4,15 +4,20 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
+import waves.planner.Controls;
 import waves.planner.Destinations;
+import waves.planner.DrainTerms;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Move;
 import waves.planner.Obstacle;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -43,9 +48,42 @@ final class CommitGroups {
     return (int) all.stream().filter(group -> !group.convergence().isParked()).count();
   }
 
-  /** How many VMs they hold. */
-  int moves() {
-    return byVm.size();
+  /** How many of those go from one hall to another. */
+  int crossing() {
+    return (int)
+        all.stream()
+            .filter(group -> !group.convergence().isParked() && !group.halls().isLocal())
+            .count();
+  }
+
+  /** How many VMs they hold that go between these halls. */
+  int moves(HallPair halls) {
+    return all.stream()
+        .filter(group -> group.halls().equals(halls))
+        .mapToInt(CommitGroup::size)
+        .sum();
+  }
+
+  /** By VM that changes halls, the one that it goes to. */
+  Map<String, String> crossings() {
+    Map<String, String> moves = new LinkedHashMap<>();
+    all.stream()
+        .filter(group -> !group.halls().isLocal())
+        .forEach(group -> moves.putAll(group.moves()));
+    return moves;
+  }
+
+  /** Those of the most urgent drain that the group serves. */
+  DrainTerms terms(CommitGroup group) {
+    Controls controls = cluster.controls();
+    DrainTerms best = null;
+    for (Migration member : controls.drains().isEmpty() ? List.<Migration>of() : group.members()) {
+      if (cluster.goal(member.vm().name()) instanceof Goal goal
+          && (best == null || controls.termsOf(goal).priority() > best.priority())) {
+        best = controls.termsOf(goal);
+      }
+    }
+    return best == null ? controls.termsOf(Goal.EVACUATION) : best;
   }
 
   @Nullable Migration of(String vm) {
@@ -85,15 +123,16 @@ final class CommitGroups {
 
   private Migration adopt(Move move, double nowS) {
     Vm vm = move.vm();
-    String declared = vm.affinityGroup();
+    String declared = move.halls().isLocal() ? "" : vm.affinityGroup();
+    String hall = move.destination().hall();
     CommitGroup group = open(declared.isEmpty() ? vm.name() : declared, move.staged());
-    Migration first = join(group, vm, move.source());
+    Migration first = join(group, vm, move.source(), hall);
     if (!declared.isEmpty() && !move.staged()) {
       for (String name : cluster.members(declared)) {
         Vm mate = cluster.vm(name);
         Goal goal = cluster.goal(name);
         if (mate != null && goal != null && !byVm.containsKey(name)) {
-          join(group, mate, cluster.host(mate.host()));
+          join(group, mate, cluster.host(mate.host()), hall);
         }
       }
     }
@@ -108,7 +147,12 @@ final class CommitGroups {
       if (staged || launched.isEmpty()) {
         launched.add(open(unit, staged));
       }
-      join(launched.getLast(), member.vm(), member.from()).route(member.vm(), member.to());
+      join(
+              launched.getLast(),
+              member.vm(),
+              member.from(),
+              Objects.requireNonNull(member.to()).hall())
+          .route(member.vm(), member.to());
     }
     return launched;
   }
@@ -119,8 +163,8 @@ final class CommitGroups {
     return group;
   }
 
-  private Migration join(CommitGroup group, Vm vm, Host from) {
-    var migration = new Migration(group, vm, from, sampler.of(vm), bandwidth);
+  private Migration join(CommitGroup group, Vm vm, Host from, String hall) {
+    var migration = new Migration(group, vm, from, hall, sampler.of(vm), bandwidth);
     group.add(migration);
     byVm.put(vm.name(), migration);
     return migration;
@@ -152,7 +196,7 @@ final class CommitGroups {
    * a boot can add one between their launch and their admission.
    */
   boolean lacksAMember(CommitGroup group) {
-    if (group.isStaged()) {
+    if (group.isStaged() || group.halls().isLocal()) {
       return false;
     }
     String checked = "";

@@ -153,7 +153,8 @@ final class Convergence {
   }
 
   void joined(Vm vm) {
-    double windowS = Math.min(finalCopy.windowS(), bandwidth.costs().windowS(vm.maxDowntimeS()));
+    double windowS =
+        Math.min(finalCopy.windowS(), group.paths().costs().windowS(vm.maxDowntimeS()));
     finalCopy = new FinalCopy(windowS, FinalCopy.Length.SHORT);
   }
 
@@ -254,7 +255,7 @@ final class Convergence {
     }
     countStrike(nowS);
     double writes = group.members().stream().mapToDouble(Migration::holdBytesPerS).sum();
-    boolean dear = bandwidth.dipMakesDear(writes, streamsBytesPerS());
+    boolean dear = group.paths().dipMakesDear(writes, streamsBytesPerS());
     dearSinceS = dear ? Math.min(dearSinceS, nowS) : Double.POSITIVE_INFINITY;
     return judge(room, nowS);
   }
@@ -334,7 +335,7 @@ final class Convergence {
   }
 
   private @Nullable Failure judge(WireRate room, double nowS) {
-    CostModel costs = bandwidth.costs();
+    CostModel costs = group.paths().costs();
     List<Member> members = group.toJudge();
     var question = new Question(members, room, costs);
     Verdict verdict =
@@ -412,7 +413,7 @@ final class Convergence {
   }
 
   private WireRate usualRoom() {
-    return bandwidth.oneWay(bandwidth.usual(), group.first().goesBack());
+    return group.paths().usual();
   }
 
   private double wirePerMemoryByte() {
@@ -437,7 +438,7 @@ final class Convergence {
   }
 
   private Feasibility feasibility(List<Member> members, WireRate room) {
-    return bandwidth.feasibility(members, false, room, cluster);
+    return bandwidth.feasibility(members, group.halls(), false, room);
   }
 
   /**
@@ -445,7 +446,7 @@ final class Convergence {
    */
   private @Nullable Failure goOn(List<Member> members, Verdict present, double nowS) {
     WireRate mean = meanRoom();
-    Verdict overCycle = mean == null ? present : bandwidth.costs().judge(members, mean);
+    Verdict overCycle = mean == null ? present : group.paths().costs().judge(members, mean);
     boolean cyclic = mean != null && overCycle.converges() && overCycle.needsThrottle();
     throttle(members, present, cyclic ? overCycle : present);
     throttlesEarly = cyclic || (present.needsThrottle() && (throttlesEarly || savesMuch()));
@@ -492,7 +493,7 @@ final class Convergence {
     finalCopy =
         strikes > 0
             ? new FinalCopy(present.windowS(), FinalCopy.Length.LONGEST)
-            : FinalCopy.of(estimators, present.windowS(), bandwidth.costs(), usualRoom());
+            : FinalCopy.of(estimators, present.windowS(), group.paths().costs(), usualRoom());
   }
 
   /**
@@ -528,7 +529,7 @@ final class Convergence {
       saving += EarlyThrottle.saving(member.estimator().writes, member.slowed(), dirty, toGoS);
     }
     double nightBytes =
-        sampler.nightS * bandwidth.costs().encoding().memory(usualRoom()).bytesPerS();
+        sampler.nightS * group.paths().costs().encoding().memory(usualRoom()).bytesPerS();
     return !group.isLone() && EarlyThrottle.pays(saving, toGoS, nightBytes);
   }
 }

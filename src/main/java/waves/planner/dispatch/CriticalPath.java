@@ -1,29 +1,38 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
+import waves.planner.Controls;
 import waves.planner.Copy;
 import waves.planner.CostModel;
+import waves.planner.LinkRates;
 import waves.planner.Load;
 import waves.planner.Lookahead;
 import waves.planner.MemoryBytes;
 import waves.planner.MemoryRate;
 import waves.planner.Needs;
 import waves.planner.PreCopy;
-import waves.planner.Resource;
 import waves.planner.WireRate;
+import waves.site.HallPair;
 import waves.site.Vm;
 
 /**
- * How much of the night is left, for the links and for each host and rack, and so whose delay would
- * lengthen it. It counts the queue again whenever a hundredth of the rest has passed.
+ * How much is left of the moves between some halls, for their links and for each host and rack, and
+ * so whose delay would lengthen it. It counts the queue again whenever a hundredth of the rest has
+ * passed.
  */
 final class CriticalPath {
   private static final double RECOUNT_SHARE = 0.01;
@@ -34,6 +43,9 @@ final class CriticalPath {
 
   /** The same for a host or a rack, which loses time between its moves. */
   private static final double CRITICAL_PORT_SHARE = 0.85;
+
+  /** Paths with no time to lose count this much beside such a host or rack. */
+  private static final double BUSY_PATHS = 0.25;
 
   /** Links that carry this share of their room lose less than parking a move is likely to cost. */
   private static final double FULL_SHARE = 0.7;
@@ -69,6 +81,11 @@ final class CriticalPath {
     /** For each resource, the bytes that its moves would add by going raw. */
     final Load saved = new Load();
 
+    final Map<HallPair, Double> bytesByPair = new LinkedHashMap<>();
+
+    /** The requests that have moves on paths with no room. */
+    final Set<String> shut = new HashSet<>();
+
     final RequestEnds requests = new RequestEnds();
 
     @Nullable QueueEntry last;
@@ -80,7 +97,8 @@ final class CriticalPath {
 
   private final ClusterView cluster;
   private final Bandwidth bandwidth;
-  private final Backlogs backlogs;
+  private final Set<HallPair> pairs;
+  private final Backlogs backlogs = new Backlogs();
   private final MoveQueue queue;
   private final Sampler sampler;
   private final Set<String> underWay = new HashSet<>();
@@ -89,6 +107,12 @@ final class CriticalPath {
   private List<QueueEntry> lengthy = List.of();
   private Map<String, Double> countedRequestsS = Map.of();
   private double countedAtS = Double.NEGATIVE_INFINITY;
+  private Map<HallPair, Double> countedBytes = Map.of();
+
+  /** What the links carry in all, while each pair gets its share of what is left. */
+  private double usableBytesPerS;
+
+  private Set<String> shut = Set.of();
   private double requestsAtS;
   private double countedPortS;
   private double countedRawPortS;
@@ -112,12 +136,23 @@ final class CriticalPath {
 
   private double leftS = Double.POSITIVE_INFINITY;
 
-  CriticalPath(ClusterView cluster, Bandwidth bandwidth, MoveQueue queue, Sampler sampler) {
+  CriticalPath(
+      Set<HallPair> pairs,
+      ClusterView cluster,
+      Bandwidth bandwidth,
+      MoveQueue queue,
+      Sampler sampler) {
     this.sampler = sampler;
     this.cluster = cluster;
     this.bandwidth = bandwidth;
     this.queue = queue;
-    backlogs = bandwidth.backlogs();
+    this.pairs = pairs;
+    backlogs.use(bandwidth.resources());
+    pairs.forEach(halls -> bandwidth.of(halls).backlogs = backlogs);
+  }
+
+  Set<HallPair> pairs() {
+    return pairs;
   }
 
   /** Until the last VM that is not blocked has moved; infinite while the links have no room. */
@@ -127,20 +162,29 @@ final class CriticalPath {
 
   /** The same for the operator: what cores cannot compress in time will cross raw. */
   double forecastS() {
-    double linksS = (bytes + rawBytes) / bandwidth.usableBytesPerS();
+    double linksS = (bytes + rawBytes) / usableBytesPerS;
     double portS = countedRawPortS - (atS - countedAtS);
     return Double.isInfinite(leftS) ? leftS : Math.max(uncountedS, Math.max(portS, linksS));
   }
 
   /** The same for one request. */
   double forecastS(String request) {
-    return Double.isFinite(leftS) && countedRequestsS.get(request) instanceof Double countedS
-        ? Math.min(forecastS(), Math.max(0, countedS - (atS - requestsAtS)))
-        : forecastS();
+    Double countedS = countedRequestsS.get(request);
+    if (shut.contains(request) || (countedS != null && Double.isInfinite(leftS))) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return countedS == null
+        ? 0
+        : Math.min(forecastS(), Math.max(0, countedS - (atS - requestsAtS)));
   }
 
   /** A new plan may hold far more work than was last counted, and none of it is near the end. */
   void recountSoon(double plannedS) {
+    backlogs.use(bandwidth.resources());
+    countedRequestsS = new HashMap<>();
+    queue.lines().keySet().stream()
+        .filter(line -> pairs.contains(line.halls()))
+        .forEach(line -> countedRequestsS.put(line.drain(), Double.POSITIVE_INFINITY));
     countedLeftS = Math.max(countedLeftS, Double.isFinite(plannedS) ? plannedS / 2 : 0);
     usualLeftS = countedLeftS;
     countedAtS = Double.NEGATIVE_INFINITY;
@@ -150,8 +194,9 @@ final class CriticalPath {
   }
 
   void review(Collection<CommitGroup> groups, double nowS) {
-    double usableBytesPerS = bandwidth.usableBytesPerS();
-    bytes -= bandwidth.allocator().used(Resource.LINKS) * (nowS - atS);
+    usableBytesPerS = mixedBytesPerS();
+    Map<HallPair, Double> used = bandwidth.allocator().links().used();
+    bytes -= sum(halls -> used.getOrDefault(halls, 0.0)) * (nowS - atS);
     atS = nowS;
     if (usableBytesPerS <= 0) {
       leftS = Double.POSITIVE_INFINITY;
@@ -159,13 +204,16 @@ final class CriticalPath {
     }
     if (nowS - countedAtS >= Math.max(LEAST_RECOUNT_S, RECOUNT_SHARE * countedLeftS)) {
       Count count = counting != null ? counting : begin(groups);
-      counting = goOn(count, usableBytesPerS) ? null : count;
+      counting = goOn(count) ? null : count;
       if (counting == null) {
         countedAtS = nowS;
         uncountedS = 0;
         count.lengthy.sort(Comparator.comparingDouble(entry -> -entry.longestS));
         lengthy = count.lengthy;
         bytes = count.bytes;
+        countedBytes = count.bytesByPair;
+        shut = count.shut;
+        usableBytesPerS = mixedBytesPerS();
         rawBytes = backlogs.rawBytes(count.load, count.saved, bytes, usableBytesPerS);
         requestsAtS = nowS;
         countedRequestsS = count.requests.leftS(usableBytesPerS / (1 + rawBytes / (1 + bytes)));
@@ -173,7 +221,10 @@ final class CriticalPath {
         countedPortS = count.portS;
         countedHostS = count.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
-        usualLinksS = bytes / bandwidth.usual().bytesPerS();
+        double dip =
+            sum(halls -> bandwidth.of(halls).now().bytesPerS())
+                / sum(halls -> bandwidth.of(halls).usual().bytesPerS());
+        usualLinksS = dip * bytes / usableBytesPerS;
         usualLeftS = Math.max(countedPortS, usualLinksS);
         backlogs.adopt(count.load, CRITICAL_PORT_SHARE * usualLeftS);
         countedRackS = backlogs.busiestRackS();
@@ -183,14 +234,36 @@ final class CriticalPath {
         Math.max(uncountedS, Math.max(countedPortS - (nowS - countedAtS), bytes / usableBytesPerS));
   }
 
+  private double sum(ToDoubleFunction<HallPair> amount) {
+    return pairs.stream().mapToDouble(amount).sum();
+  }
+
+  private double mixedBytesPerS() {
+    LinkRates usable = bandwidth.usable();
+    if (pairs.size() == 1) {
+      return sum(usable::between);
+    }
+    Map<HallPair, Double> open = Maps.filterKeys(countedBytes, halls -> usable.between(halls) > 0);
+    double timeS = usable.timeS(open);
+    return timeS > 0 ? sum(halls -> open.getOrDefault(halls, 0.0)) / timeS : usable.together(pairs);
+  }
+
   private Count begin(Collection<CommitGroup> groups) {
     var count = new Count();
     underWay.clear();
     for (CommitGroup group : groups) {
       for (Migration migration : group.members()) {
         underWay.add(migration.vm().name());
-        stirred(migration.vm().name());
-        if (migration.to() != null && group.convergence().blocked() == null) {
+        queue.stirred(migration.vm().name());
+        if (!pairs.contains(group.halls())
+            || migration.to() == null
+            || group.convergence().blocked() != null) {
+          continue;
+        }
+        if (!migration.paths().isOpen()) {
+          Optional.ofNullable(queue.of(migration.vm().name()))
+              .ifPresent(entry -> count.shut.addAll(entry.requests));
+        } else {
           migration.reprice();
           double portsS = add(count, migration.ports(), migration.toGoBytes());
           if (queue.of(migration.vm().name()) instanceof QueueEntry entry) {
@@ -204,27 +277,46 @@ final class CriticalPath {
   }
 
   /** Returns whether the count is complete. */
-  private boolean goOn(Count count, double usableBytesPerS) {
+  private boolean goOn(Count count) {
     QueueEntry last = count.last;
-    int spare = queue.ready().size() > LONGEST_AT_ONCE ? ENTRIES_A_REVIEW : LONGEST_AT_ONCE;
-    for (QueueEntry entry : last == null ? queue.ready() : queue.ready().tailSet(last, false)) {
+    var lines = Maps.filterKeys(queue.lines(), line -> pairs.contains(line.halls())).values();
+    int spare =
+        lines.stream().mapToInt(Set::size).sum() > LONGEST_AT_ONCE
+            ? ENTRIES_A_REVIEW
+            : LONGEST_AT_ONCE;
+    for (QueueEntry entry :
+        Iterables.mergeSorted(
+            Iterables.transform(lines, line -> last == null ? line : line.tailSet(last, false)),
+            MoveQueue.BY_PLACE)) {
       if (spare-- == 0) {
         return false;
       }
-      count(count, entry, false, usableBytesPerS);
+      count(count, entry, waitsForItsStart(entry));
       count.last = entry;
     }
     queue.aside().stream()
-        .filter(entry -> !entry.staging)
-        .forEach(entry -> count(count, entry, true, usableBytesPerS));
+        .filter(entry -> !entry.staging && pairs.contains(entry.unit.halls()))
+        .forEach(entry -> count(count, entry, true));
     return true;
   }
 
-  private void count(Count count, QueueEntry entry, boolean aside, double usableBytesPerS) {
+  /** Whether its drain has yet to begin, so that it delays none that has. */
+  private boolean waitsForItsStart(QueueEntry entry) {
+    Controls controls = cluster.controls();
+    return !controls.drains().isEmpty()
+        && controls.termsOf(entry.unit.drain()).startEpochMs() > cluster.epochMs();
+  }
+
+  private void count(Count count, QueueEntry entry, boolean aside) {
+    PairRoom paths = bandwidth.of(entry.unit.halls());
     if (entry.blocked != null) {
       return;
+    } else if (!paths.isOpen()) {
+      count.shut.addAll(entry.requests);
+      return;
     }
-    CostModel costs = bandwidth.costs();
+    double roomBytesPerS = paths.now().bytesPerS();
+    CostModel costs = paths.costs();
     double longestS = 0;
     double portsS = 0;
     double bytesBefore = count.bytes;
@@ -236,7 +328,7 @@ final class CriticalPath {
         entry.waitingAt = -1;
         continue; // A new plan's entries for these stay in the queue for a while.
       }
-      double top = Math.min(path.topPerS(), usableBytesPerS);
+      double top = Math.min(path.topPerS(), roomBytesPerS);
       var filled = new MemoryBytes(sampler.emptyPages.filledShare() * entry.memories[i]);
       double more = entry.resendFactor * costs.on(path).encoding().wire(filled).bytes();
       if (NEAR_END * more / top >= countedLeftS) {
@@ -247,6 +339,10 @@ final class CriticalPath {
       portsS = Math.max(portsS, add(count, path, more));
       longestS = Math.max(longestS, more / top);
     }
+    if (roomBytesPerS < usableBytesPerS) {
+      portsS =
+          Math.max(portsS, count.bytesByPair.getOrDefault(entry.unit.halls(), 0.0) / roomBytesPerS);
+    }
     if (longestS > 0 && aside) {
       count.requests.addAside(entry.requests, count.bytes - bytesBefore, longestS);
     } else if (longestS > 0) {
@@ -254,7 +350,7 @@ final class CriticalPath {
     }
     double spellsS = SPELLS_SHARE * sampler.nightS;
     if (entry.strict && Double.isFinite(spellsS) && countedLeftS < 2 * spellsS) {
-      longestS += mayBlock(entry, usableBytesPerS) ? spellsS : 0;
+      longestS += mayBlock(entry, paths) ? spellsS : 0;
     }
     entry.longestS = longestS;
     if (NEAR_END * longestS >= countedLeftS) {
@@ -265,35 +361,28 @@ final class CriticalPath {
   /**
    * Whether the unit could not converge if its guests were as busy as they have been seen to be.
    */
-  private boolean mayBlock(QueueEntry entry, double usableBytesPerS) {
+  private boolean mayBlock(QueueEntry entry, PairRoom paths) {
     double sum = 0;
     for (int i = 0; i < entry.ports.size(); i++) {
       Vm vm = entry.unit.vms().get(i);
       var busiest = new MemoryRate(sampler.of(vm).busyBytesPerS * (1 - vm.maxThrottle()));
-      double writes = bandwidth.costs().encoding().wire(busiest).bytesPerS();
+      double writes = paths.costs().encoding().wire(busiest).bytesPerS();
       sum += writes;
       if (writes > PreCopy.MOST_LOAD * entry.ports.get(i).raw().topPerS()) {
         return true;
       }
     }
-    return sum > PreCopy.MOST_LOAD * usableBytesPerS;
+    return sum > PreCopy.MOST_LOAD * paths.now().bytesPerS();
   }
 
   private boolean waits(String vm) {
     return !underWay.contains(vm) && cluster.goal(vm) != null;
   }
 
-  /** The VM has an attempt, or has had one, so the next count must look at it again. */
-  void stirred(String vm) {
-    QueueEntry entry = queue.of(vm);
-    if (entry != null) {
-      entry.waitingAt = -1;
-    }
-  }
-
   /** Returns how long its stream or its ports need for it, and for the moves counted before. */
   private static double add(Count count, Needs path, double more) {
     count.bytes += more;
+    count.bytesByPair.merge(path.halls(), more, Double::sum);
     count.load.add(path, more);
 
     count.saved.addEach(path, more / path.packed() - more);
@@ -317,8 +406,7 @@ final class CriticalPath {
 
   /** Whether some rack needs so much longer than the links that they can idle. */
   boolean linksCanIdle() {
-    return Lookahead.linksCanIdle(
-        bytes / bandwidth.usableBytesPerS(), countedRackS - (atS - countedAtS));
+    return Lookahead.linksCanIdle(bytes / usableBytesPerS, countedRackS - (atS - countedAtS));
   }
 
   /**
@@ -326,8 +414,9 @@ final class CriticalPath {
    * every move, those that are also long or on a slow host so still come first.
    */
   double criticality(CommitGroup group) {
+    double paths = hasBusyPaths(group) ? BUSY_PATHS : 0;
     if (fillsLinks(group)) {
-      return 0;
+      return paths;
     }
     double ports = 0;
     for (Migration migration : group.members()) {
@@ -336,7 +425,14 @@ final class CriticalPath {
       boolean rests = migration.schedule().wantedBytesPerS() == 0;
       ports = Math.max(ports, rests ? busy - 0.5 : busy);
     }
-    return ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
+    return paths + ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
+  }
+
+  /** Whether its own paths have so much left that it cannot leave a shared link to other halls. */
+  private boolean hasBusyPaths(CommitGroup group) {
+    return countedBytes.size() > 1
+        && countedBytes.getOrDefault(group.halls(), 0.0)
+            >= CRITICAL_SHARE * usualLeftS * group.paths().usual().bytesPerS();
   }
 
   /**
@@ -344,7 +440,7 @@ final class CriticalPath {
    * going first, and the move that it parked would have its guest's writes to send again.
    */
   private boolean fillsLinks(CommitGroup group) {
-    double fullBytesPerS = FULL_SHARE * bandwidth.usual().bytesPerS();
+    double fullBytesPerS = FULL_SHARE * group.paths().usual().bytesPerS();
     return group.members().stream().allMatch(each -> each.ports().topPerS() >= fullBytesPerS);
   }
 
@@ -370,9 +466,10 @@ final class CriticalPath {
     return sum / group.size();
   }
 
-  /** The rate at which the hall empties: that of the links, unless a host or a rack holds it up. */
-  double flowBytesPerS() {
-    return leftS > 0 && bytes > 0 ? bytes / leftS : bandwidth.usableBytesPerS();
+  /** The rate at which VMs go the group's way: that of the links, unless a port holds them up. */
+  double flowBytesPerS(CommitGroup group) {
+    double roomBytesPerS = group.paths().now().bytesPerS();
+    return leftS > 0 && bytes > 0 ? Math.min(roomBytesPerS, bytes / leftS) : roomBytesPerS;
   }
 
   /** How long the unit can be put off without lengthening the night. */

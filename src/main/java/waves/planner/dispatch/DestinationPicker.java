@@ -57,10 +57,11 @@ final class DestinationPicker {
       boolean together,
       Destinations book,
       ClusterView cluster,
-      WireRate room) {
-    CostModel costs = cluster.costs();
+      PairRoom paths) {
+    CostModel costs = paths.costs();
     Limits limits = costs.limits();
-    Map<String, Double> throttles = together ? throttlesOnAnyHost(members, costs, room) : Map.of();
+    Map<String, Double> throttles =
+        together ? throttlesOnAnyHost(members, costs, paths.now()) : Map.of();
     Map<String, Double> taken = new HashMap<>();
     List<Member> placed = new ArrayList<>();
     Comparator<Member> busiestFirst = Comparator.comparingDouble(m -> -m.writes().bytesPerS());
@@ -70,18 +71,20 @@ final class DestinationPicker {
           new MemoryRate(member.writes().throttled(throttles.getOrDefault(vm, 0.0)).bytesPerS());
       double writes = costs.encoding().wire(slowed).bytesPerS();
       double need = Math.min(RATE_MARGIN * writes, member.to(null).topBytesPerS(limits));
+      Predicate<Host> inHall =
+          host -> member.to() == null || host.hall().equals(member.to().hall());
       // A host that is as fast as its rack holds up no one, however many it takes.
       Predicate<Host> suits =
-          host ->
+          inHall.and(host ->
               host.migrationBytesPerS() >= limits.rackBudgetBytesPerS()
-                  || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need;
+                  || host.migrationBytesPerS() - taken.getOrDefault(host.name(), 0.0) >= need);
       Host to = book.hostOf(vm);
       if (to == null || !(suits.test(to) || (together && book.isAsPreferred(vm)))) {
         Host other = to == null ? null : other(vm, suits.and(fasterInRack(to)), book, cluster);
         other = other != null ? other : other(vm, suits, book, cluster);
         if (other == null && !together && to != null && to.migrationBytesPerS() < need) {
           // Members that cross in turn can share a host that is fast enough for each alone.
-          other = other(vm, host -> host.migrationBytesPerS() >= need, book, cluster);
+          other = other(vm, inHall.and(host -> host.migrationBytesPerS() >= need), book, cluster);
         }
         to = other != null ? other : to;
       }

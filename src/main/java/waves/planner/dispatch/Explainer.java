@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Blocked;
@@ -17,20 +19,23 @@ import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Waits;
 import waves.planner.dispatch.Convergence.Hindrance;
-import waves.planner.room.ChatterGuard;
+import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
 /** What the dispatcher tells the operator: the rest of the night, and what each VM waits for. */
 final class Explainer {
+  static final String NO_ROOM = "the links have no room";
+
   private final ClusterView cluster;
   private final Replanner replanner;
   private final MoveQueue queue;
   private final CommitGroups groups;
   private final Rooms rooms;
-  private final ChatterGuard chatter;
-  private final LongPath path;
+  private final ChatterGuards chatter;
+
   private final Struggles struggles;
 
   Explainer(
@@ -39,11 +44,10 @@ final class Explainer {
       MoveQueue queue,
       CommitGroups groups,
       Rooms rooms,
-      ChatterGuard chatter,
-      LongPath path,
+      ChatterGuards chatter,
       Struggles struggles) {
     this.struggles = struggles;
-    this.path = path;
+
     this.chatter = chatter;
     this.cluster = cluster;
     this.replanner = replanner;
@@ -59,34 +63,48 @@ final class Explainer {
     if (replanner.isCurrent()) {
       blocked.putAll(queue.blocked());
       blocked.putAll(groups.blocked());
-      queue.aside().forEach(entry -> path.block(entry.unit.vms(), blocked));
-      groups
-          .all()
+      queue
+          .aside()
           .forEach(
-              group -> path.block(group.members().stream().map(Migration::vm).toList(), blocked));
+              entry -> bandwidth.of(entry.unit.halls()).length.block(entry.unit.vms(), blocked));
+      groups.all().forEach(group -> group.paths().length.block(group.vms(), blocked));
       struggles.block(blocked);
       blockMatesOfRetreats(blocked);
     }
-    Obstacle stopped = replanner.isCurrent() ? chatter.obstacle(nowS) : null;
-    if (stopped != null) {
-      queue.ready().forEach(e -> e.unit.vms().forEach(vm -> blocked.put(vm.name(), stopped)));
-    }
-    List<String> troubles = rooms.warnings(chatter.bytesPerS(), nowS);
-    List<String> backTroubles = rooms.backWarnings(chatter.bytesPerS(), nowS);
-    boolean holding = cluster.controls().holds(cluster.epochMs());
-    if (bandwidth.isShut(nowS) && !holding) {
-      Obstacle shut = shut("the links have", troubles);
-      unmoved().forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
-    } else if (bandwidth.isShutBack(nowS) && !holding) {
-      Obstacle shut = shut("the way back has", backTroubles);
-      unmoved()
-          .filter(vm -> bandwidth.goesBack(cluster.host(vm.host())))
-          .forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
-    }
+    Map<String, Double> endsS = new HashMap<>(requestsS);
+    queue
+        .lines()
+        .forEach((line, entries) -> {
+          if (replanner.isCurrent()
+              && chatter.obstacle(line.halls(), nowS) instanceof Obstacle stopped) {
+            entries.forEach(
+                entry -> entry.unit.vms().forEach(vm -> blocked.put(vm.name(), stopped)));
+            endsS.put(line.drain(), Double.POSITIVE_INFINITY);
+          }
+        });
+    Map<HallPair, Double> loads = chatter.byPair();
+    bandwidth
+        .rooms()
+        .forEach((halls, room) -> {
+          if (room.isShut(nowS)) {
+            boolean back = cluster.inventory().evacuation().pairs().contains(halls.reversed());
+            Obstacle shut =
+                shut(
+                    back ? "the way back has" : "the links have",
+                    rooms.warnings(List.of(halls), loads, nowS));
+            unmoved(halls::equals)
+                .filter(vm ->
+                    cluster.goal(vm.name()) instanceof Goal goal && !cluster.holds(goal.drain()))
+                .forEach(vm -> blocked.putIfAbsent(vm.name(), shut));
+          }
+        });
     List<String> warnings = new ArrayList<>(chatter.warnings(nowS));
-    warnings.addAll(troubles);
-    if (groups.all().stream().anyMatch(group -> group.first().goesBack())) {
-      warnings.addAll(backTroubles);
+    warnings.addAll(rooms.warnings(chatter.pairs(), loads, nowS));
+    List<HallPair> moving = groups.all().stream().map(CommitGroup::halls).distinct().toList();
+    for (String trouble : rooms.warnings(moving, loads, nowS)) {
+      if (!warnings.contains(trouble)) {
+        warnings.add("for moves back, " + trouble);
+      }
     }
     for (Blocked late : current == null ? List.<Blocked>of() : current.plan().blocked()) {
       if (late.cause() == Blocked.Cause.WINDOW
@@ -102,19 +120,22 @@ final class Explainer {
     if (upgrade != null) {
       warnings.add("there is no forecast, as " + upgrade);
     }
-    boolean endless = stopped != null || upgrade != null;
+
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
-        endless ? Double.POSITIVE_INFINITY : leftS,
-        endless ? Map.of() : requestsS,
+        upgrade != null
+            ? Double.POSITIVE_INFINITY
+            : endsS.values().stream().reduce(leftS, Math::max),
+        upgrade != null ? Map.of() : endsS,
         Math.min(waves, Math.max(1, wave)),
         waves,
-        rooms.outlooks(chatter.bytesPerS(), nowS),
+        rooms.outlooks(chatter.pairs(), loads, nowS),
         blocked,
         queue.unheard(),
         warnings,
         new Outlook.Chatter(
-            current == null ? 0 : current.cut().bytesPerS(), replanner.measuredChatterBytesPerS()));
+            current == null ? 0 : current.chatter().bytesPerS(),
+            replanner.measuredChatterBytesPerS()));
   }
 
   /** Why some VM cannot move until an agent is upgraded, even if its turn has yet to come. */
@@ -125,7 +146,7 @@ final class Explainer {
     Set<String> asked = new HashSet<>();
     return Stream.concat(
             queue.aside().stream().map(entry -> entry.mismatch),
-            unmoved().filter(vm -> asked.add(vm.host())).map(this::mismatchWithAll))
+            unmoved(_ -> true).filter(vm -> asked.add(vm.host())).map(this::mismatchWithAll))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -153,12 +174,18 @@ final class Explainer {
     return new Obstacle(subject + " had no room for over 5 minutes" + why, null);
   }
 
-  /** The VMs that are queued or under way, on their present hosts. */
-  private Stream<Vm> unmoved() {
+  /** The VMs that are queued or under way between such halls, on their present hosts. */
+  private Stream<Vm> unmoved(Predicate<HallPair> such) {
     return Stream.concat(
-            Stream.concat(queue.ready().stream(), queue.aside().stream())
+            Stream.concat(
+                    queue.lines().entrySet().stream()
+                        .filter(line -> such.test(line.getKey().halls()))
+                        .flatMap(line -> line.getValue().stream()),
+                    queue.aside().stream().filter(entry -> such.test(entry.unit.halls())))
                 .flatMap(entry -> entry.unit.vms().stream()),
-            groups.all().stream().flatMap(group -> group.vms().stream()))
+            groups.all().stream()
+                .filter(group -> such.test(group.halls()))
+                .flatMap(group -> group.vms().stream()))
         .map(vm -> cluster.vm(vm.name()))
         .filter(Objects::nonNull);
   }
@@ -184,27 +211,40 @@ final class Explainer {
         cluster.controls().paused()
             ? "the evacuation is paused: waves resume"
             : "the evacuation's start time has not come";
-    String full = bandwidth.usableBytesPerS() <= 0 ? "the links have no room" : null;
-    boolean holding = cluster.controls().holds(cluster.epochMs());
+    boolean holding = cluster.holds(Goal.EVACUATION);
     for (QueueEntry entry : queue.aside()) {
       String why = entry.blocked != null ? entry.blocked.words() : entry.waitingFor;
       entry.unit.vms().forEach(vm -> byVm.put(vm.name(), why));
     }
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
-        String why = group.isPaused() && holding ? held : full != null ? full : underWay(migration);
+        String why =
+            group.isPaused() && holding
+                ? held
+                : group.paths().isOpen() ? underWay(migration) : NO_ROOM;
         byVm.put(migration.vm().name(), why);
       }
     }
-    return new Waits(byVm, holding ? held : full != null ? full : queued(nowS), queue.waves());
-  }
-
-  private @Nullable String queued(double nowS) {
-    if (replanner.current() == null) {
-      return "it is being planned";
+    Map<MoveQueue.Line, String> byLine = new HashMap<>();
+    for (MoveQueue.Line line : queue.lines().keySet()) {
+      if (cluster.holds(line.drain())) {
+        byLine.put(line, held);
+      } else if (!bandwidth.of(line.halls()).isOpen()) {
+        byLine.put(line, NO_ROOM);
+      } else if (chatter.obstacle(line.halls(), nowS) instanceof Obstacle stopped) {
+        byLine.put(line, stopped.words());
+      }
     }
-    Obstacle stopped = chatter.obstacle(nowS);
-    return stopped == null ? null : stopped.words();
+    String unplanned = holding ? held : replanner.isCurrent() ? null : "it is being planned";
+    Map<String, QueueEntry> entries = queue.byVm();
+    Set<@Nullable String> reasons = new HashSet<>();
+    Maps.filterValues(queue.lines(), line -> !line.isEmpty())
+        .forEach((line, _) -> reasons.add(byLine.get(line)));
+    return new Waits(
+        byVm,
+        reasons.size() > 1 ? null : reasons.isEmpty() ? unplanned : reasons.iterator().next(),
+        vm -> entries.get(vm) instanceof QueueEntry entry ? byLine.get(entry.line) : unplanned,
+        vm -> entries.get(vm) instanceof QueueEntry entry ? entry.wave : 0);
   }
 
   private static String underWay(Migration migration) {
@@ -231,6 +271,8 @@ final class Explainer {
     } else if (group.size() > 1) {
       return "it waits so as to finish with the rest of group " + group.unit();
     }
-    return migration.isAble() ? "it waits for room on the links" : "its hosts are preparing it";
+    return migration.isAble()
+        ? "it waits for room on " + (migration.halls().isLocal() ? "its ports" : "the links")
+        : "its hosts are preparing it";
   }
 }

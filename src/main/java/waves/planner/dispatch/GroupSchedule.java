@@ -7,7 +7,6 @@ import java.util.List;
 import waves.planner.Copy;
 import waves.planner.Load;
 import waves.planner.PauseBudget;
-import waves.planner.Resource;
 import waves.planner.Timetable;
 import waves.planner.Timetable.Layout;
 import waves.planner.Timetable.Step;
@@ -56,7 +55,6 @@ final class GroupSchedule {
 
   private final CommitGroup group;
   private final List<Migration> members;
-  private final Bandwidth bandwidth;
 
   private Phase phase = Phase.FIRST_ROUND;
   private Layout layout = Layout.NONE;
@@ -67,10 +65,9 @@ final class GroupSchedule {
   private double delayBytesPerS;
 
   /** It keeps the members in the order in which to serve them. */
-  GroupSchedule(CommitGroup group, List<Migration> members, Bandwidth bandwidth) {
+  GroupSchedule(CommitGroup group, List<Migration> members) {
     this.group = group;
     this.members = members;
-    this.bandwidth = bandwidth;
   }
 
   Phase phase() {
@@ -179,7 +176,7 @@ final class GroupSchedule {
         Timetable.lay(
             members.stream().map(member -> member.schedule().forTimetable(nowS)).toList(),
             group.convergence().finalCopy(),
-            bandwidth.costs(),
+            group.paths().costs(),
             group.first().room(),
             layout.timeS(),
             nowS - beganS);
@@ -249,7 +246,8 @@ final class GroupSchedule {
   private void shareByWhatIsLeft() {
     var left = new Load();
     members.forEach(member -> left.add(member.needs(), member.leftBytes()));
-    double linksS = left.of(Resource.LINKS) / group.first().room().bytesPerS();
+    double linksS =
+        members.stream().mapToDouble(Migration::leftBytes).sum() / group.first().room().bytesPerS();
     for (Migration member : members) {
       double roundS = Math.max(linksS, left.longestS(member.ports()));
       member.schedule().want((1 + member.leftBytes()) / Math.max(roundS, PauseBudget.SHORT_COPY_S));

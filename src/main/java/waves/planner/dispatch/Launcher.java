@@ -1,17 +1,24 @@
 package waves.planner.dispatch;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
+import waves.planner.LinkRates;
 import waves.planner.Lookahead;
 import waves.planner.Needs;
 import waves.planner.NightEnd;
 import waves.planner.Precedence;
 import waves.planner.dispatch.Replanner.Current;
 import waves.planner.room.ChatterGuard;
+import waves.planner.room.ChatterGuards;
+import waves.site.HallPair;
 import waves.site.Host;
 
 /**
@@ -31,7 +38,14 @@ final class Launcher {
   private static final int PREPARED_UNITS = 6;
 
   private static final double FRESH_S = 30;
-  private static final double STAGED_LOOK_AGAIN_S = 1;
+  private static final double LOOK_AGAIN_S = 1;
+
+  /**
+   * How far a look along one line has come.
+   *
+   * @param passes how many more units may be passed over
+   */
+  private record Look(QueueEntry entry, int passes, int passed) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
@@ -41,12 +55,13 @@ final class Launcher {
   private final AdmissionCheck admissionCheck;
   private final Windows windows;
   private final QuietSpells quietSpells;
-  private final CriticalPath criticalPath;
-  private final ChatterGuard chatter;
+  private final CriticalPaths criticalPaths;
+  private final ChatterGuards chatter;
+  private final Vacancies vacancies;
   private double lookedAtAllS = Double.NEGATIVE_INFINITY;
 
   // For one round.
-  private double wantedBytesPerS;
+
   private boolean launched;
   private boolean clearing;
   private final List<CommitGroup> inTheWay = new ArrayList<>();
@@ -62,8 +77,10 @@ final class Launcher {
       SplitGuard splits,
       Windows windows,
       QuietSpells quietSpells,
-      CriticalPath criticalPath,
-      ChatterGuard chatter) {
+      CriticalPaths criticalPaths,
+      ChatterGuards chatter,
+      Vacancies vacancies) {
+    this.vacancies = vacancies;
     this.chatter = chatter;
     this.cluster = cluster;
     this.sampler = sampler;
@@ -72,7 +89,7 @@ final class Launcher {
     this.bandwidth = bandwidth;
     this.windows = windows;
     this.quietSpells = quietSpells;
-    this.criticalPath = criticalPath;
+    this.criticalPaths = criticalPaths;
     admissionCheck =
         new AdmissionCheck(cluster, sampler, queue, groups, splits, windows, bandwidth);
   }
@@ -87,34 +104,37 @@ final class Launcher {
     wave = 0;
   }
 
-  /**
-   * Returns whether it launched anything.
-   *
-   * @param holding only split groups may move
-   */
-  boolean launch(Current plan, RateScheduler rates, boolean holding, double nowS) {
-    double idleBytesPerS = rates.idleBytesPerS();
-    wantedBytesPerS = idleBytesPerS + rates.endingBytesPerS();
+  /** Returns whether it launched anything. */
+  boolean launch(Current plan, double nowS) {
     launched = false;
     clearing = false;
     bringBack(plan, nowS);
     launchSplitGroups(plan, nowS);
-    if (!holding) {
-      launchPressing(windows.pressing(), plan, nowS);
-      if (clearing) {
-        return launched; // Any other unit would take the room that is being cleared.
-      } else if (!chatter.needsOrder()) {
-        launchPressing(criticalPath.pressing(), plan, nowS);
+    launchPressing(windows.pressing(), plan, nowS);
+    launchPressing(
+        criticalPaths.pressing().stream()
+            .filter(entry -> !clearing && !chatter.needsOrder(entry.unit.halls()))
+            .toList(),
+        plan,
+        nowS);
+    // While room is being cleared for a window, any other unit between halls would take it.
+    var lines =
+        Maps.filterKeys(
+            queue.lines(), line -> mayMove(line) && (!clearing || line.halls().isLocal()));
+    launchInTurn(lines.values(), plan, nowS);
+    lines.forEach((line, entries) -> {
+      if (entries.isEmpty() && vacancies.isIdle(line.halls())) {
+        queue.endFirstWait(line, nowS); // No quiet spell is worth an idle link.
       }
-      launchInTurn(plan, idleBytesPerS > 0, nowS);
-      if (wantedBytesPerS > rates.endingBytesPerS() && queue.ready().isEmpty()) {
-        queue.endFirstWait(nowS); // No quiet spell is worth an idle link.
-      }
-    }
+    });
     if (launched) {
-      queue.ready().stream().limit(PREPARED_UNITS).forEach(next -> quietSpells.prepare(next, nowS));
+      queue.ready().limit(PREPARED_UNITS).forEach(next -> quietSpells.prepare(next, nowS));
     }
     return launched;
+  }
+
+  private boolean mayMove(MoveQueue.Line line) {
+    return !cluster.holds(line.drain()) && bandwidth.of(line.halls()).isOpen();
   }
 
   private void bringBack(Current plan, double nowS) {
@@ -122,11 +142,14 @@ final class Launcher {
       QueueEntry due = queue.nextDue(nowS);
       if (due == null) {
         return;
+      } else if (!bandwidth.of(due.unit.halls()).isOpen()) {
+        queue.setAside(due, due.waitingFor, nowS + LOOK_AGAIN_S);
+        continue;
       }
       due.blocked = null;
       if (!(due.awaitsQuiet && awaitsQuiet(due, plan, nowS))
           && admissionCheck.inspect(due, plan.book(), nowS) != null) {
-        queue.ready().add(due);
+        queue.lineOf(due).add(due);
       }
     }
   }
@@ -135,7 +158,7 @@ final class Launcher {
     for (ClusterView.Split split : cluster.splits()) {
       for (String vm : cluster.members(split.group())) {
         QueueEntry entry = queue.of(vm);
-        if (entry != null && queue.ready().contains(entry)) {
+        if (entry != null && queue.isReady(entry)) {
           start(entry, plan, nowS);
         }
       }
@@ -144,14 +167,20 @@ final class Launcher {
 
   private void launchPressing(List<QueueEntry> pressing, Current plan, double nowS) {
     for (QueueEntry entry : pressing) {
-      boolean free = queue.ready().contains(entry) || (entry.awaitsQuiet && queue.isAside(entry));
-      if (free
-          && (wantedBytesPerS > 0 || !isCrowded(entry))
+      boolean free = queue.isReady(entry) || (entry.awaitsQuiet && queue.isAside(entry));
+      if (!free || !mayMove(entry.line)) {
+        continue;
+      }
+      vacancies.reckonFor(entry.precedence.priority());
+      if ((vacancies.wantsMore(entry.unit.halls()) || !isCrowded(entry))
           && (entry.isPressed() ? !isCrowded(entry) : hasPorts(entry, false))) {
         if (chatter.admits(entry.unit, nowS)) {
           start(entry, plan, nowS);
-        } else if (entry.isPressed() && entry.closesS < Precedence.DUE_LAST && !clearing) {
-          clearWayFor(entry, plan, nowS);
+        } else if (entry.isPressed()
+            && entry.closesS < Precedence.DUE_LAST
+            && !clearing
+            && chatter.of(entry.unit.halls()) instanceof ChatterGuard guard) {
+          clearWayFor(entry, guard, plan, nowS);
         }
       }
     }
@@ -161,18 +190,18 @@ final class Launcher {
    * The links may lack room for the chatter of both a unit whose window presses and the moves under
    * way. Those that it outranks then give way, the most talkative first, if that is enough.
    */
-  private void clearWayFor(QueueEntry entry, Current plan, double nowS) {
+  private void clearWayFor(QueueEntry entry, ChatterGuard guard, Current plan, double nowS) {
     List<CommitGroup> kept = new ArrayList<>(groups.all());
     List<CommitGroup> lower =
         kept.stream()
             .filter(group -> !group.isStopping() && !group.isUrgent())
             .filter(group -> entry.precedence.outranks(queue.precedence(group)))
-            .filter(group -> chatter.riseBytesPerS(group.vms()) > 0)
-            .sorted(Comparator.comparingDouble(group -> -chatter.riseBytesPerS(group.vms())))
+            .filter(group -> guard.riseBytesPerS(group.moves()) > 0)
+            .sorted(Comparator.comparingDouble(group -> -guard.riseBytesPerS(group.moves())))
             .toList();
     for (int count = 1; count <= lower.size() && !clearing; count++) {
       kept.remove(lower.get(count - 1));
-      if (chatter.wouldAdmitBeside(entry.unit, Lists.transform(kept, CommitGroup::vms))) {
+      if (guard.wouldAdmitBeside(entry.unit, Lists.transform(kept, CommitGroup::moves))) {
         if (admissionCheck.inspect(entry, plan.book(), nowS) == null) {
           return;
         }
@@ -194,54 +223,79 @@ final class Launcher {
 
   /** Each unit that goes out of turn parks another, which still holds its lanes and reports. */
   private boolean isCrowded(QueueEntry entry) {
-    double streams = bandwidth.usableBytesPerS() / entry.ports.getFirst().topPerS();
+    HallPair halls = entry.unit.halls();
+    double streams =
+        Math.min(
+                roomBytesPerS(entry),
+                halls.isLocal()
+                    ? cluster.inventory().limits().rackBudgetBytesPerS()
+                    : LinkRates.UNLIMITED)
+            / entry.ports.getFirst().topPerS();
     if (entry.isPressed()) {
       return groups.all().stream()
               .filter(group ->
                   group.isActive()
+                      && group.halls().equals(halls)
                       && !group.first().awaitsWindow()
                       && !entry.precedence.outranks(queue.precedence(group)))
               .count()
           > streams;
     }
-    return groups.moves() > streams + NightEnd.MOST_PARKED;
+    return groups.moves(halls) > streams + NightEnd.MOST_PARKED;
   }
 
-  private void launchInTurn(Current plan, boolean idle, double nowS) {
-    int passes = LOOKAHEAD;
-    int passed = 0;
-    if ((idle || criticalPath.isPortBound()) && nowS - lookedAtAllS >= LOOK_AT_ALL_EVERY_S) {
-      lookedAtAllS = nowS;
-      passes = Integer.MAX_VALUE;
+  private double roomBytesPerS(QueueEntry entry) {
+    return bandwidth.of(entry.unit.halls()).now().bytesPerS();
+  }
+
+  /** Looks along all the lines at once, in the plan's order. */
+  private void launchInTurn(Collection<NavigableSet<QueueEntry>> lines, Current plan, double nowS) {
+    var looks = new PriorityQueue<Look>(Comparator.comparing(Look::entry, MoveQueue.BY_PLACE));
+    boolean due = nowS - lookedAtAllS >= LOOK_AT_ALL_EVERY_S;
+    for (NavigableSet<QueueEntry> line : lines) {
+      if (!line.isEmpty()) {
+        HallPair halls = line.first().unit.halls();
+        vacancies.reckonFor(line.first().precedence.priority());
+        boolean all = due && (vacancies.isIdle(halls) || criticalPaths.of(halls).isPortBound());
+        lookedAtAllS = all ? nowS : lookedAtAllS;
+        looks.add(new Look(line.first(), all ? Integer.MAX_VALUE : LOOKAHEAD, 0));
+      }
     }
-    QueueEntry entry = queue.ready().isEmpty() ? null : queue.ready().first();
-    while (entry != null && passes > 0 && (wantedBytesPerS > 0 || criticalPath.isPortBound())) {
-      if (!mayPass(entry, passed) || !chatter.admits(entry.unit, nowS)) {
-        passes--;
-        passed++;
-      } else if (!awaitsQuiet(entry, plan, nowS)
+    while (looks.poll() instanceof Look(QueueEntry entry, int passes, int passed)) {
+      HallPair halls = entry.unit.halls();
+      vacancies.reckonFor(entry.precedence.priority());
+      if (!vacancies.wantsMore(halls) && !criticalPaths.of(halls).isPortBound()) {
+        continue;
+      }
+      int over = mayPass(entry, passed) && chatter.admits(entry.unit, nowS) ? 0 : 1;
+      if (over == 0
+          && !awaitsQuiet(entry, plan, nowS)
           && start(entry, plan, nowS)
-          && passes >= LOOKAHEAD) {
+          && passes >= LOOKAHEAD
+          && !halls.isLocal()) {
         wave = Math.max(wave, entry.wave);
       }
-      entry = queue.ready().higher(entry);
+      if (passes > over && queue.lineOf(entry).higher(entry) instanceof QueueEntry next) {
+        looks.add(new Look(next, passes - over, passed + over));
+      }
     }
   }
 
   /** Whether the unit has ports to start on, and reason to go before that many which have none. */
   private boolean mayPass(QueueEntry entry, int passed) {
     int members = entry.ports.size();
-    boolean far = passed >= Lookahead.NEAR;
-    boolean early = (far || (members > 1 && passed > 0)) && criticalPath.linksCanIdle();
+    HallPair halls = entry.unit.halls();
+    boolean far = !halls.isLocal() && passed >= Lookahead.NEAR;
+    boolean early = (far || (members > 1 && passed > 0)) && criticalPaths.of(halls).linksCanIdle();
     // Some member of a large group always has ports.
-    return hasPorts(entry, wantedBytesPerS <= 0 || early)
+    return hasPorts(entry, !vacancies.wantsMore(halls) || early)
         && (!far || 2 * entry.ports.stream().filter(bandwidth::hasPorts).count() > members);
   }
 
   /** Whether the unit has been set aside to wait for a quiet spell. */
   private boolean awaitsQuiet(QueueEntry entry, Current plan, double nowS) {
-    double untilS = quietSpells.waitUntilS(entry, plan.cut(), bandwidth.usableBytesPerS(), nowS);
-    if (untilS <= nowS || chatter.needsOrder()) {
+    double untilS = quietSpells.waitUntilS(entry, plan.chatter(), roomBytesPerS(entry), nowS);
+    if (untilS <= nowS || chatter.needsOrder(entry.unit.halls())) {
       return false;
     }
     queue.setAside(entry, "it waits for a busy spell to end, its own or a neighbour's", untilS);
@@ -251,7 +305,7 @@ final class Launcher {
 
   private boolean hasPorts(QueueEntry entry, boolean onlyCritical) {
     for (Needs path : entry.ports) {
-      if (((!onlyCritical || bandwidth.backlogs().isCritical(path)) && bandwidth.hasPorts(path))
+      if (((!onlyCritical || bandwidth.isCritical(path)) && bandwidth.hasPorts(path))
           || bandwidth.feedsIdleHost(path)) {
         return true;
       }
@@ -268,7 +322,7 @@ final class Launcher {
     queue.remove(entry);
 
     // A window binds only the first commit, and the smallest is the quickest to take back.
-    boolean oneAtATime = bandwidth.usableBytesPerS() <= entry.ports.getFirst().topPerS();
+    boolean oneAtATime = roomBytesPerS(entry) <= entry.ports.getFirst().topPerS();
     List<Member> members =
         Precedence.ofMembers(
             start.members(),
@@ -287,13 +341,14 @@ final class Launcher {
         }
       }
       Needs ports = group.first().ports();
-      wantedBytesPerS -= group.size() * bandwidth.allocator().grant(ports, 0, ports.topPerS());
+      vacancies.take(
+          group.halls(), group.size() * bandwidth.allocator().grant(ports, 0, ports.topPerS()));
     }
-    chatter.started();
+    chatter.started(entry.unit.halls());
     entry.staging = start.staged();
     if (entry.staging) {
       // Members that could not start yet follow as they can.
-      queue.setAside(entry, "its group is crossing VM by VM", nowS + STAGED_LOOK_AGAIN_S);
+      queue.setAside(entry, "its group is crossing VM by VM", nowS + LOOK_AGAIN_S);
     }
     return true;
   }

@@ -1,6 +1,5 @@
 package waves.planner.dispatch;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,9 +20,9 @@ final class LongPath {
   private double roundTripS;
   private double quietAtS;
 
-  void review(double measuredS, Collection<CommitGroup> groups, double nowS) {
+  void review(double measuredS, boolean sending, double nowS) {
     latestS = measuredS;
-    if (measuredS >= roundTripS || groups.stream().noneMatch(CommitGroup::isSending)) {
+    if (measuredS >= roundTripS || !sending) {
       quietAtS = nowS;
     }
     roundTripS = nowS - quietAtS < MEASURED_S ? Math.max(roundTripS, measuredS) : measuredS;

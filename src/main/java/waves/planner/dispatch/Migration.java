@@ -14,9 +14,9 @@ import waves.planner.Move.Stage;
 import waves.planner.Needs;
 import waves.planner.PauseBudget;
 import waves.planner.Price;
-import waves.planner.Resource;
 import waves.planner.WireRate;
 import waves.planner.Writes;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -45,6 +45,7 @@ final class Migration {
   private final CommitGroup group;
   private final DirtyRateEstimator estimator;
   private Host from;
+  private HallPair halls;
   private final Bandwidth bandwidth;
   private final MemberSchedule schedule = new MemberSchedule(this);
 
@@ -82,10 +83,16 @@ final class Migration {
   private double pricedBytesPerS;
 
   Migration(
-      CommitGroup group, Vm vm, Host from, DirtyRateEstimator estimator, Bandwidth bandwidth) {
+      CommitGroup group,
+      Vm vm,
+      Host from,
+      String hall,
+      DirtyRateEstimator estimator,
+      Bandwidth bandwidth) {
     this.group = group;
     this.vm = vm;
     this.from = from;
+    halls = new HallPair(from.hall(), hall);
     this.estimator = estimator;
     this.bandwidth = bandwidth;
   }
@@ -144,9 +151,10 @@ final class Migration {
     vm = now;
     from = move() instanceof Move move ? move.source() : from;
     to = destination;
+    halls = destination == null ? halls : HallPair.of(from, destination);
     compression = known();
     ports = destination == null ? UNPLACED : bandwidth.ports(from, destination, compression);
-    needs = ports.and(Resource.LINKS, 1);
+    needs = ports.withLinks();
     compressed = isStopping() ? requireNonNull(move()).pace().compress() : heldCompressed;
   }
 
@@ -180,7 +188,7 @@ final class Migration {
         heldCompressed
             || (ports.isCompressed()
                 && !isPastRoundOne()
-                && bandwidth.costs().first(copy(), ports, later(), room()).isCompressed());
+                && paths().costs().first(copy(), ports, later(), room()).isCompressed());
   }
 
   /** Sends it raw until its encoding is next chosen. */
@@ -332,13 +340,17 @@ final class Migration {
     return Math.min(ports().topPerS(), room().bytesPerS());
   }
 
-  boolean goesBack() {
-    return bandwidth.goesBack(from);
+  HallPair halls() {
+    return halls;
   }
 
-  /** The links' room in its direction. */
+  PairRoom paths() {
+    return bandwidth.of(halls);
+  }
+
+  /** That of the paths between its halls. */
   WireRate room() {
-    return bandwidth.oneWay(bandwidth.room(), goesBack());
+    return paths().now();
   }
 
   /** The throttle that it needs to converge. */
@@ -426,7 +438,7 @@ final class Migration {
         && (price == null
             || !basis.equals(pricedOn)
             || Math.abs(top - pricedBytesPerS) > 0.01 * top)) {
-      price = bandwidth.costs().price(copy(), ports(), later(), room());
+      price = paths().costs().price(copy(), ports(), later(), room());
       pricedOn = basis;
       pricedBytesPerS = top;
     }
@@ -442,6 +454,6 @@ final class Migration {
   }
 
   Encoding encoding() {
-    return bandwidth.costs().on(ports()).encoding();
+    return paths().costs().on(ports()).encoding();
   }
 }

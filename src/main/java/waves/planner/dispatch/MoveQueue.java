@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,10 +13,11 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
 import waves.planner.Precedence;
+import waves.site.HallPair;
 import waves.site.Vm;
 
 /**
@@ -28,7 +31,10 @@ final class MoveQueue {
 
   private static final int MOST_PRESSED = 48;
 
-  private NavigableSet<QueueEntry> ready = new TreeSet<>(BY_PLACE);
+  /** The units of one drain between one pair of halls. No line waits for another. */
+  record Line(String drain, HallPair halls) {}
+
+  private Map<Line, NavigableSet<QueueEntry>> ready = new LinkedHashMap<>();
   private final NavigableSet<QueueEntry> aside =
       new TreeSet<>(Comparator.<QueueEntry>comparingDouble(t -> t.lookAtS).thenComparing(BY_PLACE));
   private Map<String, QueueEntry> byVm = new HashMap<>();
@@ -46,7 +52,7 @@ final class MoveQueue {
     Set<QueueEntry> before = recorded;
     recorded = new LinkedHashSet<>();
     byVm = draft.byVm;
-    ready = draft.entries;
+    ready = draft.lines;
     homeless = draft.homeless;
     aside.clear();
     for (QueueEntry old : before) {
@@ -78,21 +84,31 @@ final class MoveQueue {
   Precedence precedence(CommitGroup group) {
     QueueEntry entry = of(group.first().vm().name());
     double dueS = entry == null ? Precedence.NOT_DUE : entry.precedence.dueS();
-    return Precedence.of(group.isSplit(), group.isStaged(), group.isHurried(), dueS);
+    return Precedence.of(
+        group.priority(), group.isSplit(), group.isStaged(), group.isHurried(), dueS);
   }
 
   /** Those that may start, in order. */
-  NavigableSet<QueueEntry> ready() {
+  Stream<QueueEntry> ready() {
+    return Streams.stream(Iterables.mergeSorted(ready.values(), BY_PLACE));
+  }
+
+  /** The same, line by line. */
+  Map<Line, NavigableSet<QueueEntry>> lines() {
     return ready;
   }
 
-  /** Each VM's wave in the present plan, or 0, for any thread. */
-  ToIntFunction<String> waves() {
-    Map<String, QueueEntry> planned = byVm;
-    return vm -> {
-      QueueEntry entry = planned.get(vm);
-      return entry == null ? 0 : entry.wave;
-    };
+  NavigableSet<QueueEntry> lineOf(QueueEntry entry) {
+    return ready.computeIfAbsent(entry.line, _ -> new TreeSet<>(BY_PLACE));
+  }
+
+  boolean isReady(QueueEntry entry) {
+    return lineOf(entry).contains(entry);
+  }
+
+  /** The present plan's entries. Any thread may read their lines and waves. */
+  Map<String, QueueEntry> byVm() {
+    return byVm;
   }
 
   Collection<QueueEntry> aside() {
@@ -108,10 +124,10 @@ final class MoveQueue {
     return aside.isEmpty() || aside.first().lookAtS > nowS ? null : aside.pollFirst();
   }
 
-  /** Brings back the first in order of the units that only wait for a quiet spell. */
-  void endFirstWait(double nowS) {
+  /** Brings back the first in order of a line's units that only wait for a quiet spell. */
+  void endFirstWait(Line line, double nowS) {
     aside.stream()
-        .filter(entry -> entry.awaitsQuiet)
+        .filter(entry -> entry.awaitsQuiet && entry.line.equals(line))
         .min(BY_PLACE)
         .ifPresent(entry -> {
           entry.urgent = true;
@@ -121,12 +137,13 @@ final class MoveQueue {
 
   /** Puts it ahead of all whose windows close later, or have time yet. */
   void press(QueueEntry entry) {
-    boolean wasReady = ready.remove(entry);
+    boolean wasReady = lineOf(entry).remove(entry);
     boolean wasAside = aside.remove(entry);
-    entry.precedence = Precedence.of(false, false, false, entry.closesS);
+    entry.precedence =
+        Precedence.of(entry.precedence.priority(), false, false, false, entry.closesS);
     entry.urgent = true;
     if (wasReady || (wasAside && entry.awaitsQuiet)) {
-      ready.add(entry);
+      lineOf(entry).add(entry);
     } else if (wasAside) {
       aside.add(entry);
     }
@@ -134,11 +151,21 @@ final class MoveQueue {
 
   /** The first few of those that are pressed and may start. */
   List<QueueEntry> pressed() {
-    return ready.stream().limit(MOST_PRESSED).takeWhile(QueueEntry::isPressed).toList();
+    return ready.values().stream()
+        .flatMap(line -> line.stream().limit(MOST_PRESSED).takeWhile(QueueEntry::isPressed))
+        .sorted(BY_PLACE)
+        .toList();
+  }
+
+  /** The VM has an attempt, or has had one, so the next count must look at it again. */
+  void stirred(String vm) {
+    if (of(vm) instanceof QueueEntry entry) {
+      entry.waitingAt = -1;
+    }
   }
 
   void remove(QueueEntry entry) {
-    ready.remove(entry);
+    lineOf(entry).remove(entry);
     aside.remove(entry);
   }
 

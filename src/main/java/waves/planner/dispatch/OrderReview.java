@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
-import waves.planner.Cut;
+import waves.planner.HallTraffic;
 import waves.planner.Plan;
 import waves.planner.SampledTraffic;
 import waves.planner.Unit;
-import waves.planner.room.ChatterGuard;
+import waves.planner.room.ChatterGuards;
 import waves.site.Flow;
 import waves.site.Site;
 import waves.site.Vm;
@@ -30,17 +30,17 @@ final class OrderReview {
   /** and this share of the links' budgets. */
   private static final double BUDGET_SHARE = 0.001;
 
-  private record Verdict(boolean outdated, Cut measured) {}
+  private record Verdict(boolean outdated, HallTraffic measured) {}
 
   private final ClusterView cluster;
-  private final ChatterGuard chatter;
+  private final ChatterGuards chatter;
   private final List<Vm> overtaken = new ArrayList<>();
   private @Nullable SampledTraffic reviewed;
-  private @Nullable Cut measured;
+  private @Nullable HallTraffic measured;
   private @Nullable Plan outdated;
   private boolean running;
 
-  OrderReview(ClusterView cluster, ChatterGuard chatter) {
+  OrderReview(ClusterView cluster, ChatterGuards chatter) {
     this.cluster = cluster;
     this.chatter = chatter;
   }
@@ -76,16 +76,17 @@ final class OrderReview {
     Map<String, Double> ends = ends(plan, now);
     double planned = meanChatter(plan.backlog().site().traffic(), ends);
     double change = Math.abs(meanChatter(site.traffic(), ends) - planned);
-    double budget = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
+    double budget = site.links().stream().mapToDouble(site::budgetBytesPerS).sum();
     return new Verdict(
         change > Math.max(CHATTER_SHARE * planned, BUDGET_SHARE * budget),
-        Cut.of(site.withTraffic(traffic.measured())));
+        HallTraffic.of(site.withTraffic(traffic.measured())));
   }
 
   /** By VM that has yet to move, the share of the rest of the night after which it crosses. */
   private static Map<String, Double> ends(Plan plan, Backlog now) {
     List<Unit> left =
         plan.units().stream()
+            .filter(unit -> !unit.halls().isLocal())
             .filter(unit -> now.goals().containsKey(unit.vms().getFirst().name()))
             .sorted(Comparator.comparingDouble(Unit::endS))
             .toList();
@@ -116,7 +117,7 @@ final class OrderReview {
       overtaken.add(vm);
     }
     if (measured != null) {
-      measured.follow(vm, cluster);
+      measured.move(vm.name(), cluster.host(vm.host()).hall());
     }
   }
 

@@ -15,12 +15,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.planner.Blocked;
-import waves.planner.Cut;
 import waves.planner.Goal;
+import waves.planner.HallTraffic;
 import waves.planner.Needs;
 import waves.planner.Obstacle;
 import waves.planner.Plan;
-import waves.planner.Resource;
 import waves.planner.Resources;
 import waves.planner.Unit;
 import waves.planner.Wave;
@@ -33,34 +32,36 @@ import waves.site.Vm;
  * the plan, off the leader's thread, and then handed over to the {@link MoveQueue}.
  */
 final class PlannedQueue {
-  final NavigableSet<QueueEntry> entries = new TreeSet<>(MoveQueue.BY_PLACE);
+  final Map<MoveQueue.Line, NavigableSet<QueueEntry>> lines = new LinkedHashMap<>();
   final Map<String, QueueEntry> byVm = new HashMap<>();
   final Map<String, Obstacle> homeless = new LinkedHashMap<>();
   final Set<String> requests = new HashSet<>();
   final Resources resources = new Resources();
 
-  PlannedQueue(Plan plan, Cut cut) {
+  PlannedQueue(Plan plan, HallTraffic chatter) {
     Site site = plan.backlog().site();
     Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
     double payloadShare = site.payloadShare();
-    for (Unit unit : inOrder(plan, cut)) {
-      var entry = new QueueEntry(unit, plan.requests(unit));
+    int place = 0;
+    for (Unit unit : inOrder(plan, chatter)) {
+      int priority = plan.backlog().controls().termsOf(unit.drain()).priority();
+      var entry = new QueueEntry(unit, plan.requests(unit), priority);
       requests.addAll(entry.requests);
-      entry.place = entries.size();
+      entry.place = place++;
       Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
-      entry.urgent = goal != null && goal.priority() > 0;
+      entry.urgent =
+          priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
       double packedBytes = 0;
       for (Vm vm : unit.vms()) {
         byVm.put(vm.name(), entry);
         Host from = requireNonNull(hosts.get(vm.host()));
         Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
         Needs ports = resources.between(from, to, site.limits(), plan.backlog().compression(vm));
-        entry.ports.add(
-            from.hall().equals(site.evacuation().from()) ? ports : ports.and(Resource.WAY_BACK, 1));
+        entry.ports.add(ports);
         packedBytes += ports.packed() * (double) vm.memoryBytes();
       }
       entry.resendFactor = Math.max(1, payloadShare * unit.bytes() / packedBytes);
-      entries.add(entry);
+      lines.computeIfAbsent(entry.line, _ -> new TreeSet<>(MoveQueue.BY_PLACE)).add(entry);
     }
     for (Wave wave : plan.waves()) {
       for (Unit unit : wave.units()) {
@@ -81,14 +82,15 @@ final class PlannedQueue {
    * The plan's order, but a unit that talks to no one waits until it would have ended. Started
    * early, it would hold a stream while talkers are crossing, and so keep them apart for longer.
    */
-  private static List<Unit> inOrder(Plan plan, Cut cut) {
+  private static List<Unit> inOrder(Plan plan, HallTraffic chatter) {
     NavigableMap<Double, List<Unit>> later = new TreeMap<>();
     List<Unit> order = new ArrayList<>();
     for (Unit unit : plan.units()) {
       while (!later.isEmpty() && later.firstKey() <= unit.startS()) {
         order.addAll(later.pollFirstEntry().getValue());
       }
-      boolean silent = unit.vms().stream().allMatch(vm -> cut.withPeers(vm.name(), _ -> true) == 0);
+      boolean silent =
+          unit.vms().stream().allMatch(vm -> chatter.withPeers(vm.name(), _ -> true) == 0);
       double latestS = plan.forecast().timeS() - 2 * (unit.endS() - unit.startS());
       if (silent
           && latestS > unit.startS()

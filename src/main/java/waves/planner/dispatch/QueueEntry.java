@@ -15,6 +15,7 @@ import waves.planner.WireRate;
 /** A unit's place in the {@link MoveQueue}, and its record, which outlives plans. */
 final class QueueEntry {
   final Unit unit;
+  final MoveQueue.Line line;
   final double memoryBytes;
 
   /** The requests that its moves serve. */
@@ -39,7 +40,7 @@ final class QueueEntry {
   boolean urgent;
 
   /** It rises once its window leaves it no time to wait for its turn. */
-  Precedence precedence = Precedence.IN_TURN;
+  Precedence precedence;
 
   /** Its {@link Precedence#dueS} from then on. */
   double closesS = Precedence.DUE_LAST;
@@ -86,7 +87,9 @@ final class QueueEntry {
   @Nullable List<DirtyRateEstimator> estimators;
   @Nullable List<QuietSpells.Tie> ties;
 
-  QueueEntry(Unit unit, List<String> requests) {
+  QueueEntry(Unit unit, List<String> requests, int priority) {
+    precedence = Precedence.inTurn(priority);
+    line = new MoveQueue.Line(unit.drain(), unit.halls());
     this.unit = unit;
     this.requests = requests;
     memories = unit.vms().stream().mapToDouble(vm -> (double) vm.memoryBytes()).toArray();

@@ -5,7 +5,7 @@ import java.util.List;
 import waves.planner.ClusterView;
 import waves.planner.Copy;
 import waves.planner.CostModel;
-import waves.planner.Cut;
+import waves.planner.HallTraffic;
 import waves.planner.JointConvergence;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Needs;
@@ -49,20 +49,20 @@ final class QuietSpells {
   private final ClusterView cluster;
   private final Sampler sampler;
   private final MoveQueue queue;
-  private final CriticalPath criticalPath;
+  private final CriticalPaths criticalPaths;
   private final Rooms rooms;
 
   QuietSpells(
       ClusterView cluster,
       Sampler sampler,
       MoveQueue queue,
-      CriticalPath criticalPath,
+      CriticalPaths criticalPaths,
       Rooms rooms) {
     this.rooms = rooms;
     this.cluster = cluster;
     this.sampler = sampler;
     this.queue = queue;
-    this.criticalPath = criticalPath;
+    this.criticalPaths = criticalPaths;
   }
 
   /** Brings up to date what will be weighed when the unit's turn comes. */
@@ -79,17 +79,20 @@ final class QuietSpells {
   }
 
   /** When to look at the unit again, or a time past if it should go now. */
-  double waitUntilS(QueueEntry entry, Cut cut, double roomBytesPerS, double nowS) {
+  double waitUntilS(QueueEntry entry, HallTraffic chatter, double roomBytesPerS, double nowS) {
     // One that takes longer than a spell to cross would meet new ones, while its peers ran ahead.
     boolean outlasts = entry.memories.length > 1 && entry.memoryBytes > spellS() * roomBytesPerS;
     if (entry.urgent
         || outlasts
-        || criticalPath.slackS(entry) <= 0
-        || !isWorthWaiting(entry, cut, roomBytesPerS, nowS)) {
+        || criticalPaths.of(entry.unit.halls()).slackS(entry) <= 0
+        || !isWorthWaiting(entry, chatter, roomBytesPerS, nowS)) {
       return Double.NEGATIVE_INFINITY;
     }
     entry.noisySinceS = Double.isNaN(entry.noisySinceS) ? nowS : entry.noisySinceS;
-    return nowS + Math.min(Math.max(SAMPLING_S, criticalPath.slackS(entry)), watch(entry, nowS));
+    return nowS
+        + Math.min(
+            Math.max(SAMPLING_S, criticalPaths.of(entry.unit.halls()).slackS(entry)),
+            watch(entry, nowS));
   }
 
   /** Samples the busy guests, and returns how long to wait before looking at them again. */
@@ -103,28 +106,28 @@ final class QuietSpells {
     return asked ? SAMPLING_S : lookS();
   }
 
-  private boolean isWorthWaiting(QueueEntry entry, Cut cut, double room, double nowS) {
+  private boolean isWorthWaiting(QueueEntry entry, HallTraffic chatter, double room, double nowS) {
     double saving = saving(entry, room) - LEAST_SAVING * entry.memoryBytes;
     if (saving <= 0) {
       return false;
     }
-    QueueEntry head = queue.ready().isEmpty() ? entry : queue.ready().first();
+    QueueEntry head = queue.lineOf(entry).isEmpty() ? entry : queue.lineOf(entry).first();
     double soonS = Math.max(head.unit.startS(), entry.unit.startS()) + spellS() / 2;
     double apart = 0;
-    for (Tie tie : ties(entry, cut)) {
+    for (Tie tie : ties(entry, chatter)) {
       apart += tie.leavesS() <= soonS ? tie.bytesPerS() : 0;
     }
     // The longer it has waited in vain, the less is hoped of it.
     double waitedS = Double.isNaN(entry.noisySinceS) ? 0 : nowS - entry.noisySinceS;
-    double weight = CHATTER_WEIGHT + (apart > rooms.slackBytesPerS() ? 1 : 0);
+    double weight = CHATTER_WEIGHT + (apart > rooms.slackBytesPerS(entry.unit.halls()) ? 1 : 0);
     return saving > weight * apart * Math.max(spellS(), waitedS / 2);
   }
 
-  private List<Tie> ties(QueueEntry entry, Cut cut) {
+  private List<Tie> ties(QueueEntry entry, HallTraffic chatter) {
     if (entry.ties == null) {
       List<Tie> ties = new ArrayList<>();
       for (Vm vm : entry.unit.vms()) {
-        cut.forEachPeer(
+        chatter.forEachPeer(
             vm.name(),
             (peer, bytesPerS) -> {
               QueueEntry other = queue.of(peer);
@@ -168,11 +171,12 @@ final class QuietSpells {
       now.add(member);
       then.add(new Member(vm, quiet, member.compression(), host, null));
     }
-    return cost(now, room) - cost(then, room);
+    CostModel costs = cluster.costs(entry.unit.halls());
+    return cost(now, costs, room) - cost(then, costs, room);
   }
 
-  private double cost(List<Member> members, double room) {
-    CostModel costs = cluster.costs();
+  private double cost(List<Member> members, CostModel costs, double room) {
+
     JointConvergence.Verdict verdict = costs.judge(members, new WireRate(room));
     double bytes = 0;
     for (int i = 0; i < members.size(); i++) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import waves.planner.Allocator;
+import waves.planner.LinkShares;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
 import waves.planner.Needs;
@@ -15,6 +16,7 @@ import waves.planner.Pace;
 import waves.planner.Precedence;
 import waves.planner.Timetable.Step;
 import waves.planner.dispatch.GroupSchedule.Phase;
+import waves.site.HallPair;
 
 /**
  * Decides in which order the groups ask the {@link Allocator} for rate: by {@link Precedence}, and
@@ -34,9 +36,6 @@ final class RateScheduler {
 
   /** A move is admitted this long before the rate for it comes free, to open its lanes. */
   private static final double ENDING_S = 1.5;
-
-  /** How many of a group's members stand ready beyond those that have rate. */
-  private static final int STANDBY_MEMBERS = 2;
 
   /** Ranks by writes are this coarse, so that noise in a measurement moves no rate. */
   private static final int STEPS_A_DOUBLING = 2;
@@ -93,35 +92,31 @@ final class RateScheduler {
   private final Bandwidth bandwidth;
   private final Allocator allocator;
   private final MoveQueue queue;
-  private final CriticalPath criticalPath;
+  private final CriticalPaths criticalPaths;
   private final List<Place> line = new ArrayList<>();
-  private final List<Migration> ending = new ArrayList<>();
+  private final Vacancies vacancies;
   private final List<Migration> probing = new ArrayList<>();
   private final Map<CommitGroup, Double> finishingSinceS = new HashMap<>();
 
-  private double idleBytesPerS;
-  private double endingBytesPerS;
+  /** By pair of halls, the place in the plan of its oldest group that has yet to begin. */
+  private final Map<HallPair, Integer> turns = new HashMap<>();
+
   private boolean alert;
-  private double spareSinceS = Double.POSITIVE_INFINITY;
 
   /** How many more moves may begin at the cost of one under way. */
   private int mayPark;
 
-  RateScheduler(Bandwidth bandwidth, MoveQueue queue, CriticalPath criticalPath) {
+  RateScheduler(Bandwidth bandwidth, MoveQueue queue, CriticalPaths criticalPaths) {
     this.queue = queue;
     this.bandwidth = bandwidth;
-    this.criticalPath = criticalPath;
+    this.criticalPaths = criticalPaths;
     allocator = bandwidth.allocator();
+    vacancies = new Vacancies(bandwidth);
   }
 
-  /** The rate that neither moves under way nor those that stand ready will take. */
-  double idleBytesPerS() {
-    return idleBytesPerS;
-  }
-
-  /** The rate that is about to come free. At least one move stands ready, so it is never 0. */
-  double endingBytesPerS() {
-    return endingBytesPerS;
+  /** What the last round has left for new moves. */
+  Vacancies vacancies() {
+    return vacancies;
   }
 
   /** Whether some group is about to be ready. */
@@ -137,7 +132,7 @@ final class RateScheduler {
   void share(Collection<CommitGroup> groups, Map<Long, Pace> paces, double nowS) {
     allocator.clear();
 
-    endingBytesPerS = 1;
+    vacancies.clear();
     alert = false;
 
     mayPark = NightEnd.MOST_PARKED;
@@ -150,33 +145,38 @@ final class RateScheduler {
       }
     }
     line.clear();
-    ending.clear();
+    turns.clear();
 
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     awaitLeads();
     giveTrickles();
     boolean first = true;
-    idleBytesPerS = bandwidth.linksBytesPerS();
     for (Place place : line) {
+      vacancies.nextIs(place.group, place.precedence);
       boolean yields = place.priority == Priority.PARKED;
       place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
       if (place.precedence.apart()) {
         speedUp(place.group, false);
       }
-      idleBytesPerS = yields ? idleBytesPerS : bandwidth.linksBytesPerS();
     }
-    boolean spare = bandwidth.linksBytesPerS() > SPARE_SHARE * bandwidth.usableBytesPerS();
-    spareSinceS = spare ? Math.min(spareSinceS, nowS) : Double.POSITIVE_INFINITY;
-    if (nowS - spareSinceS > SPARE_S) {
-      line.forEach(place -> speedUp(place.group, true));
-      line.forEach(place -> speedUp(place.group, false));
-    }
+    vacancies.allServed();
+    bandwidth
+        .rooms()
+        .forEach((halls, room) -> {
+          boolean spare = bandwidth.freeBytesPerS(halls) > SPARE_SHARE * room.now().bytesPerS();
+          room.spareSinceS = spare ? Math.min(room.spareSinceS, nowS) : Double.POSITIVE_INFINITY;
+        });
+    List<CommitGroup> roomy =
+        line.stream()
+            .map(Place::group)
+            .filter(group -> nowS - group.paths().spareSinceS > SPARE_S)
+            .toList();
+    roomy.forEach(group -> speedUp(group, true));
+    roomy.forEach(group -> speedUp(group, false));
     line.forEach(place -> publish(place.group, paces, nowS));
-    // The next moves may stand ready for the ports of those that are about to end.
-    ending.forEach(member -> allocator.release(member.ports(), member.bytesPerS()));
-    line.forEach(place -> standBy(place.group));
+    vacancies.standBy();
   }
 
   /**
@@ -200,12 +200,13 @@ final class RateScheduler {
   /** Unanswered moves try again out of turn. Otherwise each would waste a turn to find out. */
   private void giveTrickles() {
     probing.clear();
-    double leftBytesPerS = (1 - MOST_TRICKLES_SHARE) * bandwidth.linksBytesPerS();
+    LinkShares before = allocator.links().copy();
     for (Place place : line) {
       for (Migration member : place.group.members()) {
         if (member.isUnanswered()
             && member.isAble()
-            && bandwidth.linksBytesPerS() > leftBytesPerS) {
+            && bandwidth.freeBytesPerS(member.halls())
+                > (1 - MOST_TRICKLES_SHARE) * before.free(member.halls())) {
           member.setRate(0);
           raise(member, member.schedule().wantedBytesPerS());
           probing.add(member);
@@ -221,12 +222,12 @@ final class RateScheduler {
     }
     group.members().forEach(Migration::chooseEncoding);
     if (group.isActive()) {
-      group.schedule().advance(criticalPath.flowBytesPerS(), nowS);
+      group.schedule().advance(criticalPaths.of(group.halls()).flowBytesPerS(group), nowS);
       ease(group);
       line.add(place(group, nowS));
     } else {
       group.schedule().park(!group.isPaused() && group.abandoned() == null);
-      line.add(new Place(group, Precedence.IN_TURN, Priority.PARKED, 0, 0));
+      line.add(new Place(group, Precedence.LAST, Priority.PARKED, 0, 0));
     }
   }
 
@@ -235,7 +236,7 @@ final class RateScheduler {
       Move move = member.move();
       if (move != null && member.stage() != Stage.READY) {
         allocator.charge(member.needs(), move.leasedBytesPerS());
-        endingBytesPerS += move.leasedBytesPerS();
+        vacancies.stops(member.needs(), move.leasedBytesPerS());
       }
     }
   }
@@ -255,7 +256,7 @@ final class RateScheduler {
 
   private Place place(CommitGroup group, double nowS) {
     if (group.convergence().yields(nowS)) {
-      return new Place(group, Precedence.IN_TURN, Priority.PARKED, 1, 0);
+      return new Place(group, Precedence.LAST, Priority.PARKED, 1, 0);
     }
     boolean converging = group.schedule().phase() == Phase.CONVERGING && !group.isLone();
     Precedence precedence = queue.precedence(group);
@@ -266,10 +267,19 @@ final class RateScheduler {
       return new Place(group, precedence, Priority.DUE, 0, 0);
     }
     boolean begun = group.isBegun();
+    CriticalPath criticalPath = criticalPaths.of(group.halls());
     double criticality = criticalPath.criticality(group);
     double price = criticalPath.rackPrice(group);
     if (!begun && !((criticality > 0 || price > 0) && mayPark-- > 0)) {
-      return new Place(group, precedence, Priority.NEW, criticality, 0);
+      // Pairs that share a link take turns as the plan has them, so that they end together.
+      int turn =
+          turns.computeIfAbsent(
+              group.halls(),
+              _ ->
+                  queue.of(group.first().vm().name()) instanceof QueueEntry entry
+                      ? entry.place
+                      : 0);
+      return new Place(group, precedence, Priority.NEW, criticality, turn);
     }
     double cost = price + (begun ? delayCost(group) : 0);
     double rank = -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2));
@@ -293,7 +303,7 @@ final class RateScheduler {
     return member.isPastRoundOne()
         && member.writesBytesPerS()
             > Math.min(
-                DEAR_SHARE * bandwidth.usual().bytesPerS(), DEAR_LOAD * member.topBytesPerS());
+                DEAR_SHARE * group.paths().usual().bytesPerS(), DEAR_LOAD * member.topBytesPerS());
   }
 
   /**
@@ -310,7 +320,7 @@ final class RateScheduler {
       wanted += member.schedule().wantedBytesPerS();
       bytes += group.isLone() ? member.leftBytes() : member.toGoBytes();
     }
-    double rate = Math.min(wanted, 1 + criticalPath.flowBytesPerS());
+    double rate = Math.min(wanted, 1 + criticalPaths.of(group.halls()).flowBytesPerS(group));
     if (!group.isLone()) {
       writes = LEAST_BILLED_SHARE * writes + group.schedule().delayBytesPerS();
       rate = Math.min(rate, 1 + group.schedule().flowBytesPerS());
@@ -331,16 +341,14 @@ final class RateScheduler {
       member.setDue(
           member.to() == null
               || member.failures() > 0
-              || (hasRoom && unadmitted++ < STANDBY_MEMBERS));
+              || (hasRoom && unadmitted++ < Vacancies.STANDBY_MEMBERS));
       if (member.isBegun() || hasRoom) {
         raise(member, wanted);
       }
       content &= member.bytesPerS() >= 0.999 * wanted;
       if (member.leftBytes() < ENDING_S * member.bytesPerS()) {
-        endingBytesPerS += member.bytesPerS();
-        if (!own.isCatchingUp() || group.isLone() || group.schedule().toGoS() < ENDING_S) {
-          ending.add(member);
-        }
+        vacancies.ends(
+            member, !own.isCatchingUp() || group.isLone() || group.schedule().toGoS() < ENDING_S);
       }
     }
     if (isNear(group, ALERT_S * (1 + 10 * group.convergence().strikes()))) {
@@ -423,33 +431,12 @@ final class RateScheduler {
   }
 
   private void addMargins(CommitGroup group) {
-    double evenBytesPerS = bandwidth.linksBytesPerS() / group.size();
+    double evenBytesPerS = bandwidth.freeBytesPerS(group.halls()) / group.size();
     for (Migration member : group.members()) {
       if (member.schedule().isCatchingUp()) {
         double least = Math.min(LEAST_SHARE * member.topBytesPerS(), evenBytesPerS);
         double margin = HOLD_MARGIN * member.holdBytesPerS() + least;
         raise(member, member.bytesPerS() + (1 + group.convergence().strikes()) * margin);
-      }
-    }
-  }
-
-  /** Marks the members that should be admitted, and keeps their ports for them. */
-  private void standBy(CommitGroup group) {
-    double idle = idleBytesPerS;
-    boolean next = true;
-    int spare = group.isBegun() ? STANDBY_MEMBERS : 1;
-    for (Migration member : group.members()) {
-      if (member.isBegun() || !member.schedule().isSoon() || member.isStalled()) {
-        continue;
-      }
-      // A group's next member stands ready even at a full port, which its own mates may be filling.
-      member.setDue(member.isDue() || next);
-      next = false;
-      if (bandwidth.hasPorts(member.ports()) && (idle > 0 || spare-- > 0)) {
-        double free = allocator.grant(member.ports(), 0, bandwidth.usableBytesPerS());
-        member.setDue(true);
-        idle -= free;
-        idleBytesPerS -= member.schedule().wantedBytesPerS() > 0 ? free : 0;
       }
     }
   }

@@ -11,16 +11,17 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
-import waves.planner.Cut;
 import waves.planner.Destinations;
+import waves.planner.HallTraffic;
 import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
 import waves.planner.Progress;
 import waves.planner.SampledTraffic;
 import waves.planner.Writes;
-import waves.planner.room.ChatterGuard;
+import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
+import waves.site.Hop;
 import waves.site.Vm;
 
 /** Keeps a plan: at once from what is known, again with measured rates, and after a change. */
@@ -40,12 +41,13 @@ final class Replanner {
    *
    * @param revised the inventory, the goals or the settings had changed since the plan before
    */
-  record Current(Plan plan, Destinations book, Cut cut, PlannedQueue draft, boolean revised) {}
+  record Current(
+      Plan plan, Destinations book, HallTraffic chatter, PlannedQueue draft, boolean revised) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
   private final Rooms rooms;
-  private final ChatterGuard chatter;
+  private final ChatterGuards chatter;
   private final OrderReview order;
   private final MoveQueue queue;
   private final CommitGroups groups;
@@ -71,7 +73,7 @@ final class Replanner {
       ClusterView cluster,
       Sampler sampler,
       Rooms rooms,
-      ChatterGuard chatter,
+      ChatterGuards chatter,
       MoveQueue queue,
       CommitGroups groups,
       UnaryOperator<Plan> rearrange) {
@@ -184,7 +186,7 @@ final class Replanner {
     measured = changed || learned;
     Supplier<Map<String, Writes>> writes = sampler.measured();
     Supplier<Map<String, Compression>> compressions = sampler.compressions();
-    Map<String, LinkState> links = rooms.states(chatter.bytesPerS());
+    Map<Hop, LinkState> links = rooms.states(chatter.byPair());
     boolean revised = changed;
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
@@ -215,8 +217,9 @@ final class Replanner {
   }
 
   private static Current prepare(Plan plan, boolean revised) {
-    Cut cut = plan.newCut();
-    return new Current(plan, plan.newDestinations(), cut, new PlannedQueue(plan, cut), revised);
+    HallTraffic chatter = plan.newChatter();
+    return new Current(
+        plan, plan.newDestinations(), chatter, new PlannedQueue(plan, chatter), revised);
   }
 
   /** The VM has a new owner. */
@@ -226,7 +229,7 @@ final class Replanner {
     }
     if (current != null) {
       current.book.pin(vm.name(), vm.host());
-      current.cut.follow(vm, cluster);
+      current.chatter.move(vm.name(), cluster.host(vm.host()).hall());
     }
     order.landed(vm);
   }

@@ -65,15 +65,17 @@ final class RequestEnds {
   }
 
   /**
-   * By request, the time until its end. The request that ends last is left out, since the forecast
-   * of the whole night is its own.
+   * By request, the time until its end. The request that ends last has an infinite one, since the
+   * forecast of the whole night is its own.
    */
   Map<String, Double> leftS(double roomBytesPerS) {
     Map<String, Double> leftS = new HashMap<>();
     needs.forEach(
         (request, need) -> leftS.put(request, Math.max(need.portsS, linksS(need, roomBytesPerS))));
     if (!leftS.isEmpty()) {
-      leftS.remove(Collections.max(leftS.entrySet(), Map.Entry.comparingByValue()).getKey());
+      leftS.put(
+          Collections.max(leftS.entrySet(), Map.Entry.comparingByValue()).getKey(),
+          Double.POSITIVE_INFINITY);
     }
     return leftS;
   }

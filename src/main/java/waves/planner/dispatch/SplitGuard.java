@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.ClusterView.Split;
 import waves.planner.Directives;
+import waves.planner.DrainTerms;
+import waves.planner.LinkRates;
 import waves.planner.Precedence;
 import waves.planner.Restriction;
 import waves.planner.Unit;
 import waves.planner.WireRate;
-import waves.site.Link;
+import waves.site.Hop;
 import waves.site.Site;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
@@ -71,21 +73,31 @@ final class SplitGuard {
   }
 
   /** Notes which groups are split, and gives their moves first call on the links. */
-  void follow(boolean holding, double nowS) {
+  void follow(double nowS) {
     split.clear();
     cluster.splits().forEach(each -> split.add(each.group()));
     Map<String, Double> before = Map.copyOf(heldSinceS);
     heldSinceS.clear();
     for (Split each : toBeSplit(_ -> true)) {
-      var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
-      if (!canCross(ways, bandwidth.room())) {
-        boolean dip = canCross(ways, bandwidth.usual());
+      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      PairRoom paths = bandwidth.of(ways.halls());
+      if (!canCross(ways, paths.now())) {
+        boolean dip = canCross(ways, paths.usual());
         heldSinceS.put(each.group(), dip ? nowS : before.getOrDefault(each.group(), nowS));
       }
     }
     for (CommitGroup group : groups.all()) {
-      boolean apart = !split.isEmpty() && split.contains(group.first().vm().affinityGroup());
-      group.follow(apart, holding, group.isStaged() && heldSinceS.containsKey(group.unit()));
+      boolean apart =
+          !split.isEmpty()
+              && !group.halls().isLocal()
+              && split.contains(group.first().vm().affinityGroup());
+      DrainTerms terms = groups.terms(group);
+      boolean holding = cluster.controls().holds(terms, cluster.epochMs());
+      group.follow(
+          apart,
+          holding,
+          group.isStaged() && heldSinceS.containsKey(group.unit()),
+          terms.priority());
     }
   }
 
@@ -104,7 +116,8 @@ final class SplitGuard {
     return ways.behind().isEmpty()
         || MARGIN
                 * ways.onS(
-                    new WireRate(room.bytesPerS() - bandwidth.squeeze(ways.behind())), identity())
+                    new WireRate(room.bytesPerS() - bandwidth.squeeze(ways.behind(), ways.halls())),
+                    identity())
             <= cluster.inventory().limits().maxSplitS();
   }
 
@@ -162,7 +175,7 @@ final class SplitGuard {
   }
 
   /** Turns the groups that must go the other way now to be whole in time, or at all. */
-  void steer(WireRate room, Directives directives, double nowS) {
+  void steer(Directives directives, double nowS) {
     stalledSinceS.keySet().retainAll(split);
     courses.forEach((name, course) -> {
       if (!course.retreating && !split.contains(name)) {
@@ -175,7 +188,7 @@ final class SplitGuard {
         setbacks.turnedBack(each, nowS);
       }
       courses.putIfAbsent(each.group(), new Course(false, 0));
-      if (mustTurn(each, turns(each), room, nowS)) {
+      if (mustTurn(each, turns(each), nowS)) {
         (each.retreating() ? directives.advances : directives.retreats).add(each.group());
       }
     }
@@ -191,12 +204,17 @@ final class SplitGuard {
     return course.turns;
   }
 
-  private boolean mustTurn(Split each, int turns, WireRate room, double nowS) {
-    var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
+  private boolean mustTurn(Split each, int turns, double nowS) {
+    var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+    PairRoom on = bandwidth.of(ways.halls());
+    PairRoom back = bandwidth.of(ways.halls().reversed());
+    if (!on.isOpen() && !back.isOpen()) {
+      return false;
+    }
     double limitS = cluster.inventory().limits().maxSplitS();
     double leftS = leftS(each);
-    double backS = ways.backS(room, identity());
-    double onS = ways.onS(room, identity());
+    double backS = ways.backS(back.now(), identity());
+    double onS = ways.onS(on.now(), identity());
     boolean stalled = ways.isStalled();
     // A member that was lost in the commit can split a group at any time in its window.
     double windowS = windowLeftS(each);
@@ -241,12 +259,12 @@ final class SplitGuard {
    * null if it would not. It is judged on the links' present room, and on their budgets alone in
    * case that is only a dip.
    */
-  @Nullable String objection(Restriction change, ToDoubleFunction<String> roomOfLink, double nowS) {
+  @Nullable String objection(Restriction change, ToDoubleFunction<Hop> roomOfLink, double nowS) {
     List<Split> crossing = new ArrayList<>(cluster.splits());
     crossing.addAll(toBeSplit(CommitGroup::isStopping));
     for (Split each : crossing) {
-      var ways = new SplitWays(each, cluster, groups, sampler, bandwidth, nowS);
-      for (ToDoubleFunction<String> room : List.of(roomOfLink, _ -> Double.POSITIVE_INFINITY)) {
+      var ways = new SplitWays(each, cluster, groups, sampler, nowS);
+      for (ToDoubleFunction<Hop> room : List.of(roomOfLink, _ -> Double.POSITIVE_INFINITY)) {
         double afterS = wholeInS(each, ways, change, room);
         if (leftS(each) > 0
             && MARGIN * afterS + OVERDUE_S > leftS(each)
@@ -263,16 +281,24 @@ final class SplitGuard {
 
   /** By the way that {@link #mustTurn} would take. */
   private double wholeInS(
-      Split each, SplitWays ways, Restriction change, ToDoubleFunction<String> roomOfLink) {
+      Split each, SplitWays ways, Restriction change, ToDoubleFunction<Hop> roomOfLink) {
     Site site = cluster.inventory();
-    double bytesPerS = 0;
-    for (Link link : site.crossings()) {
-      double budget = cluster.controls().budgetBytesPerS(site, link);
-      budget = change.budgets().getOrDefault(link.name(), budget);
-      bytesPerS += Math.min(budget, roomOfLink.applyAsDouble(link.name()));
-    }
-    var room = new WireRate(bytesPerS);
-    double backS = each.retreating() ? Double.POSITIVE_INFINITY : ways.backS(room, change.limits());
+    LinkRates rooms =
+        bandwidth
+            .usable()
+            .topology()
+            .rates(hop ->
+                Math.min(
+                    roomOfLink.applyAsDouble(hop),
+                    change
+                        .budgets()
+                        .getOrDefault(
+                            hop.link().name(),
+                            cluster.controls().budgetBytesPerS(site, hop.link()))));
+    var room = new WireRate(rooms.between(ways.halls()));
+    var roomBack = new WireRate(rooms.between(ways.halls().reversed()));
+    double backS =
+        each.retreating() ? Double.POSITIVE_INFINITY : ways.backS(roomBack, change.limits());
     return ways.isStalled() && Double.isFinite(backS)
         ? backS
         : Math.min(backS, ways.onS(room, change.limits()));

@@ -9,8 +9,9 @@ import waves.planner.ClusterView.Split;
 import waves.planner.CrossingTime;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
+import waves.planner.Needs;
 import waves.planner.WireRate;
-import waves.site.Evacuation;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -27,24 +28,22 @@ final class SplitWays {
 
   private final ClusterView cluster;
   private final Sampler sampler;
-  private final Bandwidth bandwidth;
+
+  /** The way on. */
+  private final HallPair halls;
+
   private final List<Leg> on = new ArrayList<>();
   private final List<Leg> back = new ArrayList<>();
   private boolean stalled;
   private boolean backIsOpen = true;
 
-  SplitWays(
-      Split split,
-      ClusterView cluster,
-      CommitGroups groups,
-      Sampler sampler,
-      Bandwidth bandwidth,
-      double nowS) {
-    this.bandwidth = bandwidth;
+  SplitWays(Split split, ClusterView cluster, CommitGroups groups, Sampler sampler, double nowS) {
+
     this.cluster = cluster;
     this.sampler = sampler;
-    String hall = dueIn(split.group());
-    boolean outward = hall.equals(cluster.inventory().evacuation().to());
+    halls = wayOn(split.group(), groups);
+    String hall = halls.to();
+    boolean outward = !split.retreating() && !hall.equals(cluster.inventory().evacuation().from());
     boolean anyWasMoved = false;
     for (String name : cluster.members(split.group())) {
       Vm vm = cluster.vm(name);
@@ -57,7 +56,7 @@ final class SplitWays {
                 : new Leg(migration.member(), migration.left().bytes()));
       } else if (vm != null && cluster.host(vm.host()).hall().equals(hall)) {
         String left = cluster.cameFrom(name);
-        boolean found = outward && !split.retreating() && vm.host().equals(left);
+        boolean found = outward && vm.host().equals(left);
         Host home = outward && !found ? listed(left) : null;
         anyWasMoved |= !found;
         boolean welcome =
@@ -66,14 +65,16 @@ final class SplitWays {
                 && cluster.controls().takesVms(left)
                 && cluster.mayEnter(name, left);
         backIsOpen &=
-            cluster.reachable(vm.host())
-                && !cluster.isImpeded(name)
-                && (welcome || canLeave(vm, hall));
+            cluster.reachable(vm.host()) && !cluster.isImpeded(name) && (welcome || canLeave(vm));
         back.add(whole(vm, home));
       }
     }
     // Members that were found across are taken back only to undo a split that moves have a part in.
     backIsOpen &= anyWasMoved;
+  }
+
+  HallPair halls() {
+    return halls;
   }
 
   /** Whether some member that has yet to follow is getting nowhere. */
@@ -100,7 +101,7 @@ final class SplitWays {
 
   /** How long the way on takes on that room, with the VMs' limits so changed. */
   double onS(WireRate room, UnaryOperator<Vm> change) {
-    return timeS(on, room, change);
+    return timeS(on, halls, room, change);
   }
 
   /**
@@ -108,18 +109,19 @@ final class SplitWays {
    * to.
    */
   double backS(WireRate room, UnaryOperator<Vm> change) {
-    return backIsOpen && !back.isEmpty() ? timeS(back, room, change) : Double.POSITIVE_INFINITY;
+    return backIsOpen && !back.isEmpty()
+        ? timeS(back, halls.reversed(), room, change)
+        : Double.POSITIVE_INFINITY;
   }
 
-  private double timeS(List<Leg> legs, WireRate room, UnaryOperator<Vm> change) {
+  private double timeS(List<Leg> legs, HallPair way, WireRate room, UnaryOperator<Vm> change) {
     if (legs.isEmpty()) {
       return 0;
     } else if (room.bytesPerS() <= 0
         || legs.stream().anyMatch(leg -> leg.member.vm().coldMoveReason() != null)) {
       return Double.POSITIVE_INFINITY;
     }
-    boolean goesBack = bandwidth.goesBack(legs.getFirst().member.from());
-    var crossing = new CrossingTime(cluster.costs(), bandwidth.oneWay(room, goesBack));
+    var crossing = new CrossingTime(cluster.costs(way), room);
     for (Leg leg : legs) {
       Member was = leg.member;
       crossing.add(
@@ -130,11 +132,9 @@ final class SplitWays {
   }
 
   /** Whether some host of the other hall could take the VM now. */
-  private boolean canLeave(Vm vm, String hall) {
-    Evacuation halls = cluster.inventory().evacuation();
-    String other = hall.equals(halls.to()) ? halls.from() : halls.to();
+  private boolean canLeave(Vm vm) {
     return cluster.inventory().hosts().stream()
-        .anyMatch(host -> host.hall().equals(other) && cluster.fits(vm.name(), host.name()));
+        .anyMatch(host -> host.hall().equals(halls.from()) && cluster.fits(vm.name(), host.name()));
   }
 
   /** Later files may leave out a host that a member has left. */
@@ -144,15 +144,30 @@ final class SplitWays {
         : null;
   }
 
-  /** The hall that the group's remaining members are due in, or empty. */
-  private String dueIn(String name) {
-    for (String vm : cluster.members(name)) {
-      Goal goal = cluster.goal(vm);
-      if (goal != null) {
-        return goal.hall();
+  /** From the hall of the group's remaining members to the one that they go to. */
+  private HallPair wayOn(String group, CommitGroups groups) {
+    HallPair way = Needs.NOWHERE;
+    for (String name : cluster.members(group).reversed()) {
+      if (cluster.goal(name) instanceof Goal goal && cluster.vm(name) instanceof Vm vm) {
+        if (groups.of(name) instanceof Migration moving
+            && goal.halls().contains(moving.halls().to())) {
+          return moving.halls();
+        }
+        String hall =
+            goal.halls().stream()
+                .filter(each -> hasMemberIn(group, each))
+                .findFirst()
+                .orElse(goal.halls().getFirst());
+        way = new HallPair(cluster.host(vm.host()).hall(), hall);
       }
     }
-    return "";
+    return way;
+  }
+
+  private boolean hasMemberIn(String group, String hall) {
+    return cluster.members(group).stream()
+        .anyMatch(name ->
+            cluster.vm(name) instanceof Vm vm && cluster.host(vm.host()).hall().equals(hall));
   }
 
   private Leg whole(Vm vm, @Nullable Host to) {

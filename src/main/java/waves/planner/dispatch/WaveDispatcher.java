@@ -14,6 +14,7 @@ import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
+import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.Move;
 import waves.planner.Obstacle;
@@ -21,12 +22,11 @@ import waves.planner.Outlook;
 import waves.planner.Plan;
 import waves.planner.Restriction;
 import waves.planner.Waits;
-import waves.planner.WireRate;
 import waves.planner.Writes;
-import waves.planner.room.ChatterGuard;
+import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
+import waves.site.Hop;
 import waves.site.Host;
-import waves.site.Site;
 import waves.site.Vm;
 
 /**
@@ -55,14 +55,14 @@ public final class WaveDispatcher implements Dispatcher {
 
   private final ClusterView cluster;
   private final Rooms rooms;
-  private final ChatterGuard chatter;
+  private final ChatterGuards chatter;
   private final Sampler sampler;
   private final Bandwidth bandwidth;
   private final MoveQueue queue = new MoveQueue();
   private final PlannedHostRates hostRates = new PlannedHostRates();
-  private final CriticalPath criticalPath;
+  private final CriticalPaths criticalPaths;
   private final Struggles struggles = new Struggles();
-  private final LongPath path = new LongPath();
+  private final HallReview halls;
 
   private final RateScheduler rates;
   private final CommitGroups groups;
@@ -84,21 +84,17 @@ public final class WaveDispatcher implements Dispatcher {
   /** One that follows each plan as it has been rearranged, to measure what the order is worth. */
   public WaveDispatcher(ClusterView cluster, UnaryOperator<Plan> rearrange) {
     this.cluster = cluster;
-    bandwidth = new Bandwidth(cluster.costs());
+    bandwidth = new Bandwidth(cluster);
+    halls = new HallReview(cluster, bandwidth);
     rooms = new Rooms(cluster);
     sampler = new Sampler(cluster);
     groups = new CommitGroups(cluster, sampler, bandwidth);
-    chatter =
-        new ChatterGuard(
-            cluster,
-            rooms,
-            () ->
-                groups.all().stream().flatMap(g -> g.members().stream()).map(m -> m.vm()).toList());
+    chatter = new ChatterGuards(cluster, rooms, groups::crossings);
     windows = new Windows(cluster, queue);
     splits = new SplitGuard(cluster, groups, sampler, bandwidth);
-    criticalPath = new CriticalPath(cluster, bandwidth, queue, sampler);
-    rates = new RateScheduler(bandwidth, queue, criticalPath);
-    var quietSpells = new QuietSpells(cluster, sampler, queue, criticalPath, rooms);
+    criticalPaths = new CriticalPaths(cluster, bandwidth, queue, sampler);
+    rates = new RateScheduler(bandwidth, queue, criticalPaths);
+    var quietSpells = new QuietSpells(cluster, sampler, queue, criticalPaths, rooms);
     launcher =
         new Launcher(
             cluster,
@@ -109,11 +105,12 @@ public final class WaveDispatcher implements Dispatcher {
             splits,
             windows,
             quietSpells,
-            criticalPath,
-            chatter);
+            criticalPaths,
+            chatter,
+            rates.vacancies());
 
     replanner = new Replanner(cluster, sampler, rooms, chatter, queue, groups, rearrange);
-    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, path, struggles);
+    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, struggles);
   }
 
   @Override
@@ -136,33 +133,29 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
-  public double roomBytesPerS(String link, double nowS) {
-    return rooms.roomBytesPerS(link, nowS);
+  public double roomBytesPerS(Hop hop, double nowS) {
+    return rooms.roomBytesPerS(hop, nowS);
   }
 
   @Override
-  public double backShare(String link) {
-    return rooms.backShare(link);
-  }
-
-  @Override
-  public double trialBytesPerS(String link) {
-    return rooms.trialBytesPerS(link);
+  public double trialBytesPerS(Hop hop) {
+    return rooms.trialBytesPerS(hop);
   }
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, double usableBytesPerS, boolean mayAdmit, double nowS) {
+      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     var directives = new Directives();
-    bandwidth.leave(cluster.inventory().evacuation().from());
+
     changed |= groups.follow(moves, nowS);
     Replanner.Current fresh = replanner.review(nowS);
-    if (fresh != null) {
-      adopt(fresh, nowS);
-    }
-    if (changed || nowS >= reviewAtS || usableBytesPerS != bandwidth.usableBytesPerS()) {
+    if (changed || fresh != null || nowS >= reviewAtS || !usable.isSameAs(bandwidth.usable())) {
       changed = false;
-      review(new WireRate(usableBytesPerS), directives, nowS);
+      bandwidth.offer(usable, nowS);
+      if (fresh != null) {
+        adopt(fresh, nowS);
+      }
+      review(directives, nowS);
     }
     Replanner.Current current = replanner.current();
     if (mayAdmit && admissionsDue && current != null) {
@@ -175,16 +168,16 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   private void adopt(Replanner.Current fresh, double nowS) {
-    changed = true;
     launcher.adopt();
+    halls.adopt(fresh.plan(), nowS);
     bandwidth.use(fresh.draft().resources);
-    bandwidth.follow(fresh.cut(), rooms::slackBytesPerS);
+    bandwidth.follow(fresh.chatter(), rooms::slackBytesPerS);
     queue.adopt(fresh.draft(), fresh.revised());
     queue.ready().forEach(entry -> sampler.expect(entry.unit));
 
-    chatter.adopt(fresh.plan().backlog().site().traffic(), fresh.cut());
-    double nightS = fresh.plan().forecast().timeS();
-    criticalPath.recountSoon(nightS);
+    chatter.adopt(fresh.plan(), fresh.chatter());
+    double nightS = fresh.plan().busyS(_ -> true);
+    criticalPaths.adopt(fresh.plan());
     if (fresh.revised() || !Double.isFinite(sampler.nightS)) {
       sampler.nightS = nightS > 0 ? nightS : Double.POSITIVE_INFINITY;
     }
@@ -201,23 +194,27 @@ public final class WaveDispatcher implements Dispatcher {
     // What the plan thinks too fast is looked at now, so that status can say so early.
     for (Blocked blocked : fresh.plan().blocked()) {
       QueueEntry entry = queue.of(blocked.vm());
-      if (entry != null && queue.ready().contains(entry)) {
+      if (entry != null && queue.isReady(entry)) {
         queue.setAside(entry, "its writes are being measured", nowS);
       }
     }
   }
 
-  private void review(WireRate room, Directives directives, double nowS) {
-    boolean holding = cluster.controls().holds(cluster.epochMs());
-    bandwidth.offer(room, cluster.costs(), nowS);
-    bandwidth.offerBack(rooms.backShare(), nowS);
-    bandwidth.budget(budget());
-    splits.follow(holding, nowS);
-    path.review(cluster.costs().roundTripS(), groups.all(), nowS);
-    if (chatter.review(groups.underWay(), nowS)) {
+  private void review(Directives directives, double nowS) {
+    splits.follow(nowS);
+    bandwidth
+        .rooms()
+        .forEach((pair, room) ->
+            room.length.review(
+                room.costs().roundTripS(),
+                groups.all().stream()
+                    .anyMatch(group -> group.halls().equals(pair) && group.isSending()),
+                nowS));
+    if (chatter.review(groups.crossing(), nowS) || halls.isOutdated(nowS)) {
       replanner.replan();
     }
-    if (hostRates.outdatedBy(cluster.slowHosts(), replanner.ageS(nowS), criticalPath.leftS())) {
+    if (hostRates.outdatedBy(
+        cluster.slowHosts(), replanner.ageS(nowS), criticalPaths.longestS(CriticalPath::leftS))) {
       replanner.replan();
     }
     int stuck = 0;
@@ -225,7 +222,9 @@ public final class WaveDispatcher implements Dispatcher {
       group.members().forEach(Migration::learn);
       group.setWindow(windows.isShut(group), windows.closesInS(group));
       group.setProbing(
-          group.isStaged() && !group.isSplit() && path.isTooLongFor(splits.due(group)));
+          group.isStaged()
+              && !group.isSplit()
+              && group.paths().length.isTooLongFor(splits.due(group)));
       Convergence.Failure failure = group.convergence().review(group.first().room(), nowS);
       struggles.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
@@ -239,23 +238,28 @@ public final class WaveDispatcher implements Dispatcher {
         putBack(group, "its window is still far off", nowS);
       } else if (group.abandoned() == null
           && !group.isStopping()
-          && path.rulingOut(group) instanceof Obstacle obstacle) {
+          && group.paths().length.rulingOut(group) instanceof Obstacle obstacle) {
         putBack(group, obstacle.reason(), nowS);
       } else if (group.abandoned() == null && splits.givesUp(group, nowS)) {
         putBack(group, "its group could no longer cross within max_split_s", nowS);
       } else if (group.abandoned() == null && !group.isStopping() && groups.lacksAMember(group)) {
         putBack(group, "its group has gained a member", nowS);
         replanner.replan();
+      } else if (group.abandoned() == null
+          && !group.isStopping()
+          && halls.hasBetterHall(group, nowS)) {
+        putBack(group, "no path to its hall has room", nowS);
+        replanner.replan();
       }
       abortIfAbandoned(group, directives);
     }
     Replanner.Current current = replanner.current();
     if (current != null) {
-      criticalPath.review(groups.all(), nowS);
+      criticalPaths.review(groups.all(), nowS);
     }
     rates.share(groups.all(), directives.paces, nowS);
-    if (current != null && room.bytesPerS() > 0) {
-      if (stuck < MOST_STUCK && launcher.launch(current, rates, holding, nowS)) {
+    if (current != null) {
+      if (stuck < MOST_STUCK && launcher.launch(current, nowS)) {
         directives.paces.clear();
         rates.share(groups.all(), directives.paces, nowS);
       }
@@ -263,23 +267,18 @@ public final class WaveDispatcher implements Dispatcher {
         putBack(group, "its chatter would take the room that another VM's window needs", nowS);
         abortIfAbandoned(group, directives);
       }
-      splits.steer(room, directives, nowS);
+      splits.steer(directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && (queue.hasHomeless() || !queue.aside().isEmpty())
-          && groups.underWay() == 0) {
+          && groups.underWay() == 0
+          && (queue.lines().isEmpty()
+              || queue.lines().keySet().stream()
+                  .anyMatch(line -> bandwidth.of(line.halls()).isOpen()))) {
         replanner.replan();
       }
     }
     admissionsDue = true;
     reviewAtS = nowS + (rates.isAlert() ? CLOSING_REVIEW_S : REVIEW_S);
-  }
-
-  private WireRate budget() {
-    Site site = cluster.inventory();
-    return new WireRate(
-        site.crossings().stream()
-            .mapToDouble(link -> cluster.controls().budgetBytesPerS(site, link))
-            .sum());
   }
 
   private static void abortIfAbandoned(CommitGroup group, Directives directives) {
@@ -342,13 +341,15 @@ public final class WaveDispatcher implements Dispatcher {
   @Override
   public void ended(String name, Ending ending, String reason, double nowS) {
     changed = true;
-    criticalPath.stirred(name);
+    queue.stirred(name);
     Migration migration = groups.of(name);
     Vm vm = cluster.vm(name);
     if (ending != Ending.ABORTED && vm != null) {
       struggles.end(name);
       replanner.landed(vm);
-      chatter.crossed(vm, nowS);
+      if (migration == null || !migration.halls().isLocal()) {
+        chatter.crossed(vm, nowS);
+      }
     }
     if (ending == Ending.COMMITTED) {
       queue.crossed(name, member -> cluster.goal(member.name()) == null);
@@ -368,6 +369,9 @@ public final class WaveDispatcher implements Dispatcher {
     boolean stuck = migration.isUnanswered();
     migration.failed(nowS);
     if (group.abandoned() != null) {
+      if (halls.hasBetterHall(group, nowS)) {
+        replanner.replan(); // No plan could give it another hall while it was in flight.
+      }
       dismiss(migration);
     } else if (!group.isAdmitted()
         || stuck
@@ -379,7 +383,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public @Nullable String objection(Restriction change, double nowS) {
-    return splits.objection(change, link -> rooms.roomBytesPerS(link, nowS), nowS);
+    return splits.objection(change, hop -> rooms.roomBytesPerS(hop, nowS), nowS);
   }
 
   @Override
@@ -389,8 +393,14 @@ public final class WaveDispatcher implements Dispatcher {
             replanner.current() instanceof Replanner.Current current
                 ? current.draft().requests
                 : Set.of(),
-            request -> Math.max(criticalPath.forecastS(request), windows.leftS(request)));
-    double leftS = requestsS.values().stream().reduce(criticalPath.forecastS(), Math::max);
+            request ->
+                Math.max(
+                    criticalPaths.longestS(path -> path.forecastS(request)),
+                    windows.leftS(request)));
+    double leftS =
+        replanner.current() == null
+            ? Double.POSITIVE_INFINITY
+            : criticalPaths.longestS(CriticalPath::forecastS);
     return explainer.outlook(bandwidth, launcher.wave(), leftS, requestsS, nowS);
   }
 

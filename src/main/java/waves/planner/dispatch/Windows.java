@@ -99,7 +99,7 @@ final class Windows {
         if (unit.releaseS() > 0 && hopeless(unit, false) == null) {
           noteEnd(plan, unit);
         }
-        if (queue.ready().contains(entry)) {
+        if (queue.isReady(entry)) {
           holds(entry, false, nowS);
         }
       }

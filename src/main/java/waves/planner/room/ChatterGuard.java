@@ -4,26 +4,27 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Backlog;
 import waves.planner.ClusterView;
-import waves.planner.Cut;
+import waves.planner.HallTraffic;
 import waves.planner.Obstacle;
 import waves.planner.SampledTraffic;
-import waves.planner.Trunk;
 import waves.planner.Unit;
 import waves.site.Flow;
+import waves.site.HallPair;
 import waves.site.Units;
 import waves.site.Vm;
 
 /**
- * Keeps the chatter that the order causes from filling the links. It has the order made from flow
- * samples and app labels alone once the counters refute the traffic data. It holds back units whose
- * chatter would not fit, those of apps that are already split last of all. If none fits, it says
- * so.
+ * Keeps the chatter that the order causes from filling the paths between two halls. It has the
+ * order made from flow samples and app labels alone once the counters refute the traffic data. It
+ * holds back units whose chatter would not fit, those of apps that are already split last of all.
+ * If none fits, it says so.
  *
  * <p>The log has the amount of chatter. A failover forgets the rest, and the new leader judges the
  * traffic data afresh.
@@ -35,7 +36,7 @@ public final class ChatterGuard {
   /** The proof that is wanted then. It falls as that chatter grows, and waiting costs more. */
   private static final double STANDARD_ERRORS = 3;
 
-  private static final double RESERVE = Trunk.CHATTER_RESERVE;
+  private static final double RESERVE = HallTraffic.RESERVE;
 
   /**
    * Kept free for each byte of unlisted chatter, whose peak is unknown. Apps that are split may use
@@ -57,11 +58,11 @@ public final class ChatterGuard {
 
   private final ClusterView cluster;
   private final Rooms rooms;
-  private final Supplier<List<Vm>> underWay;
+  private final Supplier<Map<String, String>> underWay;
   private final ChatterMeter meter;
   private final RecentPeak mostSpare = new RecentPeak();
-  private @Nullable Cut cut;
-  private List<Flow> listed = List.of();
+  private HallPair halls;
+  private @Nullable HallTraffic chatter;
   private List<Flow> planned = List.of();
   private boolean refuted;
   private @Nullable Set<String> begunApps;
@@ -77,51 +78,59 @@ public final class ChatterGuard {
   private double heldAtS = Double.NEGATIVE_INFINITY;
   private long heldRevision;
 
-  /** {@code underWay} gives the VMs whose moves have been started and have not ended. */
-  public ChatterGuard(ClusterView cluster, Rooms rooms, Supplier<List<Vm>> underWay) {
+  ChatterGuard(
+      HallPair halls,
+      double loggedBytesPerS,
+      ClusterView cluster,
+      Rooms rooms,
+      Supplier<Map<String, String>> underWay) {
+    this.halls = halls;
     this.underWay = underWay;
     this.cluster = cluster;
     this.rooms = rooms;
-    meter = new ChatterMeter(cluster.loggedChatterBytesPerS());
+    meter = new ChatterMeter(loggedBytesPerS);
   }
 
-  /** The backlog to plan from, with the flow samples, and without data that is refuted. */
-  public Supplier<Backlog> corrected(Supplier<Backlog> backlog) {
-    List<Flow> flows = cluster.inventory().traffic();
-    refuted &= flows.equals(listed);
-    listed = flows;
-    SampledTraffic sampled = cluster.sampledTraffic();
-    if (sampled == null) {
-      return refuted ? () -> backlog.get().withTraffic(List.of()) : backlog;
-    }
-    Supplier<List<Flow>> best = refuted ? sampled::measured : sampled::likely;
-    return () -> backlog.get().withTraffic(best.get());
+  /** In the direction that it watches. */
+  HallPair halls() {
+    return halls;
   }
 
-  /**
-   * A plan has come into force, with the traffic that it was made from and the cut as it is now.
-   */
-  public void adopt(List<Flow> flows, Cut fresh) {
-    if (cut == null || !flows.equals(planned)) {
-      meter.restart(fresh.bytesPerS());
+  void turnTo(HallPair direction) {
+    halls = direction;
+  }
+
+  boolean hasRefuted() {
+    return refuted;
+  }
+
+  /** The site has other traffic data. */
+  void trustAgain() {
+    refuted = false;
+  }
+
+  /** A plan has come into force, with the traffic that it was made from and its chatter now. */
+  void adopt(List<Flow> flows, HallTraffic fresh) {
+    if (chatter == null || !flows.equals(planned)) {
+      meter.restart(fresh.on(halls));
     }
     planned = flows;
-    cut = fresh;
+    chatter = fresh;
     begunApps = null;
   }
 
   /**
    * Takes samples that have been worked out. While they are few, so are the moves that are safe.
    */
-  public void follow(@Nullable SampledTraffic sampled) {
+  void follow(@Nullable SampledTraffic sampled) {
     unseenBytesPerSAVm = sampled == null ? 0 : sampled.unseenBytesPerSAVm();
     allSampled = sampled != null && sampled.coversTheHall();
   }
 
-  /** The VM has changed halls, and the plan's cut has followed it. */
-  public void crossed(Vm vm, double nowS) {
-    if (cut != null) {
-      meter.crossed(cut.bytesPerS(), nowS);
+  /** The VM has changed halls, and the plan's chatter has followed it. */
+  void crossed(Vm vm, double nowS) {
+    if (chatter != null) {
+      meter.crossed(chatter.on(halls), nowS);
     }
     if (begunApps != null) {
       begunApps.add(vm.app());
@@ -129,17 +138,17 @@ public final class ChatterGuard {
   }
 
   /**
-   * Follows the counters and the moves. Returns whether a new plan is needed.
+   * Follows the counters and the moves.
    *
    * @param commits how many the moves under way will end in
    */
-  public boolean review(int commits, double nowS) {
-    meter.sample(rooms.loads(), nowS);
+  void review(int commits, double nowS) {
+    meter.sample(rooms.loads(halls), nowS);
     if (allSampled) {
       // Neither is proof alone: samples can miss traffic, and commits are quiet at chatter's peak.
       meter.forgetIfBelied();
     }
-    freeBytesPerS = rooms.freeBytesPerS(fearedBytesPerS());
+    freeBytesPerS = rooms.freeBytesPerS(halls, fearedBytesPerS());
     mostSpare.add(nowS, freeBytesPerS + fearedBytesPerS(), SURGE_S);
     this.commits = commits;
     underWayBytesPerS = Double.NaN;
@@ -148,11 +157,12 @@ public final class ChatterGuard {
     } else if (commits > 0) {
       heldSinceS = Double.POSITIVE_INFINITY;
     }
-    if (refuted || listed.isEmpty()) {
-      return false;
-    }
+  }
+
+  /** Judges the traffic data by the counters. */
+  boolean refutesData(double nowS) {
     double unlisted = meter.unlistedBytesPerS();
-    double notable = NOTABLE_SHARE * rooms.capacityBytesPerS();
+    double notable = NOTABLE_SHARE * rooms.capacityBytesPerS(halls);
     boolean lastResort = heldAtS > nowS - STOPPED_S && unlisted > meter.predictedBytesPerS();
     refuted =
         meter.overstatedBytesPerS() > notable
@@ -164,13 +174,13 @@ public final class ChatterGuard {
   /**
    * Whether the links have room for the chatter that the unit may add to that of those under way.
    */
-  public boolean admits(Unit unit, double nowS) {
-    if (cut == null) {
+  boolean admits(Unit unit, double nowS) {
+    if (chatter == null) {
       return true;
     } else if (Double.isNaN(underWayBytesPerS)) {
       underWayBytesPerS = riseBytesPerS(underWay.get());
     }
-    double change = changeBytesPerS(unit, cut);
+    double change = changeBytesPerS(unit, chatter);
     double rise = change + underWayBytesPerS + meter.doubtBytesPerS(commits + 1);
     if (change + meter.doubtBytesPerS(1) < 0 || fits(unit, rise, freeBytesPerS)) {
       heldSinceS = Double.POSITIVE_INFINITY;
@@ -193,26 +203,27 @@ public final class ChatterGuard {
   /**
    * Whether the links would have room for the unit's chatter if only these moves were under way.
    */
-  public boolean wouldAdmitBeside(Unit unit, List<List<Vm>> others) {
-    if (cut == null) {
+  public boolean wouldAdmitBeside(Unit unit, List<Map<String, String>> others) {
+    if (chatter == null) {
       return true;
     }
-    double rise =
-        changeBytesPerS(unit, cut) + riseBytesPerS(others.stream().flatMap(List::stream).toList());
+    Map<String, String> moves = new LinkedHashMap<>();
+    others.forEach(moves::putAll);
+    double rise = changeBytesPerS(unit, chatter) + riseBytesPerS(moves);
     return fits(unit, rise + meter.doubtBytesPerS(others.size() + 1), freeBytesPerS);
   }
 
   /** Data that misses most of the chatter promises no relief. */
-  private double changeBytesPerS(Unit unit, Cut present) {
-    double change = present.changeIfCrossed(unit.vms());
+  private double changeBytesPerS(Unit unit, HallTraffic present) {
+    double change = present.changeIfMoved(unit.vms(), unit.halls());
     return meter.unlistedBytesPerS() > meter.predictedBytesPerS() ? Math.max(0, change) : change;
   }
 
-  /** How much the switchover of these VMs may add to the chatter. */
-  public double riseBytesPerS(List<Vm> vms) {
-    return cut == null
+  /** How much the switchover of these VMs to these halls may add to the chatter. */
+  public double riseBytesPerS(Map<String, String> moves) {
+    return chatter == null
         ? 0
-        : Math.max(0, cut.changeIfCrossed(vms)) + unseenBytesPerSAVm * vms.size();
+        : Math.max(0, chatter.changeIfMoved(moves, halls)) + unseenBytesPerSAVm * moves.size();
   }
 
   /** Whether a move that is predicted to add so much goes ahead, to test the unlisted chatter. */
@@ -224,7 +235,7 @@ public final class ChatterGuard {
   }
 
   private void held(double nowS) {
-    if (mostSpare.value() > LEAST_SPARE_SHARE * rooms.capacityBytesPerS()) {
+    if (mostSpare.value() > LEAST_SPARE_SHARE * rooms.capacityBytesPerS(halls)) {
       heldSinceS = isHeld(nowS) ? Math.min(heldSinceS, nowS) : nowS;
       heldAtS = nowS;
       heldRevision = cluster.revision();
@@ -236,16 +247,15 @@ public final class ChatterGuard {
     return heldAtS > nowS - SURGE_S && heldRevision == cluster.revision();
   }
 
-  /**
-   * Whether chatter is so heavy, or so little known, that nothing is worth leaving the order for.
-   */
-  public boolean needsOrder() {
-    double notable = NOTABLE_SHARE * rooms.capacityBytesPerS();
-    return refuted || (bytesPerS() > notable && rooms.slackBytesPerS() == 0);
+  /** Whether chatter is heavy, and costs room. */
+  boolean isHeavy() {
+    double notable = NOTABLE_SHARE * rooms.capacityBytesPerS(halls);
+    return meter.predictedBytesPerS() + unlistedBytesPerS() > notable
+        && rooms.slackBytesPerS(halls) == 0;
   }
 
   /** One more unit is under way. */
-  public void started() {
+  void started() {
     commits++;
     underWayBytesPerS = Double.NaN;
     heldSinceS = Double.POSITIVE_INFINITY;
@@ -265,15 +275,15 @@ public final class ChatterGuard {
     return unit.vms().stream().anyMatch(vm -> !vm.app().isEmpty() && apps.contains(vm.app()));
   }
 
-  /** The VMs that are outside the hall. */
+  /** The VMs that are in the hall which moves go to. */
   private List<Vm> crossed() {
     List<Vm> vms = new ArrayList<>();
-    String from = cluster.inventory().evacuation().from();
+
     cluster
         .names()
         .forEachRemaining(name -> {
           Vm vm = cluster.vm(name);
-          if (vm != null && !cluster.host(vm.host()).hall().equals(from)) {
+          if (vm != null && cluster.host(vm.host()).hall().equals(halls.to())) {
             vms.add(vm);
           }
         });
@@ -281,14 +291,12 @@ public final class ChatterGuard {
   }
 
   /**
-   * The chatter on the links now, for the operator and for plans. Counters cannot tell it from
+   * The chatter that the data lacks, for the operator and for plans. Counters cannot tell it from
    * tenants that rise while VMs cross. So where every host gives samples, a rise that they lack is
    * the tenants', until commits that came alone have shown it too.
    */
-  public double bytesPerS() {
-    return allSampled && !meter.isShownByLoneCommits()
-        ? meter.predictedBytesPerS()
-        : fearedBytesPerS();
+  double unlistedBytesPerS() {
+    return allSampled && !meter.isShownByLoneCommits() ? 0 : meter.unlistedBytesPerS();
   }
 
   /** All that may be chatter, listed or not. Moves leave room for this much. */
@@ -297,7 +305,7 @@ public final class ChatterGuard {
   }
 
   /** Why no unit can start and what that needs, once chatter has stopped the night. */
-  public @Nullable Obstacle obstacle(double nowS) {
+  @Nullable Obstacle obstacle(double nowS) {
     if (!isHeld(nowS) || heldSinceS > nowS - STOPPED_S) {
       return null;
     }
@@ -317,7 +325,7 @@ public final class ChatterGuard {
   }
 
   /** What the operator should know of the chatter, with the way out. */
-  public List<String> warnings(double nowS) {
+  List<String> warnings(double nowS) {
     Obstacle obstacle = obstacle(nowS);
     if (obstacle != null) {
       return List.of("no more moves start, as " + obstacle.words());
@@ -326,7 +334,7 @@ public final class ChatterGuard {
           "the links' counters contradict traffic.csv, so it is set aside: turn on the hosts' flow"
               + " samples, or give the site a true traffic.csv and run `waves survey` on it");
     } else if (!allSampled
-        && meter.unlistedBytesPerS() > NOTABLE_SHARE * rooms.capacityBytesPerS()) {
+        && meter.unlistedBytesPerS() > NOTABLE_SHARE * rooms.capacityBytesPerS(halls)) {
       return List.of(
           ("the links' load has risen by %.1f Gbps as VMs crossed. That is counted as chatter, but"
                   + " may be the tenants': turn on every host's flow samples to tell")

@@ -1,50 +1,63 @@
 package waves.planner.room;
 
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import waves.planner.ClusterView;
+import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.LinkState;
 import waves.planner.Outlook.LinkOutlook;
+import waves.planner.Topology;
 import waves.planner.room.TwoWayLink.Way;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Link;
 import waves.site.Shell;
 import waves.site.Site;
 
 /**
- * The room on each link between the halls: in the evacuation's direction, unless the way back is
- * named. A {@code return} swaps the two. A new leader starts from the last counters in the log.
+ * The room on each link, in each direction. A new leader starts from the last counters in the log.
  */
 public final class Rooms {
   private final ClusterView cluster;
   private Map<String, TwoWayLink> links = new LinkedHashMap<>();
+  private Topology topology;
+
   private long revision = -1;
   private double askedAtS = Double.NEGATIVE_INFINITY;
 
   public Rooms(ClusterView cluster) {
     this.cluster = cluster;
+    topology = new Topology(cluster.inventory());
   }
 
   /** By name, as the inventory has them now. */
   private Map<String, TwoWayLink> links() {
     if (revision != cluster.revision()) {
       revision = cluster.revision();
-      Site site = cluster.inventory();
+      Site site = cluster.outbound();
       Map<String, TwoWayLink> next = new LinkedHashMap<>();
-      for (Link link : site.crossings()) {
+      for (Link link : site.links()) {
         TwoWayLink both = links.get(link.name());
-        both = both != null ? both : new TwoWayLink(open(link, false), open(link, true));
+        Hop out = site.outward(link);
+        both =
+            both != null
+                ? new TwoWayLink(out, both.out(), both.in())
+                : new TwoWayLink(out, open(link, false), open(link, true));
         double budget = cluster.controls().budgetBytesPerS(site, link);
         both.out().configure(link, site.limits().migrationShare(), budget);
         both.in().configure(link, site.limits().migrationShare(), budget);
         next.put(link.name(), both);
       }
       links = next;
+      topology = new Topology(site);
     }
     return links;
   }
@@ -54,13 +67,19 @@ public final class Rooms {
     return new LinkRoom(link, inward, cluster.loggedState(link.name(), inward), others);
   }
 
-  /** Each link in the evacuation's direction. */
-  private Map<String, Way> ways() {
-    return Maps.transformValues(links(), link -> link.way(cluster.isReturning()));
+  public Topology topology() {
+    links();
+    return topology;
   }
 
-  private Collection<LinkRoom> counters() {
-    return Collections2.transform(ways().values(), Way::counters);
+  private Way way(Hop hop) {
+    return Objects.requireNonNull(links().get(hop.link().name())).way(hop);
+  }
+
+  /** Those of the {@link Topology#bottlenecks} between the halls. */
+  private List<LinkRoom> counters(HallPair halls) {
+    Topology now = topology();
+    return now.bottlenecks(halls).stream().map(hop -> way(hop).counters()).toList();
   }
 
   public void counted(LinkReading reading, double nowS) {
@@ -68,115 +87,80 @@ public final class Rooms {
     if (both != null && Double.isFinite(reading.capacityBytesPerS() + reading.totalBytesPerS())) {
       LinkRoom link = reading.inward() ? both.in() : both.out();
       link.counted(reading, nowS);
-      link.follow(cluster.carriedBytes(reading.link(), reading.inward()), nowS);
+      link.follow(
+          cluster.carriedBytes(reading.inward() ? both.outward().reversed() : both.outward()),
+          nowS);
     }
   }
 
-  public double roomBytesPerS(String name, double nowS) {
+  public double roomBytesPerS(Hop hop, double nowS) {
     askedAtS = nowS;
-    TwoWayLink link = links().get(name);
+    TwoWayLink link = links().get(hop.link().name());
     if (link == null) {
       return 0;
     }
-    link.out().follow(cluster.carriedBytes(name, false), nowS);
-    link.in().follow(cluster.carriedBytes(name, true), nowS);
-    return link.way(cluster.isReturning()).roomBytesPerS(nowS);
+    link.out().follow(cluster.carriedBytes(link.outward()), nowS);
+    link.in().follow(cluster.carriedBytes(link.outward().reversed()), nowS);
+    return link.way(hop).roomBytesPerS(nowS);
   }
 
   /** What may be leased of the room until counters that stand still are seen to count. */
-  public double trialBytesPerS(String name) {
-    Way way = ways().get(name);
-    return way == null ? 0 : way.trialBytesPerS();
+  public double trialBytesPerS(Hop hop) {
+    return way(hop).trialBytesPerS();
   }
 
-  /**
-   * The share of a link's room that moves back may have, as the last round saw it. Both directions
-   * draw on one budget, so it is at most 1.
-   */
-  public double backShare(String name) {
-    TwoWayLink link = links().get(name);
-    double room = link == null ? 0 : link.way(cluster.isReturning()).roomBytesPerS(askedAtS);
-    if (link == null || room <= 0) {
-      return 1;
-    }
-    Way back = link.way(!cluster.isReturning());
-    return Math.min(1, Math.min(back.roomBytesPerS(askedAtS), back.trialBytesPerS()) / room);
-  }
-
-  /** The same for all the links together. */
-  public double backShare() {
-    double all = 0;
-    double back = 0;
-    for (var link : ways().entrySet()) {
-      double room = link.getValue().roomBytesPerS(askedAtS);
-      all += room;
-      back += room * backShare(link.getKey());
-    }
-    return all > 0 ? back / all : 1;
-  }
-
-  /** What is wrong with the way back, each with the remedy. */
-  public List<String> backWarnings(double chatterBytesPerS, double nowS) {
-    List<String> warnings = new ArrayList<>();
-    links()
-        .forEach((name, link) -> {
-          Way back = link.way(!cluster.isReturning());
-          if (backShare(name) < 1
-              && back.trouble(chatterOn(back.counters(), chatterBytesPerS), nowS)
-                  instanceof String trouble) {
-            warnings.add("for moves back, " + trouble);
-          }
-        });
-    return warnings;
-  }
-
-  /** How much more chatter the links can take before it costs migration any room. */
-  public double slackBytesPerS() {
-    double slack = 0;
-    for (LinkRoom link : counters()) {
-      slack += link.slackBytesPerS();
-    }
-    return slack;
+  /** How much more chatter the paths between the halls can take before it costs any room. */
+  public double slackBytesPerS(HallPair halls) {
+    return counters(halls).stream().mapToDouble(LinkRoom::slackBytesPerS).sum();
   }
 
   /** The links as the last round saw them, with the given chatter taken out of their other load. */
-  public Map<String, LinkState> states(double chatterBytesPerS) {
-    Map<String, LinkState> states = new LinkedHashMap<>();
-    ways()
-        .forEach((name, link) ->
-            states.put(name, link.state(chatterOn(link.counters(), chatterBytesPerS), askedAtS)));
-    return states;
+  public Map<Hop, LinkState> states(Map<HallPair, Double> chatter) {
+    LinkRates loads = spread(chatter);
+    return Maps.toMap(topology().hops(), hop -> way(hop).state(loads.of(hop), askedAtS));
   }
 
-  public List<LinkOutlook> outlooks(double chatterBytesPerS, double nowS) {
+  /** Each link on its way out, unless moves between these halls use only the other direction. */
+  public List<LinkOutlook> outlooks(
+      Collection<HallPair> pairs, Map<HallPair, Double> chatter, double nowS) {
+    LinkRates loads = spread(chatter);
+    Set<Hop> used = hops(pairs);
     List<LinkOutlook> outlooks = new ArrayList<>();
     links()
         .forEach((name, both) -> {
-          Way way = both.way(cluster.isReturning());
-          Way back = both.way(!cluster.isReturning());
-          LinkRoom link = way.counters();
-          double chatter = chatterOn(link, chatterBytesPerS);
+          Hop out = both.outward();
+          Hop in = out.reversed();
+          Hop shown = used.contains(in) && !used.contains(out) ? in : out;
+          LinkRoom link = both.way(shown).counters();
           outlooks.add(
               new LinkOutlook(
                   name,
-                  way.roomBytesPerS(nowS),
-                  link.seenBytesPerS() - chatter,
-                  chatter,
+                  both.way(shown).roomBytesPerS(nowS),
+                  link.seenBytesPerS() - loads.of(shown),
+                  loads.of(shown),
                   link.countersAgeS(nowS),
-                  way.state(chatter, nowS),
-                  back.state(chatterOn(back.counters(), chatterBytesPerS), nowS),
+                  both.way(out).state(loads.of(out), nowS),
+                  both.way(in).state(loads.of(in), nowS),
                   both.out().lastCounted(),
                   both.in().lastCounted()));
         });
     return outlooks;
   }
 
-  /** What is wrong with the links, each with the way out. */
-  public List<String> warnings(double chatterBytesPerS, double nowS) {
+  private Set<Hop> hops(Collection<HallPair> pairs) {
+    Set<Hop> hops = new LinkedHashSet<>();
+    pairs.forEach(halls -> hops.addAll(topology().hops(halls)));
+    return hops;
+  }
+
+  /** What is wrong with the links between these halls, each with the way out. */
+  public List<String> warnings(
+      Collection<HallPair> pairs, Map<HallPair, Double> chatter, double nowS) {
+    LinkRates loads = spread(chatter);
     List<String> warnings = new ArrayList<>();
-    for (Way link : ways().values()) {
-      String trouble = link.trouble(chatterOn(link.counters(), chatterBytesPerS), nowS);
-      if (trouble != null) {
+    for (Hop hop : hops(pairs)) {
+      if (way(hop).trouble(loads.of(hop), nowS) instanceof String trouble
+          && !warnings.contains(trouble)) {
         warnings.add(trouble);
       }
     }
@@ -191,10 +175,10 @@ public final class Rooms {
     return warnings;
   }
 
-  /** The latest load of each link that is up and has been counted. */
-  List<ChatterMeter.LinkLoad> loads() {
+  /** The latest load of each bottleneck that is up and has been counted. */
+  List<ChatterMeter.LinkLoad> loads(HallPair halls) {
     List<ChatterMeter.LinkLoad> loads = new ArrayList<>();
-    for (LinkRoom link : counters()) {
+    for (LinkRoom link : counters(halls)) {
       OtherTraffic.Load load = link.load();
       if (load != null && link.capacityBytesPerS() > 0) {
         loads.add(
@@ -209,25 +193,29 @@ public final class Rooms {
    * What tenants and chatter leave of the links, whatever the budgets. A link with no counters has
    * at least its part of the given chatter.
    */
-  double freeBytesPerS(double chatterBytesPerS) {
-    double capacity = capacityBytesPerS();
-    double free = 0;
-    for (LinkRoom link : counters()) {
-      double assumed = link.load() == null && capacity > 0 ? chatterBytesPerS / capacity : 0;
-      double others = Math.max(link.otherBytesPerS(), assumed * link.capacityBytesPerS());
-      free += Math.max(0, link.capacityBytesPerS() - others);
-    }
-    return free;
+  double freeBytesPerS(HallPair halls, double chatterBytesPerS) {
+    LinkRates assumed = capacities().spread(Map.of(halls, chatterBytesPerS));
+    return topology()
+        .rates(hop -> {
+          LinkRoom link = way(hop).counters();
+          double others =
+              Math.max(link.otherBytesPerS(), link.load() == null ? assumed.of(hop) : 0);
+          return Math.max(0, link.capacityBytesPerS() - others);
+        })
+        .between(halls);
   }
 
-  double capacityBytesPerS() {
-    return counters().stream().mapToDouble(LinkRoom::capacityBytesPerS).sum();
+  double capacityBytesPerS(HallPair halls) {
+    return counters(halls).stream().mapToDouble(LinkRoom::capacityBytesPerS).sum();
   }
 
-  /** Chatter spreads over the links by their capacity. */
-  private double chatterOn(LinkRoom link, double totalBytesPerS) {
-    double capacity = capacityBytesPerS();
-    double part = capacity > 0 ? totalBytesPerS * link.capacityBytesPerS() / capacity : 0;
-    return Math.min(link.seenBytesPerS(), part);
+  private LinkRates capacities() {
+    return topology().rates(hop -> way(hop).counters().capacityBytesPerS());
+  }
+
+  /** Each hop's part of the chatter, which is no more than its counters show. */
+  private LinkRates spread(Map<HallPair, Double> chatter) {
+    LinkRates parts = capacities().spread(chatter);
+    return topology().rates(hop -> Math.min(way(hop).counters().seenBytesPerS(), parts.of(hop)));
   }
 }

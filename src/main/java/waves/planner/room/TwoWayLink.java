@@ -2,9 +2,10 @@ package waves.planner.room;
 
 import org.jspecify.annotations.Nullable;
 import waves.planner.LinkState;
+import waves.site.Hop;
 
 /** Both directions of one link, each with its own counters and its own room. */
-record TwoWayLink(LinkRoom out, LinkRoom in) {
+record TwoWayLink(Hop outward, LinkRoom out, LinkRoom in) {
   /**
    * What is known of one direction.
    *
@@ -35,7 +36,8 @@ record TwoWayLink(LinkRoom out, LinkRoom in) {
     }
   }
 
-  Way way(boolean inward) {
+  Way way(Hop hop) {
+    boolean inward = !hop.equals(outward);
     return inward && in.wasCounted() ? new Way(in, false) : new Way(out, inward);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
+import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
@@ -33,6 +35,9 @@ import waves.planner.Obstacle;
 import waves.planner.PastMoves;
 import waves.planner.Writes;
 import waves.site.BadInput;
+import waves.site.HallPair;
+import waves.site.Hop;
+import waves.site.Link;
 import waves.site.Site;
 
 /**
@@ -184,10 +189,7 @@ public record WhatIf(
       measurements
           .guests()
           .forEach(guest -> compressions.compute(guest.vm(), (_, _) -> guest.compression()));
-      double roundTripS =
-          measurements.links().stream()
-              .mapToDouble(link -> requireNonNullElse(link.roundTripS(), 0.0))
-              .reduce(leastRoundTripS, Math::max);
+
       Site site = countedOnce(traffic == null ? all.site() : traffic.appliedTo(all.site()));
       return new Backlog(
           Impediments.labelled(site, refusals),
@@ -197,7 +199,7 @@ public record WhatIf(
           all.epochMs(),
           new Impediments(stuck, inForce(copy.hosts())),
           compressions,
-          roundTripS);
+          roundTripsS(site));
     }
 
     private Map<String, Impediment> stuckGuests() {
@@ -257,16 +259,31 @@ public record WhatIf(
       return writes;
     }
 
-    private Map<String, LinkState> links() {
-      boolean inward = isReturn && (turnsHalls || backlog.site().evacuation().targets().size() > 1);
-      Map<String, LinkState> links = new HashMap<>();
-      backlog.site().links().forEach(link -> links.put(link.name(), LinkState.uncounted(link)));
-      for (Measurements.CountedLink counted : measurements.countedLinks()) {
+    private Map<Hop, LinkState> links() {
+      Site site = WayBack.outbound(ledger.fleet());
+      var counted = Maps.uniqueIndex(measurements.countedLinks(), Measurements.CountedLink::link);
+      Map<Hop, LinkState> links = new HashMap<>();
+      for (Link link : site.links()) {
+        Measurements.CountedLink both = counted.get(link.name());
+        LinkState out = both == null ? LinkState.uncounted(link) : both.state();
+        links.put(site.outward(link), out);
         links.put(
-            counted.link(),
-            inward ? requireNonNullElse(counted.back(), counted.state()) : counted.state());
+            site.outward(link).reversed(),
+            both == null ? out : requireNonNullElse(both.back(), out));
       }
       return links;
+    }
+
+    /** Between each two halls, the longest that streams have measured on a link of their paths. */
+    private Map<HallPair, Double> roundTripsS(Site site) {
+      Map<String, Double> byLink = new HashMap<>();
+      measurements
+          .links()
+          .forEach(link -> byLink.put(link.link(), requireNonNullElse(link.roundTripS(), 0.0)));
+      return site.longestBetweenHalls(path ->
+          path.links().stream()
+              .mapToDouble(link -> byLink.getOrDefault(link.name(), 0.0))
+              .reduce(leastRoundTripS, Math::max));
     }
 
     private PastMoves pastMoves() {

@@ -226,7 +226,7 @@ record VmRows(
 
   /** The dispatcher's word on a VM, if it has one. */
   private Reason dispatched(VmState vm, Reason otherwise) {
-    String clause = waits.byVm().getOrDefault(vm.name(), waits.rest());
+    String clause = waits.holdUp(vm.name());
     return clause == null ? otherwise : Reason.routine(clause);
   }
 

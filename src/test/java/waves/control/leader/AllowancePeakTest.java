@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import waves.control.Tuning;
+import waves.site.Hop;
 import waves.site.Link;
 
 class AllowancePeakTest {
   private static final long BUDGET = 1_000_000;
 
-  private final LinkAccount link = new LinkAccount(new Link("link", "a", "b", BUDGET, 0));
+  private final LinkAccount link =
+      new LinkAccount(new Hop(new Link("link", "a", "b", BUDGET, 0), "a"), new Outages());
   private double nowS;
 
   private long limitAfter(int steps, double stepS) {
@@ -47,8 +49,14 @@ class AllowancePeakTest {
   void partOfAnAllowanceIsGivenOnlyWithinWhatIsWanted() {
     link.heldAllowanceBytes = 200_000;
     link.wantedAllowanceBytes = 220_000;
-    assertThat(link.reserve(100_000)).isEqualTo(20_000);
-    assertThat(link.reserve(100_000)).isZero();
-    assertThat(link.reserve(30_000)).isEqualTo(30_000);
+    assertThat(reserve(100_000)).isEqualTo(20_000);
+    assertThat(reserve(100_000)).isZero();
+    assertThat(reserve(30_000)).isEqualTo(30_000);
+  }
+
+  private long reserve(long bytes) {
+    long taken = link.reservable(bytes);
+    link.holdAllowance(taken);
+    return taken;
   }
 }

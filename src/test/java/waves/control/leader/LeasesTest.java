@@ -16,6 +16,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.site.Evacuation;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
@@ -81,10 +82,10 @@ class LeasesTest {
   @Test
   void noMoreIsLeasedThanALinkOnTrialMayHave() {
     LaneLease lane = ask(1_000_000_000);
-    lane.account.trialBytesPerS = 200_000_000;
+    lane.account.links.getFirst().trialBytesPerS = 200_000_000;
     leases.grant(0);
     assertThat(lane.grantedBytesPerS).isEqualTo(200_000_000);
-    lane.account.trialBytesPerS = Long.MAX_VALUE;
+    lane.account.links.getFirst().trialBytesPerS = Long.MAX_VALUE;
     leases.flights().getFirst().lease.unfinished = true;
     leases.grant(0);
     assertThat(lane.grantedBytesPerS).isEqualTo(1_000_000_000);
@@ -128,23 +129,23 @@ class LeasesTest {
 
   @Test
   void aLongRoundTripLapsesOnceNoStreamMeasuresIt() {
-    LinkAccount link = leases.crossings().iterator().next();
+    PathAccount link = leases.accounts().between(HallPair.of(FROM, TO)).getFirst();
     for (int atS = 0; atS < 4; atS++) {
       link.roundTrip.measured(0.12, atS);
     }
     leases.review(_ -> 2e9, 20);
-    assertThat(leases.roundTripS()).isEqualTo(0.12);
+    assertThat(leases.accounts().roundTripS(HallPair.of(FROM, TO))).isEqualTo(0.12);
     leases.review(_ -> 2e9, 40);
-    assertThat(leases.roundTripS()).isZero();
+    assertThat(leases.accounts().roundTripS(HallPair.of(FROM, TO))).isZero();
   }
 
   @Test
   void aFarLinkWithNoBudgetDoesNotCount() {
-    LinkAccount link = leases.crossings().iterator().next();
+    PathAccount link = leases.accounts().between(HallPair.of(FROM, TO)).getFirst();
     link.roundTrip.measured(0.12, 0);
     link.roundTrip.measured(0.12, 3);
-    link.budgetBytesPerS = 0;
-    assertThat(leases.roundTripS()).isZero();
+    link.links.getFirst().budgetBytesPerS = 0;
+    assertThat(leases.accounts().roundTripS(HallPair.of(FROM, TO))).isZero();
   }
 
   @ParameterizedTest
@@ -152,8 +153,8 @@ class LeasesTest {
   void aBookThatForgetsARateOrAnAllowanceIsCaughtBeforeAnyHostIsTold(boolean rate) {
     LaneLease first = ask(1_000_000_000);
     leases.grant(0);
-    first.account.heldBytesPerS -= rate ? first.heldBytesPerS : 0;
-    first.account.heldAllowanceBytes -= rate ? 0 : first.heldAllowanceBytes;
+    first.account.links.getFirst().heldBytesPerS -= rate ? first.heldBytesPerS : 0;
+    first.account.links.getFirst().heldAllowanceBytes -= rate ? 0 : first.heldAllowanceBytes;
 
     LaneLease second = ask(1_000_000_000);
     for (int round = 1; round <= 2; round++) {

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.Tuning;
+import waves.site.Hop;
 import waves.site.Link;
 
 class LinkAccountTest {
@@ -13,7 +14,8 @@ class LinkAccountTest {
   @CsvSource({"0, 1e9, 6950", "0.01, 1e9, 6880", "0.01, 5000, 5000"})
   void allowancesAndTheSpareShareComeOutOfTheBudgetAndNotTheRoom(
       double spareShare, double roomBytesPerS, long limitBytesPerS) {
-    var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+    var account =
+        new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
     account.budgetBytesPerS = 7000;
     account.heldAllowanceBytes = 50;
     account.review(roomBytesPerS, Tuning.LEAST_MARGIN_S, Tuning.forScale(1).sparing(spareShare), 0);
@@ -24,7 +26,8 @@ class LinkAccountTest {
   @CsvSource({"0.017, 119, 5000", "0.027, 0, 4800", "0.005, 189, 4720"})
   void theRoomMakesWayForBurstsBeyondTheUsual(
       double marginS, long strandedBytes, long limitBytesPerS) {
-    var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+    var account =
+        new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
     account.budgetBytesPerS = 7000;
     account.strandedBytes = strandedBytes;
     account.review(5000, marginS, Tuning.forScale(1), 0);
@@ -35,7 +38,8 @@ class LinkAccountTest {
   void strandedBytesAndASecondOfTheRatesFitInTheRoomAndItsUsualBurst() {
     for (int room = 100; room <= 7000; room += 100) {
       for (int stranded = 0; stranded <= 7000; stranded += 10) {
-        var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+        var account =
+            new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
         account.budgetBytesPerS = 7000;
         account.strandedBytes = stranded;
         account.review(room, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
@@ -48,7 +52,8 @@ class LinkAccountTest {
 
   @Test
   void strandedBytesThatFitInASecondOfTheRoomLeaveSomeOfIt() {
-    var account = new LinkAccount(new Link("link", "a", "b", 10_000, 0));
+    var account =
+        new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
     account.budgetBytesPerS = 700;
     account.strandedBytes = 240;
     account.review(700, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);

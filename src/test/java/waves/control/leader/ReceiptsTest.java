@@ -6,10 +6,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.RoundTrip;
 import waves.control.Tuning;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Lane;
+import waves.site.Hop;
 import waves.site.Link;
+import waves.site.LinkPath;
 
 class ReceiptsTest {
   private static final long RATE = 1000;
@@ -18,7 +21,12 @@ class ReceiptsTest {
   private final Window window = new Window(Tuning.forScale(1));
   private final Receipts receipts =
       new Receipts(window, new SlowHosts(List.of(), window), () -> {});
-  private final LinkAccount link = new LinkAccount(new Link("link", "a", "b", RATE, 0));
+  private final Link wire = new Link("link", "a", "b", RATE, 0);
+  private final PathAccount link =
+      new PathAccount(
+          LinkPath.of(wire),
+          List.of(new LinkAccount(new Hop(wire, "a"), new Outages())),
+          new RoundTrip());
   private final Flight flight = FlightTest.flight();
 
   @ParameterizedTest
@@ -30,11 +38,11 @@ class ReceiptsTest {
     var report = AttemptReport.newBuilder().setStreamClosed(closed);
 
     receipts.hear(flight, report.setOwesRate(true).build(), LOWERED_SEQ, 0, 1);
-    assertThat(link.heldBytesPerS).isEqualTo(RATE);
+    assertThat(link.links.getFirst().heldBytesPerS).isEqualTo(RATE);
 
     assertThat(receipts.hear(flight, report.setOwesRate(false).build(), LOWERED_SEQ, 0, 2))
         .isTrue();
-    assertThat(link.heldBytesPerS).isZero();
+    assertThat(link.links.getFirst().heldBytesPerS).isZero();
   }
 
   @Test
@@ -48,10 +56,10 @@ class ReceiptsTest {
     var report = AttemptReport.newBuilder().addRemainder(kept);
 
     receipts.hear(flight, report.setOwesRate(true).build(), 0, 0, 1);
-    assertThat(link.heldBytesPerS).isEqualTo(RATE);
-    assertThat(link.heldAllowanceBytes).isEqualTo(30);
+    assertThat(link.links.getFirst().heldBytesPerS).isEqualTo(RATE);
+    assertThat(link.links.getFirst().heldAllowanceBytes).isEqualTo(30);
 
     receipts.hear(flight, report.setOwesRate(false).build(), 0, 0, 2);
-    assertThat(link.heldBytesPerS).isEqualTo(100);
+    assertThat(link.links.getFirst().heldBytesPerS).isEqualTo(100);
   }
 }

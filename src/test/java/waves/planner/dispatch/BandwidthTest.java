@@ -8,20 +8,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.planner.Compression;
-import waves.planner.CostModel;
-import waves.planner.Encoding;
 import waves.planner.Load;
 import waves.planner.Needs;
 import waves.planner.Resources;
+import waves.planner.Topology;
 import waves.planner.WireRate;
 import waves.site.Host;
 import waves.site.Limits;
 
 class BandwidthTest {
-  private static final CostModel COSTS = new CostModel(Limits.usual(20 * GBPS), new Encoding(1), 0);
-
-  private final Bandwidth bandwidth = new Bandwidth(COSTS);
-  private final Backlogs backlogs = bandwidth.backlogs();
+  private final StillClusterView cluster = new StillClusterView(Limits.usual(20 * GBPS));
+  private final Bandwidth bandwidth = new Bandwidth(cluster);
+  private final PairRoom paths = bandwidth.of(StillClusterView.HALLS);
+  private final Backlogs backlogs = paths.backlogs;
   private final Needs fast = intoOneRack("fast", 25);
   private final Needs slow = intoOneRack("slow", 2.5);
 
@@ -40,7 +39,7 @@ class BandwidthTest {
   }
 
   private void offer(double megabytesPerS, double nowS) {
-    bandwidth.offer(new WireRate(megabytesPerS * MB), COSTS, nowS);
+    bandwidth.offer(new Topology(cluster.inventory()).rates(_ -> megabytesPerS * MB), nowS);
   }
 
   private void count(Needs ports, double bytes, double criticalS) {
@@ -54,9 +53,9 @@ class BandwidthTest {
     offer(3500, 0);
     offer(10, 100);
     offer(20, 399);
-    assertThat(bandwidth.usual()).isEqualTo(new WireRate(3500 * MB));
+    assertThat(paths.usual()).isEqualTo(new WireRate(3500 * MB));
     offer(15, 401);
-    assertThat(bandwidth.usual()).isEqualTo(new WireRate(20 * MB));
+    assertThat(paths.usual()).isEqualTo(new WireRate(20 * MB));
   }
 
   @Test

@@ -11,6 +11,8 @@ import waves.planner.ClusterView;
 import waves.planner.Controls;
 import waves.planner.Goal;
 import waves.site.Evacuation;
+import waves.site.HallPair;
+import waves.site.Hop;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
@@ -33,8 +35,20 @@ public final class StillClusterView implements ClusterView {
           List.of(VM),
           List.of());
 
+  public static final Hop OUT = SITE.outward(SITE.links().getFirst());
+  public static final HallPair HALLS = new HallPair("a", "b");
+
   public Controls controls = Controls.NONE;
   public double carriedBytes;
+  private final Site site;
+
+  public StillClusterView() {
+    this(SITE.limits());
+  }
+
+  StillClusterView(Limits limits) {
+    site = SITE.withLimits(limits);
+  }
 
   @Override
   public long revision() {
@@ -48,7 +62,7 @@ public final class StillClusterView implements ClusterView {
 
   @Override
   public Supplier<Backlog> backlog() {
-    return () -> Backlog.of(SITE, 0);
+    return () -> Backlog.of(site, 0);
   }
 
   @Override
@@ -58,7 +72,7 @@ public final class StillClusterView implements ClusterView {
 
   @Override
   public Site inventory() {
-    return SITE;
+    return site;
   }
 
   @Override
@@ -117,13 +131,13 @@ public final class StillClusterView implements ClusterView {
   }
 
   @Override
-  public double loggedChatterBytesPerS() {
+  public double loggedChatterBytesPerS(String link) {
     return 0;
   }
 
   @Override
-  public double carriedBytes(String link, boolean inward) {
-    return inward ? 0 : carriedBytes;
+  public double carriedBytes(Hop hop) {
+    return hop.equals(OUT) ? carriedBytes : 0;
   }
 
   @Override

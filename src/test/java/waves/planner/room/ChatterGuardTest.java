@@ -1,14 +1,17 @@
 package waves.planner.room;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static waves.planner.dispatch.StillClusterView.HALLS;
 import static waves.planner.dispatch.StillClusterView.LINK;
 import static waves.site.Units.MB;
 
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.planner.Cut;
+import waves.planner.Goal;
+import waves.planner.HallTraffic;
 import waves.planner.LinkReading;
 import waves.planner.SampledTraffic;
 import waves.planner.Unit;
@@ -30,8 +33,16 @@ class ChatterGuardTest {
     rooms.counted(new LinkReading(LINK, 5000 * MB, 4000 * MB, 0.0, 0.4, 0), 0);
     List<Vm> vms = cluster.inventory().vms();
     var guard =
-        new ChatterGuard(cluster, rooms, () -> Collections.nCopies(underWay, vms.getFirst()));
-    guard.adopt(List.of(), Cut.of(cluster.inventory()));
+        new ChatterGuard(
+            HALLS,
+            0,
+            cluster,
+            rooms,
+            () ->
+                IntStream.range(0, underWay)
+                    .boxed()
+                    .collect(Collectors.toMap(i -> "vm" + i, _ -> "b")));
+    guard.adopt(List.of(), HallTraffic.of(cluster.inventory()));
     guard.follow(new Sparse(List.of(), List.of(), unseenMb * MB));
     guard.review(underWay, 0);
 
@@ -40,6 +51,8 @@ class ChatterGuardTest {
             "vm",
             false,
             vms,
+            Goal.EVACUATION,
+            HALLS,
             false,
             false,
             false,

@@ -2,9 +2,12 @@ package waves.planner.room;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static waves.planner.dispatch.StillClusterView.HALLS;
 import static waves.planner.dispatch.StillClusterView.LINK;
+import static waves.planner.dispatch.StillClusterView.OUT;
 import static waves.site.Units.MB;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -28,7 +31,7 @@ class RoomsTest {
   }
 
   private double room(double atS) {
-    return rooms.roomBytesPerS(LINK, atS) / MB;
+    return rooms.roomBytesPerS(OUT, atS) / MB;
   }
 
   @Test
@@ -80,7 +83,10 @@ class RoomsTest {
       cluster.carriedBytes += room(tick / 5.0) * MB / 5;
     }
     assertThat(room(10)).isCloseTo(1750, within(0.01));
-    assertThat(rooms.warnings(0, 10)).singleElement().asString().contains("--counters");
+    assertThat(rooms.warnings(List.of(HALLS), Map.of(), 10))
+        .singleElement()
+        .asString()
+        .contains("--counters");
   }
 
   @ParameterizedTest
@@ -94,11 +100,14 @@ class RoomsTest {
       double total = stuck ? 0 : 4500 * MB + rate;
       Double migration = apart ? Double.valueOf(stuck ? 0 : rate) : null;
       rooms.counted(new LinkReading(LINK, CAPACITY, total, migration, 0.2, 0), atS);
-      double room = rooms.roomBytesPerS(LINK, atS);
+      double room = rooms.roomBytesPerS(OUT, atS);
       rate = atS < idleUntilS ? 0 : room;
       if (stuck && atS > Math.max(13, idleUntilS + 1)) {
         assertThat(room).as("at %.1f s", atS).isBetween(150 * MB, 250 * MB);
-        assertThat(rooms.warnings(0, atS)).singleElement().asString().contains("--counters");
+        assertThat(rooms.warnings(List.of(HALLS), Map.of(), atS))
+            .singleElement()
+            .asString()
+            .contains("--counters");
       }
     }
     assertThat(rate).as("they count again").isGreaterThan(300 * MB);
@@ -107,13 +116,13 @@ class RoomsTest {
   @Test
   void countersThatStandStillWhileNothingMovesAreTriedOnHalfTheRoomThatTheyLastShowed() {
     count(4500, 0, 0);
-    assertThat(rooms.trialBytesPerS(LINK)).isInfinite();
+    assertThat(rooms.trialBytesPerS(OUT)).isInfinite();
     for (int atS = 1; atS < 20; atS++) {
       count(0, 0, atS);
     }
-    assertThat(rooms.trialBytesPerS(LINK)).isEqualTo(250 * MB);
+    assertThat(rooms.trialBytesPerS(OUT)).isEqualTo(250 * MB);
     count(0, 250, 20);
-    assertThat(rooms.trialBytesPerS(LINK)).isInfinite();
+    assertThat(rooms.trialBytesPerS(OUT)).isInfinite();
     assertThat(room(20)).isCloseTo(3500, within(0.01));
   }
 
@@ -127,7 +136,10 @@ class RoomsTest {
     countInPart(CAPACITY / 2, 1000, 6);
     assertThat(room(6)).isEqualTo(750);
     countInPart(0, 0, 7);
-    assertThat(rooms.warnings(0, 7)).singleElement().asString().contains("is down");
+    assertThat(rooms.warnings(List.of(HALLS), Map.of(), 7))
+        .singleElement()
+        .asString()
+        .contains("is down");
   }
 
   @ParameterizedTest
@@ -151,7 +163,7 @@ class RoomsTest {
       cluster.carriedBytes += atS > 10 ? 100 * MB : 0;
       rooms.counted(new LinkReading(LINK, atS <= 6 ? 0 : CAPACITY, 0, 0.0, 0.2, 0), atS);
       if (atS == 10) {
-        assertThat(rooms.trialBytesPerS(LINK) / MB).isCloseTo(300, within(0.01));
+        assertThat(rooms.trialBytesPerS(OUT) / MB).isCloseTo(300, within(0.01));
       }
     }
     assertThat(room(15)).isCloseTo(300, within(0.01));
@@ -202,7 +214,7 @@ class RoomsTest {
       cluster.carriedBytes += rate / 5;
       double total = Math.min(CAPACITY, (tick % 5 < 2 ? 4000 * MB : 0) + rate);
       rooms.counted(new LinkReading(LINK, CAPACITY, total, null, 0.2, 0), atS);
-      rate = rooms.roomBytesPerS(LINK, atS);
+      rate = rooms.roomBytesPerS(OUT, atS);
       if (atS > 4) {
         assertThat(rate).as("at %.1f s", atS).isBetween(500 * MB, 1000 * MB);
       }
@@ -230,7 +242,7 @@ class RoomsTest {
               ? LinkReading.pending(LINK, CAPACITY)
               : new LinkReading(LINK, CAPACITY, total, null, periodS, ageS),
           atS);
-      rate = rooms.roomBytesPerS(LINK, atS);
+      rate = rooms.roomBytesPerS(OUT, atS);
       if (atS >= surgeS + 3 + 2 * periodS) {
         assertThat(rate).as("at %.1f s", atS).isLessThanOrEqualTo(500 * MB);
       }
@@ -243,7 +255,10 @@ class RoomsTest {
     count(3000, 0, 0);
     assertThat(room(0)).isEqualTo(2000);
     assertThat(room(2.5)).isEqualTo(1000);
-    assertThat(rooms.warnings(0, 2.5)).singleElement().asString().contains("--counters");
+    assertThat(rooms.warnings(List.of(HALLS), Map.of(), 2.5))
+        .singleElement()
+        .asString()
+        .contains("--counters");
   }
 
   @Test
@@ -255,8 +270,14 @@ class RoomsTest {
   @Test
   void noRoomIsBlamedOnChatterOrOnTenants() {
     count(5000, 0, 0);
-    assertThat(rooms.warnings(4000 * MB, 0)).singleElement().asString().startsWith("chatter");
-    assertThat(rooms.warnings(0, 0)).singleElement().asString().startsWith("tenants");
+    assertThat(rooms.warnings(List.of(HALLS), Map.of(HALLS, 4000 * MB), 0))
+        .singleElement()
+        .asString()
+        .startsWith("chatter");
+    assertThat(rooms.warnings(List.of(HALLS), Map.of(), 0))
+        .singleElement()
+        .asString()
+        .startsWith("tenants");
   }
 
   @Test
@@ -268,7 +289,7 @@ class RoomsTest {
       cluster.carriedBytes += rate / 5;
       double total = Math.min(CAPACITY, tenants + rate);
       rooms.counted(new LinkReading(LINK, CAPACITY, total, null, 0.2, 0), atS);
-      rate = rooms.roomBytesPerS(LINK, atS);
+      rate = rooms.roomBytesPerS(OUT, atS);
       if (atS >= 23) {
         assertThat(rate).as("at %.1f s", atS).isLessThanOrEqualTo(1000 * MB);
       } else if (atS > 10 && atS < 20) {

@@ -20,7 +20,7 @@ import waves.control.flows.TrafficEstimate;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
-import waves.planner.Cut;
+import waves.planner.HallTraffic;
 import waves.site.Addresses;
 import waves.site.Site;
 import waves.site.Vm;
@@ -54,7 +54,9 @@ public final class FlowBench {
       double copiedS = cpuS();
       // The plan holds an earlier estimate's flows, while the review holds the latest.
       kept.subList(Math.min(1, kept.size()), kept.size()).clear();
-      kept.add(List.of(estimate.likely(), estimate, Cut.of(site.withTraffic(estimate.measured()))));
+      kept.add(
+          List.of(
+              estimate.likely(), estimate, HallTraffic.of(site.withTraffic(estimate.measured()))));
       show("an estimate: on the decision loop", 1000 * (copiedS - beganS), "ms");
       show("  and off it", cpuS() - copiedS, "CPU s");
     }
