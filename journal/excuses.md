@@ -146,5 +146,9 @@ In 641041 and 107859 a host that was declared off regained power, and a guest bo
 - **Excuse such a guest in the audit.** Then a real lab in which that happened would pass too, and somebody should hear of it.
 - **Keep the word true.** The promise assumes that, and the simulated operator already avoids a false `resolve VM`.
 
-The third was taken: no guest boots on a host while it counts as off. That takes one case out of the seeds, so `SafeRacksTest` scripts it. The hazard
-itself is as it was, and the promises list it.
+The third was taken first (f8281eb3), and took that case out of the seeds. That hid a fault of the product. With the workload back, one
+seed in 4,000 failed (701328 of 0de93981). Its wrong read came before the agent had dialled, but the trace also showed the agent connected
+for 0.1 s before it joined, and its first request to join lost. The word still stood then. Such a host is now unknown.
+
+For the time before that, the second way was taken, narrowly. The answer must say that it rests on the word, and the host must not yet
+have been in touch. The audit used to excuse the copies of a host that was declared off in any later answer; those must now say so too.

@@ -53,6 +53,22 @@ def move(vms, back=False, first=False):
             ["move", *vms] + ["--back"] * back + ["--first"] * first)
 
 
+def drain(name, hosts=(), racks=(), to=(), at_once=0, priority=0):
+    options = {"--host": ",".join(hosts), "--rack": ",".join(racks), "--to": ",".join(to), "--at-once": at_once,
+               "--priority": priority}
+    return ({"drain": {"name": name, "hosts": hosts, "racks": racks, "to_halls": to, "at_once": at_once,
+                       "priority": priority}},
+            ["drain", "--name", name] + [f"{option}={value}" for option, value in options.items() if value])
+
+
+def give_back(name, host):
+    return {"steer_drain": {"name": name, "done": host}}, ["drain", "--name", name, "--done", host]
+
+
+def end_drain(name):
+    return {"steer_drain": {"name": name, "end": True}}, ["drain", "--end", name]
+
+
 def schedule(start, deadline):
     return ({"set_schedule": {"start_epoch_ms": start * 1000, "deadline_epoch_ms": deadline * 1000}},
             ["schedule", "--start", when(start), "--deadline", when(deadline)])
@@ -182,14 +198,14 @@ class Client:
 
     def steer(self):
         while not self.over.wait(self.random.uniform(0.2, 1)):
-            host, vm = self.random.choice(list(hall.HALL_OF)), self.random.choice(self.vms)
+            host, vm = self.random.choice(hall.HOSTS), self.random.choice(self.vms)
             self.hold(*self.random.choice([(cordon(host, True), cordon(host, False), 4),
                                            (exclude([vm], True), exclude([vm], False), 4),
                                            (pause(True), pause(False), 1.5)]))
 
     def set_budgets(self):
         while not self.over.wait(self.random.uniform(2, 6)):
-            link = self.random.choice(list(hall.LINK_GBPS))
+            link = self.random.choice(list(hall.LINKS))
             self.hold(budget(link, self.random.choice([0, 1, 2])), budget(link), 7)
 
     def watch(self, replica):

@@ -15,7 +15,7 @@ def cuts(random, for_s):
     """Rows of lab/faults.csv. Only the lab stands between its processes, so it applies these."""
     rows, at_s = [], random.uniform(5, 12)
     while at_s < for_s - 5:
-        target = random.choice(["leader", "leader", "follower", "halls", f"agent:{random.choice(list(hall.HALL_OF))}"])
+        target = random.choice(["leader", "leader", "follower", "halls", f"agent:{random.choice(hall.HOSTS)}"])
         action = "cut-halls" if target == "halls" else random.choice(["cut", "cut", "cut-in", "cut-out"])
         rows.append(hall.LabFault(round(at_s, 1), action, target, round(random.uniform(1, 5), 1)))
         at_s += random.uniform(12, 22)

@@ -8,8 +8,11 @@ WITHIN_S = 1800
 HOST_GIB = 8
 STREAM_GBPS = 10
 GBPS = 1e9 / 8
-LINK_GBPS = {"north": 10, "south": 5}
-HALL_OF = {f"{side}-{n}": f"hall-{side}" for side in "ab" for n in (1, 2, 3)}
+LINK_GBPS = {"north": 10, "south": 5, "a-core": 6, "core-b": 5, "core-c": 5}
+HALL_OF = {f"{side}-{n}": f"hall-{side}" for side in "abc" for n in (1, 2, 3)}
+# Most scenarios have only these of them.
+LINKS = {"north": (SOURCE, TARGET), "south": (SOURCE, TARGET)}
+HOSTS = tuple(host for host in HALL_OF if HALL_OF[host] in (SOURCE, TARGET))
 RACK_OF = {host: f"rack-{host[0]}{(int(host[2]) + 1) // 2}" for host in HALL_OF}
 
 # A VM that some files list, and that runs nowhere.
@@ -72,10 +75,11 @@ def spells(vm):
 class Hall(NamedTuple):
     """What differs between scenarios, or between the world and what an operator believes of it.
 
+    `halls` has the one to empty, and then its targets.
     `flows` are rows of lab/traffic.csv, of which the operator's files say nothing.
     """
     vms: dict = VMS
-    hosts: tuple = tuple(HALL_OF)
+    hosts: tuple = HOSTS
     share: float = SHARE
     split_limit_s: float = 600
     unborn: tuple = ()
@@ -84,6 +88,8 @@ class Hall(NamedTuple):
     labels: dict = {}
     flows: tuple = ()
     compression: bool = True
+    links: dict = LINKS
+    paths: dict = {}
 
     def unit(self, vm):
         """The VMs that a command on this one acts on."""
@@ -111,13 +117,16 @@ class Hall(NamedTuple):
             (folder / name).write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
 
         (folder / "lab").mkdir(parents=True)
-        links = "".join(f"  - {{name: {name}, between: [{SOURCE}, {TARGET}], gbps: {gbps}}}\n"
-                        for name, gbps in LINK_GBPS.items())
+        links = "".join(f"  - {{name: {name}, between: [{', '.join(ends)}], gbps: {LINK_GBPS[name]}}}\n"
+                        for name, ends in self.links.items())
+        links += "paths:\n" * bool(self.paths) + "".join(f"  - {{name: {name}, links: [{', '.join(way)}]}}\n"
+                                                         for name, way in self.paths.items())
+        targets = self.halls[1] if len(self.halls) == 2 else f"[{', '.join(self.halls[1:])}]"
         (folder / "site.yaml").write_text(
             f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: {STREAM_GBPS}\n"
             f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
             "vcpus_per_core: 4\n" + "compression: true\n" * self.compression +
-            f"evacuate: {{from: {self.halls[0]}, to: {self.halls[1]}, within: {WITHIN_S}s}}\n")
+            f"evacuate: {{from: {self.halls[0]}, to: {targets}, within: {WITHIN_S}s}}\n")
         table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps,labels",
               [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25, self.labels.get(host, ""))
                for host in self.hosts])

@@ -36,7 +36,7 @@ class Split(NamedTuple):
 class Evacuation(NamedTuple):
     number: int
     source: str
-    target: str
+    targets: tuple
     began: float
     ended: float
 
@@ -313,7 +313,7 @@ class History:
             if now["evacuation"] > len(halls):
                 halls.append(now["halls"])
                 times.append(self.commands[action["id"]]["sent"])
-        return [Evacuation(place + 1, *halls[place], began, ended)
+        return [Evacuation(place + 1, halls[place][0], halls[place][1:], began, ended)
                 for place, (began, ended) in enumerate(zip(times, times[1:] + [math.inf]))]
 
     @cached_property

@@ -1,7 +1,21 @@
 """The checker's own model of the commands, written from the manual: the settings after each prefix of the history."""
 import copy
+from typing import NamedTuple
 
 from . import hall
+
+
+class Drain(NamedTuple):
+    """`hosts` are those that it has not given back. No scenario uses a drain's name twice."""
+    hosts: set
+    at_once: int
+    to_halls: list
+
+    def asks(self, source, host):
+        return source in self.hosts and hall.HALL_OF[host] in (self.to_halls or [hall.HALL_OF[source]])
+
+    def surely_has_out(self, host):
+        return host in self.hosts and len(self.hosts) <= self.at_once
 
 
 def parts(request):
@@ -12,7 +26,7 @@ def parts(request):
 
 def replay(h):
     now = {"paused": False, "cordoned": set(), "excluded": set(), "staging": set(), "share": hall.SHARE, "budgets": {},
-           "due": {vm: {None} for vm in h.vms}, "halls": (hall.SOURCE, hall.TARGET), "evacuation": 1,
+           "due": {vm: {None} for vm in h.vms}, "halls": h.hall.halls, "evacuation": 1, "drains": {},
            "acknowledged": None, "start": None, "deadline": None, "windows": {}, "compression": True,
            "limits": {name: (hall.PAUSE_LIMIT_S, vm.throttle_pct / 100) for name, vm in h.vms.items()}}
     found = [now]
@@ -36,7 +50,7 @@ def apply(h, now, command, at_ms):
     """`due` holds every hall that a VM may be due in, since some commands depend on where it is just then."""
     kind, body = parts(command["request"])
     span = command["sent"], command["done"]
-    source, target = now["halls"]
+    source, *targets = now["halls"]
     if kind == "set_paused":
         now["paused"] = body
     elif kind == "set_budget":
@@ -51,6 +65,12 @@ def apply(h, now, command, at_ms):
         now["limits"][body["vm"]] = body["max_downtime_s"], body["max_throttle"]
     elif kind == "set_schedule":
         now.update(start=body["start_epoch_ms"], deadline=body["deadline_epoch_ms"])
+    elif kind == "drain":
+        hosts = [host for host in h.hall.hosts if host in body["hosts"] or hall.RACK_OF[host] in body["racks"]]
+        now["drains"].setdefault(body["name"], Drain(set(hosts), body["at_once"] or len(hosts), body["to_halls"]))
+    elif kind == "steer_drain":
+        held = now["drains"][body["name"]].hosts
+        held -= {body["done"]} if "done" in body else set(held)
     elif kind == "survey":
         take_files(h, now, body)
     elif kind == "evacuate" and body.get("back"):
@@ -62,10 +82,10 @@ def apply(h, now, command, at_ms):
                  if body.get("everything") or name in body.get("vms", []) or vm.group in body.get("groups", [])]
         for vm in (vm for name in named for vm in h.hall.unit(name)):
             if kind == "move":
-                now["due"][vm] = {source if body["back"] else target}
+                now["due"][vm] = {source} if body["back"] else set(targets)
             elif kind == "exclude":
                 switch(now["excluded"], [vm], body["excluded"])
-                now["due"][vm] |= {None} if body["excluded"] else {None, target}
+                now["due"][vm] |= {None} if body["excluded"] else {None, *targets}
             elif h.splits_between(vm, *span):
                 now["due"][vm] |= {None}
             else:
@@ -98,7 +118,7 @@ def evacuate(h, now, body, span, at_ms):
     """One that is taken with a start adds VMs, since it would be refused otherwise."""
     if "inventory" in body:
         take_files(h, now, body["inventory"])
-    source, target = now["halls"]
+    source, *targets = now["halls"]
     start = body.get("start_epoch_ms")
     if start or not now["acknowledged"]:
         now.update(acknowledged=at_ms, start=start, deadline=(start or at_ms) + hall.WITHIN_S * 1000)
@@ -106,4 +126,4 @@ def evacuate(h, now, body, span, at_ms):
         racks = {hall.RACK_OF[host] for mate in h.hall.unit(vm) for host in h.hosts(mate, *span)}
         if "racks" not in body or racks & set(body["racks"]):
             surely_inside = h.halls(vm, *span) == {source}
-            now["due"][vm] = {target} | (set() if surely_inside else now["due"][vm])
+            now["due"][vm] = set(targets) | (set() if surely_inside else now["due"][vm])

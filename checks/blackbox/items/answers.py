@@ -2,7 +2,7 @@
 import heapq
 import math
 
-from .. import hall, model
+from .. import model
 from ..history import Unknown, ack, taken
 from ..item import item, unless
 
@@ -206,7 +206,7 @@ def recovers(h):
         yield unless(sorted(map(str, stage["states"].values())) == ready and not stage["dead"],
                      lambda: f"once {stage['stage']}: {stage['states']}, dead {stage['dead']}")
     hosts = h.staged("emptied", "/v1/status")["body"]["hosts"]
-    yield unless(hosts["connected"] == len(hall.HALL_OF), lambda: f"agents stayed silent: {hosts['silent']}")
+    yield unless(hosts["connected"] == len(h.hall.hosts), lambda: f"agents stayed silent: {hosts['silent']}")
 
 
 @item("status-codes", lambda h: h.reads("/v1/status")[-1].update(status=500))

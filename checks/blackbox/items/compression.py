@@ -91,7 +91,7 @@ def turns_raw(h):
     if not moments:
         raise Unknown("no memory stopped compressing in mid-copy")
     most = {link: max([full_budget(link)] + [now["budgets"].get(link, 0) for now in h.settings])
-            for link in hall.LINK_GBPS}
+            for link in h.hall.links}
     return windows(h, lambda link, began: most[link] if any(-1 <= began - at <= hall.SPELL_S for at in moments)
                    else None)
 

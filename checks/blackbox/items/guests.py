@@ -149,11 +149,18 @@ def rightly_split(h, vm, began, ended):
     return any(may_split(h, split) for split in h.splits_between(vm, began, ended))
 
 
-@item("groups", leave_one_behind)
+def scatter(h):
+    for vm, host in (("billing-1", "b-1"), ("billing-2", "c-1")):
+        forge(h, "Stopped", vm, h.vms[vm].host, h.zero - EARLY_S)
+        forge(h, "Running", vm, host, h.zero - EARLY_S + 0.1)
+
+
+@item("groups", leave_one_behind, scatter)
 def groups(h):
     """One commit for all: there is a moment at which every member is stopped for the same crossing."""
     for pause in h.switchovers:
-        if h.vms[pause.vm].group and not rightly_split(h, pause.vm, pause.ended, pause.ended):
+        crosses = hall.HALL_OF[pause.host] != hall.HALL_OF[pause.source]
+        if crosses and h.vms[pause.vm].group and not rightly_split(h, pause.vm, pause.ended, pause.ended):
             mates = {each.vm for each in h.switchovers if each.began <= pause.ended and each.ended >= pause.began
                      and hall.HALL_OF[each.host] == hall.HALL_OF[pause.host]}
             alive = {vm for vm in h.hall.unit(pause.vm) if not h.ended_by(vm, pause.ended)}
@@ -191,14 +198,19 @@ def move_unasked(h):
 def obeyed(h):
     """The commit lies between the stop and the resume, so the settings must have allowed it at one such moment."""
     def asked(pause, now):
+        here, there = hall.HALL_OF[pause.source], hall.HALL_OF[pause.host]
         return (not now["paused"] and pause.vm not in now["excluded"]
-                and hall.HALL_OF[pause.host] in now["due"][pause.vm])
+                and not any(drain.surely_has_out(pause.host) for drain in now["drains"].values())
+                and (here != there and now["halls"][0] in (here, there) and there in now["due"][pause.vm]
+                     or any(drain.asks(source, pause.host) for drain in now["drains"].values()
+                            for mate in (h.hall.unit(pause.vm) if here != there else [pause.vm])
+                            for source in h.hosts(mate, pause.began, pause.began) - {pause.host})))
 
     for pause in h.switchovers:
-        mends = any(split.first.ended < pause.began for split in h.splits_between(pause.vm, pause.ended, pause.ended))
-        yield unless(hall.HALL_OF[pause.host] != hall.HALL_OF[pause.source]
-                     and any(pause.host not in now["cordoned"] and (mends or asked(pause, now))
-                             for now in h.settings_between(pause.began, pause.ended)),
+        mends = hall.HALL_OF[pause.host] != hall.HALL_OF[pause.source] and any(
+            split.first.ended < pause.began for split in h.splits_between(pause.vm, pause.ended, pause.ended))
+        yield unless(any(pause.host not in now["cordoned"] and (mends or asked(pause, now))
+                         for now in h.settings_between(pause.began, pause.ended)),
                      lambda: f"{pause.vm} went to {pause.host} against the operator's word {h.when(pause.began)}")
 
 
@@ -234,4 +246,4 @@ def emptied(h):
     yield unless(call["body"]["state"] == "DONE" and len(call["body"]["racks"]["safe"]) == 2,
                  lambda: f"status ended as {call['body']['state']}, with {call['body']['racks']}")
     for vm, host, _, ended in copies(h):
-        yield unless(hall.HALL_OF[host] == hall.TARGET or ended <= call["done"], lambda: f"{vm} was left on {host}")
+        yield unless(hall.HALL_OF[host] != hall.SOURCE or ended <= call["done"], lambda: f"{vm} was left on {host}")

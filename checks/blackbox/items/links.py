@@ -37,7 +37,7 @@ class Arrivals:
 
 
 def directions(h):
-    return [(link, Arrivals(h, link, back)) for link in hall.LINK_GBPS for back in (False, True)]
+    return [(link, Arrivals(h, link, back)) for link in h.hall.links for back in (False, True)]
 
 
 def full_budget(link):
@@ -69,7 +69,12 @@ def windows(h, budget_of):
         raise Unknown(doubt)
 
 
-@item("budget", lambda h: forge(h, "south", h.zero - 9, full_budget("south") + 1))
+def overrun_the_way_back(h):
+    link = list(h.hall.links)[-1]
+    forge(h, link, h.zero - 9, full_budget(link) + 1, True)
+
+
+@item("budget", lambda h: forge(h, "south", h.zero - 9, full_budget("south") + 1), overrun_the_way_back)
 def budget(h):
     return windows(h, lambda link, began: full_budget(link))
 
@@ -80,7 +85,7 @@ def lowered(h, link, began):
 
 
 def ignore_lowering(h):
-    link, at = next((link, h.zero + tenth / 10) for tenth in range(3000) for link in hall.LINK_GBPS
+    link, at = next((link, h.zero + tenth / 10) for tenth in range(3000) for link in h.hall.links
                     if lowered(h, link, h.zero + tenth / 10) is not None)
     forge(h, link, at, lowered(h, link, at) + 1)
 
@@ -117,20 +122,20 @@ def raised_budget(h):
                      lambda: f"{link} carried at most {most:.0f} of {raised:.0f} bytes a second {h.when(began)}")
 
 
-def crowd(h):
+def crowd(h, back=False):
     surge = max(h.events("link", "LinkLoad"), key=lambda event: event["tenantBytesPerS"])
-    forge(h, surge["link"], surge["atS"] + GIVE_WAY_IN_FAILOVER_S + 1, 0.9 * full_budget(surge["link"]))
+    forge(h, surge["link"], surge["atS"] + GIVE_WAY_IN_FAILOVER_S + 1, 0.9 * full_budget(surge["link"]), back)
 
 
-@item("room", crowd)
+@item("room", crowd, lambda h: crowd(h, True))
 def room(h):
-    for link in hall.LINK_GBPS:
+    for link, back in itertools.product(h.hall.links, (False, True)):
         loads = [event for event in h.events("link", "LinkLoad") if event["link"] == link]
         times = [event["atS"] for event in loads]
         rooms = [min(hall.SHARE * event["capacityBytesPerS"],
                      event["capacityBytesPerS"] - event["tenantBytesPerS"] - event["chatterBytesPerS"])
                  for event in loads]
-        arrivals, reported = Arrivals(h, link, False), None
+        arrivals, reported = Arrivals(h, link, back), None
         for began in arrivals.earliest:
             if reported and began < reported + 1:
                 continue
@@ -171,7 +176,7 @@ def leak(back):
       only=["storm", "five", "snapshots", "crashes", "staged", "distant", "ruled"])
 def leases_lapse(h):
     """Not one byte, in either direction."""
-    for link, back in itertools.product(hall.LINK_GBPS, (False, True)):
+    for link, back in itertools.product(h.hall.links, (False, True)):
         arrivals = Arrivals(h, link, back)
         for outage in leaderless(h):
             size = arrivals.surely(outage["began"] + LEADERLESS_S, outage["ended"])

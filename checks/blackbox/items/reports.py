@@ -32,13 +32,18 @@ def records(h):
             for each in h.evacuations]
 
 
+def is_of(h, night, vm, at):
+    """What a drain does to a guest outside the hall is in that drain's report."""
+    return night.began <= at < night.ended and (not h.settings[-1]["drains"] or night.source in h.halls(vm, at, at))
+
+
 def seen(h, night, name, vm):
     return [event for event in h.events("hypervisor", name)
-            if event["vm"] == vm and night.began <= event["atS"] < night.ended]
+            if event["vm"] == vm and is_of(h, night, vm, event["atS"])]
 
 
 def pauses(h, night, vm):
-    return [pause for pause in h.pauses if pause.vm == vm and night.began <= pause.began < night.ended]
+    return [pause for pause in h.pauses if pause.vm == vm and is_of(h, night, vm, pause.began)]
 
 
 @item("report-kept", spoil("attempts", "99"))
@@ -82,11 +87,11 @@ def report_moves(h):
     for night, vm, row in ((night, vm, told.get(vm)) for night, told in records(h) for vm in h.vms):
         crossings = [pause for pause in pauses(h, night, vm) if pause.host != pause.source]
         copied, (home,) = seen(h, night, "Sending", vm), h.hosts(vm, night.began, night.began)
-        yield unless(row["from_host"] == home if row else hall.HALL_OF[home] == night.target and not copied,
+        yield unless(row["from_host"] == home if row else hall.HALL_OF[home] in night.targets and not copied,
                      lambda: f"{vm} began on {home}: {row}")
         if row and crossings:
             last, attempts = crossings[-1], len(seen(h, night, "Receiving", vm))
-            states = ["moved" if hall.HALL_OF[last.host] == night.target else "returned"]
+            states = ["moved" if hall.HALL_OF[last.host] in night.targets else "returned"]
             states += ["cancelled", "staying"] * (None in h.settings[-1]["due"][vm])
             states = ["gone"] if vm in h.deaths else states
             yield unless(row["to_host"] == last.host and row["state"] in states,
@@ -114,7 +119,8 @@ def unreported(h, arrivals, vm, host, at):
 
 def bytes_sent(h, arrivals, night, vm):
     """(least that the report must count, all) for each attempt. An aborted one is charged as of its last report."""
-    for began, ended in zip(seen(h, night, "Sending", vm), seen(h, night, "Sent", vm)):
+    for began, ended in zip(seen(h, night, "Sending", vm), (
+            event for event in h.events("hypervisor", "Sent") if event["vm"] == vm and event["atS"] >= night.began)):
         host, size, at = began["host"], ended["bytes"], ended["atS"]
         pause = next((each for each in h.pauses if each.vm == vm and began["atS"] <= each.began <= at), None)
         if pause and pause.host != pause.source:

@@ -40,7 +40,7 @@ def since_start(seconds):
 def windows(h):
     """The stop is inside the group's tightest window. So is the resume, unless a fault held the guest.
 
-    A member of a group that is rightly split may cross after the window's end."""
+    A member of a group that is rightly split may cross after the window's end, if a fault held it up."""
     def inside(pause, now):
         opens, closes = now["windows"].get(pause.vm, (None, None))
         if opens is None:
@@ -49,6 +49,7 @@ def windows(h):
         held = ended - began > hall.PAUSE_LIMIT_S and h.faults_between(pause.began, pause.ended,
                                                                        (pause.source, pause.host))
         joins = any(split.first.ended < pause.began and may_split(h, split)
+                    and h.faults_between(split.first.began, pause.began, h.hall.hosts)
                     for split in h.splits_between(pause.vm, pause.began, pause.began))
         return opens <= began and (joins or began <= closes and (ended <= closes or held))
 

@@ -126,4 +126,4 @@ def inventory(h):
         missing = {vm for vm in missing if h.surely_listed(vm, call) or not recent or "stage" in call}
         yield unless(not missing, lambda: f"{sorted(missing)} ran, and were not listed {h.when(call['sent'])}")
     hosts = h.staged("settled", "/v1/status")["body"]["hosts"]
-    yield unless(hosts["total"] == hosts["connected"] == len(hall.HALL_OF), lambda: f"the hosts were {hosts}")
+    yield unless(hosts["total"] == hosts["connected"] == len(h.hall.hosts), lambda: f"the hosts were {hosts}")

@@ -45,7 +45,7 @@ def lose_power(night, host, random):
 def play(night):
     random, operator = night.random("churn"), night.operator
     operator.command(clients.survey(night.cluster.site, HALL))
-    for link in hall.LINK_GBPS:
+    for link in hall.LINKS:
         night.caller.command(clients.budget(link, 0.6))
     with meanwhile(night.over, *night.viewers()):
         operator.evacuate()
@@ -56,7 +56,7 @@ def play(night):
                 night.damage.fail_over(random)
         lose_power(night, least_copied(night, "MOVING")["copy"]["destination"], random)
         lose_power(night, SOURCE_OFF, random)
-        for link in hall.LINK_GBPS:
+        for link in hall.LINKS:
             night.caller.command(clients.budget(link))
         wait_until(night.idle, SETTLE_LIMIT_S)
         create(night, "late")

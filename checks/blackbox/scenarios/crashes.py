@@ -23,7 +23,7 @@ def lab_faults(seed):
             ("clock-jump", "leader", random.randint(2, 20)), ("clock-jump", "leader", -random.randint(2, 5)),
             ("clock-jump", "busy-source", random.randint(2, 3600)), ("clock-jump", "busy-destination", 60),
             ("clock-drift", "leader", DRIFT), ("clock-drift", "leader", -DRIFT),
-            ("clock-drift", f"agent:{random.choice(list(hall.HALL_OF))}", -DRIFT)])
+            ("clock-drift", f"agent:{random.choice(hall.HOSTS)}", -DRIFT)])
         rows.append(hall.LabFault(at_s + 3, action, target, 5 if action == "clock-drift" else 0, amount=amount))
         rows.append(hall.LabFault(at_s + 5, "clock-jump", "busy-source", amount=SHORT_LEAP_S))
     return rows

@@ -81,14 +81,14 @@ def ask_back_to_a_dead_host(night, random):
 def call_off_in_mid_copy(night, random):
     """Partial copies are left in the hall by a cancel, while their agents are frozen and the leader fails."""
     command = night.caller.command
-    for link in hall.LINK_GBPS:
+    for link in hall.LINKS:
         command(clients.budget(link, 0.3))
     command(clients.move(SPREAD + ["billing-1"], back=True))
     wait_until(lambda: any(vm["copy"]["sent_bytes"] for vm in night.status()["moving"] if vm["copy"]), FREED_S)
     with night.damage.frozen(["a-1", "a-2", "a-3"]):
         command(clients.cancel_all())
         fail_over(night, random)
-    for link in hall.LINK_GBPS:
+    for link in hall.LINKS:
         command(clients.budget(link))
     empty_again(night)
 

@@ -34,7 +34,7 @@ def cross(night, obstacle, random):
     if not wait_until(lambda: len(set(halls(cluster).values())) > 1, 60, every_s=0.05):
         return
     do, undo = obstacles([vm for vm, where in halls(cluster).items() if where == home],
-                         [host for host, where in hall.HALL_OF.items() if where != home])[obstacle]
+                         [host for host in hall.HOSTS if hall.HALL_OF[host] != home])[obstacle]
     for form in do:
         caller.command(form)
     if random.random() < 0.6:
