@@ -147,4 +147,31 @@ class WorldTest {
     Files.writeString(folder.resolve("lab").resolve(file), content);
     return WorldReader.read(folder);
   }
+
+  @Test
+  void churnAndCommandsAreShrunkWrittenAgainAndChecked() throws IOException {
+    with("commands.csv", "at_s,command\n40,\"drain --host a,b --name 'my drain'\"\n8,pause\n");
+    String header = "at_s,action,vm,host,memory_gib,vcpus\n";
+    WorldWriter.write(
+        with("churn.csv", header + "20,delete,new,,,\n4,create,new,b-1,8,2\n").shrink(4),
+        folder.resolve("again"));
+    Script script = WorldReader.read(folder.resolve("again")).script();
+    assertThat(script.churn())
+        .containsExactly(
+            new Script.Churn(1, "new", "b-1", 2L << 30, 2), Script.Churn.delete(5, "new"));
+    assertThat(script.commands()).extracting(Script.Line::atS).containsExactly(2.0, 10.0);
+    assertThat(script.commands().getLast().words())
+        .containsExactly("drain", "--host", "a,b", "--name", "my drain");
+    assertThatThrownBy(() ->
+            with(
+                "churn.csv",
+                header
+                    + "1,create,mail,b-1,1,1\n"
+                    + "-1,delete,male,,,\n"
+                    + "1,create,x,nowhere,1,1\n"
+                    + "1,create,y,b-1,0,1\n"
+                    + "1,melt,mail,,,\n"))
+        .hasMessageContainingAll(
+            "no other has had", "at_s must", "male", "nowhere", "memory_gib must", "melt");
+  }
 }
