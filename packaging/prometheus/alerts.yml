@@ -76,6 +76,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.link }} has no fresh counters, so room is held back."}
+      - alert: WavesGuestsUnwell
+        expr: max(waves_caveats{kind="FAILED_CHECKS"}) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} guests failed their check after a move. See `waves status`."}
       - alert: WavesSchedulerCertificateEnds
         expr: waves_scheduler_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}

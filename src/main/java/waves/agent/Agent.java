@@ -38,6 +38,7 @@ public final class Agent implements Closeable {
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
   public Agent(AgentConfig config) throws IOException {
     this.config = config;
+    config.checks().requireUsable();
     description = Hardware.describe(config);
     Credentials credentials =
         Credentials.load(config.cluster().credentials(), Identity.agent(config.host()));
@@ -91,7 +92,8 @@ public final class Agent implements Closeable {
               loop,
               schedulers,
               deputy,
-              config.onResume())) {
+              config.onResume(),
+              config.checks())) {
         lost.thenRun(() -> incarnation.startOver("lost the hypervisor"));
         schedulers
             .anotherCluster()

@@ -31,7 +31,8 @@ public record AgentConfig(
     @Nullable InetAddress localAddress,
     int scale,
     ProcessClock clock,
-    @Nullable ResumeProgram onResume) {
+    @Nullable HookProgram onResume,
+    HealthChecks checks) {
   public static final String OTHER_LINKS = "*";
 
   /** Refuses what no source could use. */

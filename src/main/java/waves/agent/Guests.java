@@ -47,9 +47,15 @@ final class Guests {
   private final Loop loop;
   private final WithheldAutostarts autostarts;
   private final LateEditRelay lateEdits;
+  private final HealthChecks checks;
 
-  Guests(Machinery machinery, LateEditRelay lateEdits, WithheldAutostarts autostarts) {
+  Guests(
+      Machinery machinery,
+      LateEditRelay lateEdits,
+      HealthChecks checks,
+      WithheldAutostarts autostarts) {
     this.lateEdits = lateEdits;
+    this.checks = checks;
     this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
@@ -137,6 +143,13 @@ final class Guests {
   }
 
   void expectSending(Attempt attempt) {
+    if (attempt.hasCheck()) {
+      commands.inOrder(
+          attempt.getVm(),
+          () -> checks.before(attempt),
+          failure ->
+              LOG.warn("cannot check {} cause=\"{}\"", Transfer.id(attempt), failure.toString()));
+    }
     if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
       commands.inOrder(
           attempt.getVm(),
@@ -236,6 +249,11 @@ final class Guests {
             lateEdits.forward(attempt);
           }
           settle(attempt.getVm(), attempt.getId(), ending);
+          if (ending == Ending.LEFT && attempt.hasCheck()) {
+            String failure = checks.after(attempt);
+            loop.post((core, _) -> core.checked(attempt.getId(), failure));
+          }
+          checks.forget(attempt);
         });
   }
 

@@ -48,7 +48,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   private final String host;
-  private final @Nullable ResumeProgram onResume;
+  private final @Nullable HookProgram onResume;
+  private final HealthChecks checks;
   private final ProcessClock clock;
   private final Loop loop;
   private final Uplink schedulers;
@@ -77,7 +78,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       Loop loop,
       Uplink schedulers,
       Deputy deputy,
-      @Nullable ResumeProgram onResume) {
+      @Nullable HookProgram onResume,
+      HealthChecks checks) {
+    this.checks = checks;
     this.host = host;
     this.onResume = onResume;
     this.clock = loop.clock();
@@ -94,7 +97,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
             question -> loop.post((agent, _) -> agent.ask(question)),
             vms -> loop.post((agent, nowS) -> agent.withheld(vms, nowS)));
     lateEdits = new LateEditRelay(machinery);
-    guests = new Guests(machinery, lateEdits, autostarts);
+    guests = new Guests(machinery, lateEdits, checks, autostarts);
     boolean real =
         addresses.values().stream()
             .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
@@ -217,13 +220,18 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public boolean checksGuests() {
+    return checks.areSet();
+  }
+
+  @Override
   public boolean hasResumeProgram() {
     return onResume != null;
   }
 
   @Override
   public void runResumeProgram(String vm) {
-    ResumeProgram program = Objects.requireNonNull(onResume);
+    HookProgram program = Objects.requireNonNull(onResume);
     Thread.ofPlatform()
         .name("resume-program")
         .daemon()

@@ -116,7 +116,8 @@ final class WarmUp {
                   loop,
                   new Leader(loop),
                   deputy,
-                  null)) {
+                  null,
+                  HealthChecks.NONE)) {
         incarnation.run();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +15,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
-import waves.agent.ResumeProgram;
+import waves.agent.HealthChecks;
+import waves.agent.HealthProbe;
+import waves.agent.HookProgram;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.sflow.Collector;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
 import waves.site.BadInput;
-import waves.site.Times;
 
 @Command(
     name = "agent",
@@ -109,6 +111,21 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
   String onResumeTimeout;
 
   @Option(
+      names = "--verify",
+      paramLabel = "PROBE",
+      description =
+          "Check that each guest which leaves is well afterwards: ping, tcp:PORT, or the path of a"
+              + " program to run with VM HOST. May be repeated.")
+  List<String> verify = List.of();
+
+  @Option(
+      names = "--verify-timeout",
+      paramLabel = "TIME",
+      defaultValue = "10s",
+      description = "How long a guest has to pass. Default: ${DEFAULT-VALUE}.")
+  String verifyTimeout;
+
+  @Option(
       names = "--check",
       description =
           "Check the options, the certificate and the port, then exit. It touches no guest.")
@@ -162,6 +179,7 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
       driver().check(hypervisor);
       Map<String, Address> advertised = new LinkedHashMap<>();
       advertise.forEach((link, address) -> advertised.put(link, Address.parse(address)));
+      Duration limit = ClusterOptions.patience(verifyTimeout);
       return new Agent(
           new AgentConfig(
               host,
@@ -177,9 +195,9 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
               clock(),
               onResume == null
                   ? null
-                  : new ResumeProgram(
-                      onResume,
-                      Duration.ofMillis(Math.round(Times.seconds(onResumeTimeout) * 1000)))));
+                  : new HookProgram(onResume, ClusterOptions.patience(onResumeTimeout)),
+              new HealthChecks(
+                  verify.stream().map(probe -> HealthProbe.parse(probe, limit)).toList(), limit)));
     } catch (IllegalArgumentException e) {
       throw new BadInput(String.valueOf(e.getMessage()));
     }

@@ -9,6 +9,7 @@ package waves.site;
  * @param maxThrottle from 0 to 1, for VMs that name none
  * @param compression whether the agents may compress streams
  * @param migrationCores for hosts that name none
+ * @param maxFailedChecks how many guests may be unwell after their moves before a drain pauses
  */
 public record Limits(
     double migrationShare,
@@ -20,7 +21,9 @@ public record Limits(
     double vcpusPerCore,
     boolean allowStaging,
     boolean compression,
-    double migrationCores) {
+    double migrationCores,
+    int maxFailedChecks) {
+  public static final int USUAL_MAX_FAILED_CHECKS = 2;
   public static final double USUAL_MIGRATION_CORES = 4;
 
   /** With compression on, for a hall whose guests are made up. */
@@ -43,7 +46,8 @@ public record Limits(
         vcpusPerCore,
         allowStaging,
         true,
-        USUAL_MIGRATION_CORES);
+        USUAL_MIGRATION_CORES,
+        USUAL_MAX_FAILED_CHECKS);
   }
 
   /** The limits that generated sites start from, and imported ones but for compression. */
@@ -74,7 +78,8 @@ public record Limits(
         vcpusPerCore,
         staging,
         compressing,
-        migrationCores);
+        migrationCores,
+        maxFailedChecks);
   }
 
   /** The most that migration may put on one rack's uplink. */

@@ -52,6 +52,7 @@ record Settings(
           "allow_staging",
           "compression",
           "migration_cores",
+          "max_failed_checks",
           "evacuate");
 
   /** Empty if the file as a whole could not be read. */
@@ -100,6 +101,9 @@ record Settings(
             limits.compression(),
             "migration_cores",
             limits.migrationCores());
+    if (limits.maxFailedChecks() != Limits.USUAL_MAX_FAILED_CHECKS) {
+      top.put("max_failed_checks", limits.maxFailedChecks());
+    }
     if (!evacuation.equals(Evacuation.NONE)) {
       top.put("evacuate", entry(evacuation));
     }
@@ -201,7 +205,10 @@ record Settings(
         top.number("vcpus_per_core"),
         top.has("allow_staging") && top.parsed("allow_staging", Settings::truth, false),
         top.has("compression") && top.parsed("compression", Settings::truth, false),
-        top.has("migration_cores") ? top.number("migration_cores") : Limits.USUAL_MIGRATION_CORES);
+        top.has("migration_cores") ? top.number("migration_cores") : Limits.USUAL_MIGRATION_CORES,
+        top.has("max_failed_checks")
+            ? (int) Math.floor(top.number("max_failed_checks"))
+            : Limits.USUAL_MAX_FAILED_CHECKS);
   }
 
   private static Evacuation evacuation(Section top) {

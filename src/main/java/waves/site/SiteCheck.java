@@ -105,6 +105,8 @@ public final class SiteCheck {
     fromZero(
         places.setting("max_throttle_pct"), "max_throttle_pct", limits.maxThrottle() * 100, 100);
     fromZero(places.setting("migration_cores"), "migration_cores", limits.migrationCores(), MOST);
+    fromZero(
+        places.setting("max_failed_checks"), "max_failed_checks", limits.maxFailedChecks(), MOST);
     if (!settings.evacuation().equals(Evacuation.NONE)) {
       evacuation(settings);
     }

@@ -267,7 +267,8 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
         null,
         1,
         ProcessClock.machine(),
-        null);
+        null,
+        HealthChecks.NONE);
   }
 
   private void welcome(long incarnation) {

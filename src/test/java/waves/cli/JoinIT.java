@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
+import waves.agent.HealthChecks;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.net.Address;
 import waves.net.AgentAuthority;
@@ -199,7 +200,8 @@ class JoinIT {
             null,
             1,
             ProcessClock.machine(),
-            null);
+            null,
+            HealthChecks.NONE);
     return agents.submit(() -> {
       try (var agent = new Agent(config)) {
         agent.run();

@@ -78,6 +78,7 @@ public final class HostAgent {
             .putAllAddresses(addresses)
             .setAssumesMtu(assumesMtu)
             .setHasResumeProgram(effects.hasResumeProgram())
+            .setChecksGuests(effects.checksGuests())
             .build();
   }
 
@@ -514,6 +515,13 @@ public final class HostAgent {
   public void timed(long attempt, Duration pause) {
     if (sides.get(attempt) instanceof Source source) {
       source.timed((double) pause.toNanos() / 1e9);
+    }
+  }
+
+  /** {@code failure} says why a guest that has left is unwell, or is empty. */
+  public void checked(long attempt, String failure) {
+    if (sides.get(attempt) instanceof Source source) {
+      source.checkFailure = failure;
     }
   }
 

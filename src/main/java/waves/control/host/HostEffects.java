@@ -41,6 +41,14 @@ public interface HostEffects {
   /** A grant breaks an invariant of the leases, and is treated as lost. */
   default void refusedGrant(String scheduler, String why) {}
 
+  /**
+   * Whether {@link #settle} first checks a guest that has left, and tells {@link
+   * HostAgent#checked}.
+   */
+  default boolean checksGuests() {
+    return false;
+  }
+
   /** Whether the operator has a program for guests that resume here after a move. */
   default boolean hasResumeProgram() {
     return false;

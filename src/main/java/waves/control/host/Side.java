@@ -41,6 +41,7 @@ abstract sealed class Side permits Source, Destination, Witness {
   Step step = Step.ASSIGNED;
   Outcome outcome;
   String failure = "";
+  String checkFailure = "";
 
   /** What is last known of the attempt's own copy here. */
   GuestState copy = GuestState.UNKNOWN;
@@ -194,6 +195,7 @@ abstract sealed class Side permits Source, Destination, Witness {
         .setStep(step)
         .setOutcome(outcome)
         .setFailure(failure)
+        .setCheckFailure(checkFailure)
         .setCopy(copy)
         .setTrouble(trouble)
         .setCanCompress(true);

@@ -268,6 +268,7 @@ final class Flights {
       boolean died = part.getCopy() == GuestState.ABSENT;
       settle.addAttempts(
           flight.cost().toBuilder()
+              .setCheckFailure(part.getCheckFailure())
               .setPauseS(resumed && !died ? pauseS : 0)
               .setPauseUnknown(
                   resumed

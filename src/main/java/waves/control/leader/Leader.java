@@ -132,7 +132,16 @@ public final class Leader {
     wallClock = new WallClockCheck(ledger, registry, effects);
     switchovers =
         new Switchovers(
-            ledger, outbox, wallClock, leases, gate, rightOfWay, toGrant, effects::epochMs, nowS);
+            ledger,
+            outbox,
+            wallClock,
+            leases,
+            gate,
+            new Canaries(ledger, flights.all()),
+            rightOfWay,
+            toGrant,
+            effects::epochMs,
+            nowS);
     steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);

@@ -59,6 +59,7 @@ final class Switchovers {
   private final WallClockCheck clocks;
   private final Leases leases;
   private final StopGate gate;
+  private final Canaries canaries;
   private final RightOfWay rightOfWay;
   private final Set<Session> toGrant;
   private final LongSupplier epochMs;
@@ -72,6 +73,7 @@ final class Switchovers {
       WallClockCheck clocks,
       Leases leases,
       StopGate gate,
+      Canaries canaries,
       RightOfWay rightOfWay,
       Set<Session> toGrant,
       LongSupplier epochMs,
@@ -82,6 +84,7 @@ final class Switchovers {
     this.clocks = clocks;
     this.leases = leases;
     this.gate = gate;
+    this.canaries = canaries;
     this.rightOfWay = rightOfWay;
     this.toGrant = toGrant;
     rollCallEndsAtS = electedAtS + ROLL_CALL_S;
@@ -237,7 +240,7 @@ final class Switchovers {
     if (nowS < stopAtS) {
       return stopAtS;
     }
-    if (!isWindowOpen(unit, nowS)) {
+    if (!isWindowOpen(unit, nowS) || !canaries.allow(unit)) {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }

@@ -166,7 +166,12 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
         return Reply.newBuilder().setMessage(change.apply(hosts));
       }
-      case SET_PAUSED -> ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
+      case SET_PAUSED -> {
+        ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
+        if (!command.getSetPaused()) {
+          FailedChecks.accept(ledger, FailedChecks.EVACUATION);
+        }
+      }
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());
       case ALLOW_STAGING -> allowStaging(command.getAllowStaging());

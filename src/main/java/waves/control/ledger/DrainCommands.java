@@ -167,6 +167,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
           fleet.request(vm.name(), row -> row.setCancelledThrough(drain.getId() - 1));
         }
       }
+      FailedChecks.accept(ledger, drain.getId());
       put(next.clearPaused(), "resumed");
       fleet.refreshOn(drain.getOutList());
     } else if (!change.getPause().isEmpty()) {

@@ -194,6 +194,11 @@ public final class Fleet {
     return residents(host).stream().filter(index.owingPrograms::contains).toList();
   }
 
+  /** The VMs that failed the check after their last move, by name. */
+  List<VmState> unwell() {
+    return get(index.unwell);
+  }
+
   /** The VMs for which the resume program last failed, by name. */
   public List<VmState> programsFailed() {
     return get(index.owingPrograms).stream()

@@ -39,6 +39,7 @@ final class FleetIndex {
   final TreeMultimap<Long, String> awaited = TreeMultimap.create();
 
   final Set<String> missing = new TreeSet<>();
+  final Set<String> unwell = new TreeSet<>();
   final Set<String> owingPrograms = new TreeSet<>();
 
   /** Those that were asked into the hall that is being emptied, and are not there. */
@@ -124,6 +125,7 @@ final class FleetIndex {
       list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
     }
     list(missing, name, in && vm.missing());
+    list(unwell, name, in && vm.present() && vm.observed().hasFailedCheck());
     list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
   }
 

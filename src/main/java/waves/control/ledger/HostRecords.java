@@ -31,6 +31,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
               .setOccupiedOutsider(ledger.agent(host).getOccupiedOutsider())
               .setAssumesMtu(join.getAssumesMtu())
               .setHasResumeProgram(join.getHasResumeProgram())
+              .setChecksGuests(join.getChecksGuests())
               .putAllAddresses(join.getAddressesMap());
       String reason = "the agent of " + host + " restarted";
       moves.abort(

@@ -68,17 +68,21 @@ public final class Inventories {
   }
 
   private static LimitsSpec.Builder encode(Limits limits) {
-    return LimitsSpec.newBuilder()
-        .setMigrationShare(limits.migrationShare())
-        .setRackUplinkBytesPerS(limits.rackUplinkBytesPerS())
-        .setStreamBytesPerS(limits.streamBytesPerS())
-        .setMaxDowntimeS(limits.maxDowntimeS())
-        .setMaxThrottle(limits.maxThrottle())
-        .setMaxSplitS(limits.maxSplitS())
-        .setVcpusPerCore(limits.vcpusPerCore())
-        .setAllowStaging(limits.allowStaging())
-        .setNoCompression(!limits.compression())
-        .setMigrationCores(limits.migrationCores());
+    LimitsSpec.Builder out =
+        LimitsSpec.newBuilder()
+            .setMigrationShare(limits.migrationShare())
+            .setRackUplinkBytesPerS(limits.rackUplinkBytesPerS())
+            .setStreamBytesPerS(limits.streamBytesPerS())
+            .setMaxDowntimeS(limits.maxDowntimeS())
+            .setMaxThrottle(limits.maxThrottle())
+            .setMaxSplitS(limits.maxSplitS())
+            .setVcpusPerCore(limits.vcpusPerCore())
+            .setAllowStaging(limits.allowStaging())
+            .setNoCompression(!limits.compression())
+            .setMigrationCores(limits.migrationCores());
+    return limits.maxFailedChecks() == Limits.USUAL_MAX_FAILED_CHECKS
+        ? out
+        : out.setMaxFailedChecks(limits.maxFailedChecks());
   }
 
   private static LinkSpec.Builder encode(Link link) {
@@ -199,7 +203,8 @@ public final class Inventories {
         in.getVcpusPerCore(),
         in.getAllowStaging(),
         !in.getNoCompression(),
-        in.hasMigrationCores() ? in.getMigrationCores() : Limits.USUAL_MIGRATION_CORES);
+        in.hasMigrationCores() ? in.getMigrationCores() : Limits.USUAL_MIGRATION_CORES,
+        in.hasMaxFailedChecks() ? in.getMaxFailedChecks() : Limits.USUAL_MAX_FAILED_CHECKS);
   }
 
   private static Link decode(LinkSpec in) {

@@ -55,19 +55,22 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         || !Admissions.fits(ledger, tracked, destination)) {
       return;
     }
-    put(
-        enlist(
-            Attempt.newBuilder()
-                .setId(id)
-                .setVm(tracked.name())
-                .setMemoryBytes(tracked.vm().memoryBytes())
-                .setBootBytes(move.getBootBytes())
-                .setVcpus(tracked.vm().vcpus())
-                .setSource(tracked.host().name())
-                .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
-                .setDestination(destination.name())
-                .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
-                .setStaged(staged)));
+    Attempt.Builder attempt =
+        Attempt.newBuilder()
+            .setId(id)
+            .setVm(tracked.name())
+            .setMemoryBytes(tracked.vm().memoryBytes())
+            .setBootBytes(move.getBootBytes())
+            .setVcpus(tracked.vm().vcpus())
+            .setSource(tracked.host().name())
+            .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
+            .setDestination(destination.name())
+            .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
+            .setStaged(staged);
+    if (ledger.agent(attempt.getSource()).getChecksGuests()) {
+      attempt.getCheckBuilder().addAllAddresses(tracked.vm().ips());
+    }
+    put(enlist(attempt));
     told.ofMove(Kind.ADMITTED, changed.getLast(), "");
     // From here on, files alone no longer say where it is.
     fleet.observe(tracked.name(), row -> row.setHost(tracked.host().name()).setTried(true));
@@ -375,6 +378,12 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       }
       put(next);
       Costs.chargeSettling(ledger.fleet(), attempt, host, cost);
+      if (attempt.getSource().equals(host) && attempt.getOutcome() == Outcome.LANDED) {
+        FailedChecks.note(ledger, attempt, cost.getCheckFailure(), epochMs);
+        if (!cost.getCheckFailure().isEmpty()) {
+          abortUnwanted("too many guests failed their check");
+        }
+      }
       ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
     }
   }

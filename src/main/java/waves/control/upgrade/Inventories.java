@@ -102,7 +102,8 @@ final class Inventories {
         in.getVcpusPerCore(),
         in.getAllowStaging(),
         !in.getNoCompression(),
-        in.hasMigrationCores() ? in.getMigrationCores() : Limits.USUAL_MIGRATION_CORES);
+        in.hasMigrationCores() ? in.getMigrationCores() : Limits.USUAL_MIGRATION_CORES,
+        Limits.USUAL_MAX_FAILED_CHECKS);
   }
 
   private static Link decode(LinkSpec in) {

@@ -47,6 +47,7 @@ public record EventLine(
     RACK_SAFE,
     RACK_UNSAFE,
     PROGRAM_FAILED,
+    CHECK_FAILED,
     DRAIN,
     HOST_OUT,
     HOST_BACK,

@@ -42,6 +42,8 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     UNKNOWN,
     GONE,
     ON_SILENT_HOSTS,
+    /** VMs that failed the check after their move. */
+    FAILED_CHECKS,
     /** Spread groups in which a VM that was moved now runs too near a mate. */
     BROKEN_SPREADS,
     /** Guests in the hall that nothing will move. */

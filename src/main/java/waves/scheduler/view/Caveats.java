@@ -82,6 +82,8 @@ final class Caveats {
     List<String> overdue =
         splits.stream().filter(one -> one.forS() > one.limitS()).map(Status.Split::group).toList();
     add(Kind.SPLIT_GROUPS, overdue.size(), "group", "split for too long", true, overdue);
+    List<String> unwell = List.copyOf(facts.failedChecks().keySet());
+    add(Kind.FAILED_CHECKS, unwell.size(), "VM", "unwell after moving", true, unwell);
     add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
     add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());

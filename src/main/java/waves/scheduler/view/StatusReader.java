@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.FailedChecks;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
@@ -92,6 +93,7 @@ public final class StatusReader {
             leaderFacts.hosts(),
             leaderFacts.unlisted(),
             stocked ? ledger.fleet().programsFailed() : List.of(),
+            stocked ? FailedChecks.inWords(ledger) : Map.of(),
             stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
             links(),
             view.slowHosts(),

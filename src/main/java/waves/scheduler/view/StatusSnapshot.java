@@ -49,6 +49,7 @@ public final class StatusSnapshot {
       List<HostFacts> hosts,
       List<String> unlisted,
       List<VmState> programsFailed,
+      Map<String, String> failedChecks,
       PowerOff powerOff,
       List<Status.LinkStatus> links,
       Map<String, Double> slowHosts,
@@ -246,7 +247,10 @@ public final class StatusSnapshot {
         List.copyOf(settings.getStagingGroupsList()),
         settings.getStagingAll(),
         settings.getStagingAhead(),
-        facts.outlook().warnings(),
+        Stream.concat(
+                facts.failedChecks().values().stream().limit(Status.MOST_LISTED),
+                facts.outlook().warnings().stream())
+            .toList(),
         facts.programsFailed().size(),
         facts.programsFailed().stream()
             .limit(Status.MOST_LISTED)

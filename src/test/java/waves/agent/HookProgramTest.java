@@ -14,15 +14,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-class ResumeProgramTest {
+class HookProgramTest {
   private static final Duration AMPLE = Duration.ofSeconds(30);
 
   @TempDir Path folder;
 
-  private ResumeProgram program(String script, Duration limit) throws IOException {
+  private HookProgram program(String script, Duration limit) throws IOException {
     Path file = Files.writeString(folder.resolve("bind"), "#!/bin/sh\n" + script + "\n");
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
-    return new ResumeProgram(file, limit);
+    return new HookProgram(file, limit);
   }
 
   @Test
@@ -52,8 +52,8 @@ class ResumeProgramTest {
 
   @Test
   void oneThatCannotRunIsRefusedOrReported() throws IOException {
-    assertThatIllegalArgumentException().isThrownBy(() -> new ResumeProgram(folder, AMPLE));
-    ResumeProgram removed = program("true", AMPLE);
+    assertThatIllegalArgumentException().isThrownBy(() -> new HookProgram(folder, AMPLE));
+    HookProgram removed = program("true", AMPLE);
     Files.delete(removed.program());
     assertThat(removed.run("vm", "h")).contains("ended with status 127");
   }

@@ -16,19 +16,16 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The operator's program for a guest that has resumed on this host. Its arguments are the VM and
- * the host.
- */
-public record ResumeProgram(Path program, Duration limit) {
-  private static final Logger LOG = LoggerFactory.getLogger(ResumeProgram.class);
+/** The operator's program for a guest that has moved. Its arguments are the VM and its new host. */
+public record HookProgram(Path program, Duration limit) {
+  private static final Logger LOG = LoggerFactory.getLogger(HookProgram.class);
   private static final int MOST_BYTES_KEPT = 300;
 
   /** A child that it has left behind may hold its standard error open for ever. */
   private static final Duration LAST_WORDS_WITHIN = Duration.ofMillis(200);
 
   /** Refuses what could never run. */
-  public ResumeProgram {
+  public HookProgram {
     program = program.toAbsolutePath();
     if (!Files.isRegularFile(program) || !Files.isExecutable(program)) {
       throw new IllegalArgumentException(program + " is not a program that this user can run");
@@ -60,7 +57,7 @@ public record ResumeProgram(Path program, Duration limit) {
     if (failure.isEmpty()) {
       return "";
     }
-    LOG.warn("the resume program failed vm={} cause=\"{}\"", vm, failure);
+    LOG.warn("{} failed vm={} cause=\"{}\"", program, vm, failure);
     return program + " " + failure;
   }
 
@@ -98,7 +95,7 @@ public record ResumeProgram(Path program, Duration limit) {
         }
       }
     } catch (IOException e) {
-      LOG.debug("lost the resume program's output", e);
+      LOG.debug("lost the program's output", e);
     }
   }
 }

@@ -1,0 +1,117 @@
+package waves.agent;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.control.proto.Attempt;
+import waves.site.BadInput;
+
+/**
+ * Checks each guest that leaves this host, before and after its move. The source does so because a
+ * destination reaches a guest over its own bridge, even where nobody else can.
+ */
+public final class HealthChecks {
+  public static final HealthChecks NONE = new HealthChecks(List.of(), Duration.ZERO);
+
+  private static final Logger LOG = LoggerFactory.getLogger(HealthChecks.class);
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  private record Target(HealthProbe.OfAddress probe, InetAddress address) {
+    boolean answers() {
+      try {
+        return probe.answers(address);
+      } catch (IOException e) {
+        LOG.warn("cannot probe address={} cause=\"{}\"", address.getHostAddress(), e.toString());
+        return false;
+      }
+    }
+  }
+
+  private final List<HealthProbe> probes;
+  private final Duration limit;
+  private final Map<Long, List<Target>> passedBefore = new ConcurrentHashMap<>();
+
+  /** A guest has {@code limit} to answer again after its move. */
+  public HealthChecks(List<HealthProbe> probes, Duration limit) {
+    this.probes = probes;
+    this.limit = limit;
+  }
+
+  boolean areSet() {
+    return !probes.isEmpty();
+  }
+
+  /** Refuses a ping that this user cannot send, under which no guest would ever be checked. */
+  void requireUsable() {
+    var ping = new HealthProbe.Ping();
+    if (probes.contains(ping) && !new Target(ping, InetAddress.getLoopbackAddress()).answers()) {
+      throw new BadInput("--verify ping needs a `ping` that this user can run, such as iputils'");
+    }
+  }
+
+  /** Notes what the guest answers while it still runs here. */
+  void before(Attempt attempt) {
+    List<Target> targets = new ArrayList<>();
+    for (String address : attempt.getCheck().getAddressesList()) {
+      for (HealthProbe probe : probes) {
+        if (probe instanceof HealthProbe.OfAddress built && InetAddresses.isInetAddress(address)) {
+          targets.add(new Target(built, InetAddresses.forString(address)));
+        }
+      }
+    }
+    targets.removeAll(silent(targets));
+    passedBefore.put(attempt.getId(), targets);
+    if (targets.isEmpty() && probes.stream().noneMatch(HealthProbe.Program.class::isInstance)) {
+      LOG.warn("moves unchecked, since no address in its ips answers {}", Transfer.id(attempt));
+    }
+  }
+
+  /** Waits for the guest that has left, and returns why it is unwell, or an empty string. */
+  String after(Attempt attempt) {
+    if (!passedBefore.containsKey(attempt.getId())) {
+      LOG.warn("not probed, since this agent restarted during the move {}", Transfer.id(attempt));
+    }
+    long endNs = System.nanoTime() + limit.toNanos();
+    List<Target> silent = silent(passedBefore.getOrDefault(attempt.getId(), List.of()));
+    while (!silent.isEmpty() && System.nanoTime() - endNs < 0) {
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_TRIES);
+      silent = silent(silent);
+    }
+    if (!silent.isEmpty()) {
+      Target first = silent.getFirst();
+      return "%s no longer answers %s from %s"
+          .formatted(first.address.getHostAddress(), first.probe, attempt.getSource());
+    }
+    return probes.stream()
+        .map(probe ->
+            probe instanceof HealthProbe.Program(HookProgram program)
+                ? program.run(attempt.getVm(), attempt.getDestination())
+                : "")
+        .filter(failure -> !failure.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  void forget(Attempt attempt) {
+    passedBefore.remove(attempt.getId());
+  }
+
+  private static List<Target> silent(List<Target> targets) {
+    return targets.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                16, target -> Optional.of(target).filter(one -> !one.answers())))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

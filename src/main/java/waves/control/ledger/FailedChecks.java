@@ -1,0 +1,110 @@
+package waves.control.ledger;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import waves.control.proto.Attempt;
+import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.FailedCheck;
+import waves.site.Shell;
+
+/** The guests that were unwell after a move. Too many of them pause the drain that moved them. */
+public final class FailedChecks {
+  /** Stands for the evacuation among the ids of drains. */
+  static final long EVACUATION = 0;
+
+  private static final int MOST_REASON_CHARS = 400;
+
+  private FailedChecks() {}
+
+  /** How many more failures would pause a drain that this attempt serves. */
+  public static long untilPause(Ledger ledger, Attempt attempt) {
+    int most = drainsOf(attempt).stream().mapToInt(id -> of(ledger, id).size()).max().orElse(0);
+    return ledger.fleet().site().limits().maxFailedChecks() + 1L - most;
+  }
+
+  /** By VM, what is wrong and what the operator can do. */
+  public static Map<String, String> inWords(Ledger ledger) {
+    Map<String, String> words = new TreeMap<>();
+    for (VmState vm : ledger.fleet().unwell()) {
+      words.put(
+          vm.name(),
+          "%s failed its check on %s: %s. `%s` moves it back, and `waves resume` accepts it as it is."
+              .formatted(
+                  vm.name(),
+                  vm.host().name(),
+                  vm.observed().getFailedCheck().getReason(),
+                  moveBack(List.of(vm))));
+    }
+    return words;
+  }
+
+  /** Takes the word of a landed attempt's source. An empty failure is a pass. */
+  static void note(Ledger ledger, Attempt attempt, String failure, long epochMs) {
+    Fleet fleet = ledger.fleet();
+    if (!fleet.residents(attempt.getDestination()).contains(attempt.getVm())) {
+      return;
+    } else if (failure.isEmpty()) {
+      if (fleet.get(attempt.getVm()).observed().hasFailedCheck()) {
+        fleet.observe(attempt.getVm(), row -> row.clearFailedCheck());
+      }
+      return;
+    }
+    String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");
+    var check = FailedCheck.newBuilder().setReason(reason).addAllDrains(drainsOf(attempt));
+    fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check));
+    new EventRecords(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
+    for (long drain : check.getDrainsList()) {
+      List<VmState> failed = of(ledger, drain);
+      if (failed.size() > fleet.site().limits().maxFailedChecks()) {
+        pause(
+            ledger,
+            drain,
+            "too many guests failed their check after moving; `%s` moves them back"
+                .formatted(moveBack(failed)),
+            epochMs);
+      }
+    }
+  }
+
+  /** The operator resumes the drain, or with {@link #EVACUATION} everything, in spite of them. */
+  static void accept(Ledger ledger, long drain) {
+    for (VmState vm : drain == EVACUATION ? ledger.fleet().unwell() : of(ledger, drain)) {
+      ledger.fleet().observe(vm.name(), row -> row.clearFailedCheck());
+    }
+  }
+
+  private static void pause(Ledger ledger, long id, String why, long epochMs) {
+    if (id == EVACUATION) {
+      ledger.changeSettings(settings -> settings.setPaused(true));
+    }
+    ledger.fleet().hostDrains().open().stream()
+        .filter(drain -> drain.getId() == id)
+        .forEach(drain -> new DrainCommands(ledger, epochMs).pause(drain, why));
+  }
+
+  private static List<Long> drainsOf(Attempt attempt) {
+    List<Long> drains = new ArrayList<>(attempt.getDrainsList());
+    if (!attempt.getDrainsOnly()) {
+      drains.add(EVACUATION);
+    }
+    return drains;
+  }
+
+  private static List<VmState> of(Ledger ledger, long drain) {
+    return ledger.fleet().unwell().stream()
+        .filter(vm -> vm.observed().getFailedCheck().getDrainsList().contains(drain))
+        .toList();
+  }
+
+  private static String moveBack(List<VmState> vms) {
+    boolean dashed = vms.stream().anyMatch(vm -> vm.name().startsWith("-"));
+    return vms.stream()
+        .map(vm -> Shell.word(vm.name()))
+        .collect(
+            Collectors.joining(" ", dashed ? "waves move --back -- " : "waves move --back ", ""));
+  }
+}

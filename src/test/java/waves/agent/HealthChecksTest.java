@@ -1,0 +1,63 @@
+package waves.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.Attempt;
+import waves.control.proto.CheckTarget;
+
+class HealthChecksTest {
+  private static final Duration LIMIT = Duration.ofMillis(200);
+  private static final Attempt MOVE =
+      Attempt.newBuilder()
+          .setId(1)
+          .setVm("web")
+          .setSource("a")
+          .setDestination("b")
+          .setCheck(CheckTarget.newBuilder().addAddresses("127.0.0.1").addAddresses("127.0.0.2"))
+          .build();
+
+  @Test
+  void aGuestMustStillAnswerWhereItDidBeforeItsMove() throws IOException {
+    HealthChecks checks;
+    try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      checks = checks("tcp:" + guest.getLocalPort());
+      checks.before(MOVE);
+      assertThat(checks.after(MOVE)).isEmpty();
+    }
+    assertThat(checks.after(MOVE)).matches("127.0.0.1 no longer answers TCP port \\d+ from a");
+
+    checks.before(MOVE);
+    assertThat(checks.after(MOVE)).isEmpty();
+  }
+
+  @Test
+  void aProgramIsToldOfTheGuestAndItsNewHost(@TempDir Path folder) throws IOException {
+    Path program =
+        Files.writeString(folder.resolve("well"), "#!/bin/sh\necho \"$1 on $2\" >&2\nexit 4\n");
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+
+    assertThat(checks(program.toString()).after(MOVE)).endsWith("ended with status 4: web on b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pong", "tcp", "tcp:70000", "/no/such/program"})
+  void aProbeThatCouldNeverRunIsRefused(String text) {
+    assertThatThrownBy(() -> checks(text)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static HealthChecks checks(String probe) {
+    return new HealthChecks(List.of(HealthProbe.parse(probe, Duration.ofMinutes(1))), LIMIT);
+  }
+}

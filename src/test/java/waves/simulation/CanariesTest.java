@@ -1,0 +1,149 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.host.HostEffects;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.control.proto.Outcome;
+import waves.control.proto.SteerDrain;
+import waves.planner.ClusterView;
+import waves.planner.Dispatcher;
+import waves.planner.Goal;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
+import waves.site.Site;
+import waves.world.Fault;
+
+/** Every agent checks the guests that leave. A pass takes 0.1 s, and a failure 10 s. */
+class CanariesTest implements Parts {
+  private static final int VMS = 24;
+
+  private record Check(double endsAtS, Runnable end) {}
+
+  private final List<Check> running = new ArrayList<>();
+  private final List<String> landed = new ArrayList<>();
+  private final Drill drill = new Drill(Drill.hall(VMS), this);
+  private IntPredicate cutOff = _ -> false;
+  private double nowS;
+
+  @Override
+  public Dispatcher dispatcher(ClusterView cluster) {
+    return Policies.waves(Order.GRAPH).dispatcher(cluster);
+  }
+
+  @Override
+  public HostEffects agent(String name, HostEffects effects) {
+    return Tap.on(
+        HostEffects.class,
+        effects,
+        (method, args, passOn) -> {
+          if (method.equals("settle")
+              && args.getFirst() instanceof Attempt attempt
+              && attempt.hasCheck()
+              && attempt.getSource().equals(name)
+              && args.getLast() == Outcome.LANDED) {
+            check(drill.simulation.halls.host(name), attempt, passOn);
+            return true;
+          }
+          return method.equals("checksGuests") ? true : passOn.get();
+        });
+  }
+
+  private void check(SimulatedHost source, Attempt attempt, Supplier<?> settle) {
+    boolean fails = cutOff.test(landed.size());
+    landed.add(attempt.getVm());
+    running.add(
+        new Check(
+            nowS + (fails ? 10 : 0.1),
+            () -> {
+              source.tell(agent -> agent.checked(attempt.getId(), fails ? "no answer" : ""));
+              var _ = settle.get();
+            }));
+  }
+
+  private void pass(double spanS) {
+    for (double endS = nowS + spanS; nowS < endS; nowS += 0.1) {
+      drill.pass(0.1);
+      List<Check> due = running.stream().filter(check -> check.endsAtS <= nowS).toList();
+      running.removeAll(due);
+      due.forEach(check -> check.end.run());
+    }
+  }
+
+  private Status status() {
+    return drill.look(reader -> reader.snapshot().status());
+  }
+
+  @Test
+  void guestsThatAreWellAllMove() {
+    drill.evacuate();
+    pass(200);
+
+    assertThat(drill.finish().moved()).isEqualTo(VMS);
+    assertThat(status().warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aFaultCutsOffThreeGuestsWheneverItBeginsAndThroughAFailover(int well) {
+    cutOff = turn -> turn >= well;
+    drill.evacuate();
+    while (landed.size() <= well && nowS < 200) {
+      pass(0.1);
+    }
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
+    pass(200);
+
+    assertThat(landed).hasSize(well + 3);
+    assertThat(drill.ledger().settings().getPaused()).isTrue();
+    assertThat(status().warnings()).filteredOn(words -> words.contains("no answer")).hasSize(3);
+
+    cutOff = _ -> false;
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    pass(200);
+    assertThat(landed).hasSize(VMS);
+    assertThat(status().warnings()).isEmpty();
+  }
+
+  @Test
+  void aDrainIsPausedWithTheWayBack() {
+    cutOff = _ -> true;
+    Site site = drill.evacuate().ledger().fleet().site();
+    drill.ask(
+        Command.newBuilder()
+            .setSteerDrain(SteerDrain.newBuilder().setName(Goal.EVACUATION).setEnd(true)));
+    drill.ask(
+        Command.newBuilder()
+            .setDrain(
+                AskDrain.newBuilder()
+                    .setHall(site.evacuation().from())
+                    .addAllToHalls(site.evacuation().targets())));
+    pass(200);
+
+    assertThat(landed).hasSize(3);
+    assertThat(drill.ledger().attempts().all()).isEmpty();
+    assertThat(drill.ledger().fleet().hostDrains().all().getFirst().getPaused())
+        .contains("waves move --back")
+        .contains(landed);
+  }
+
+  @Test
+  void aFailureOrTwoHoldNothingUpButTheNightIsNotCalledDone() {
+    cutOff = turn -> turn == 1 || turn == 5;
+    drill.evacuate();
+    pass(200);
+
+    assertThat(landed).hasSize(VMS);
+    assertThat(status().verdict().caveats())
+        .anyMatch(caveat -> caveat.kind() == Verdict.Kind.FAILED_CHECKS && caveat.doubt());
+  }
+}
