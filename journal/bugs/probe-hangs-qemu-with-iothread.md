@@ -23,5 +23,14 @@ and says either that it could not, or that the format is wrong. 1,000 such probe
 
 **Test.** `QemuHazardsIT.aDiskInAThreadOfItsOwnIsProbedWithoutHangingQemu`.
 
-**Left.** This probe finds storage that is away, but not storage that fails only on an image's tables, or returns garbage.
-QEMU then drops that disk at the `cont`. The repair of a dropped disk has to open it as qcow2, so it can still hang such a QEMU.
+**The repair.** This probe finds storage that is away, but not storage that fails only on an image's tables. QEMU then drops that
+disk at the `cont`, and the repair has to open it as qcow2. That was tried on a stopped guest, with QEMU on one core.
+
+| device with an I/O thread | opens |
+| --- | --- |
+| `virtio-scsi` | The fifth hung QEMU. |
+| `virtio-blk`, which gives its disk back to the main thread at a stop | None of 500 did. |
+
+So a guest with a qcow2 image on such a SCSI controller is listed as cold, unless its QEMU has the fix: 10.0.10, 10.2.3, 11.0.1 or
+later. No command tells of that fix, so this goes by the number, and a distribution's backport is not seen. That closes the bug.
+`QemuHazardsIT.anImageWhoseRepairCouldHangQemuIsAnObstacle` shows the rule.

@@ -1,6 +1,7 @@
 package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,12 +59,18 @@ public final class DiskRisks {
             .toList();
     Set<String> mendable = new HashSet<>();
     tops.forEach(top -> addMendable(top, graph, layout, mendable));
+    Set<String> inThreads = images.isEmpty() ? Set.of() : unsafeToOpen(qmp, graph);
     for (Map.Entry<String, JsonNode> image : images.entrySet()) {
       String file = image.getValue().path("file").asText();
       if (!mendable.contains(image.getKey())) {
         return Optional.of(
             ("its image %s has no device, or lies under a node that the agent cannot make again, so"
                     + " a storage outage in a live move could cost it that disk")
+                .formatted(file));
+      } else if (inThreads.contains(image.getKey())) {
+        return Optional.of(
+            ("its image %s is on a SCSI controller with an I/O thread, where mending it after a"
+                 + " storage outage could hang this QEMU; 10.0.10, 10.2.3 and 11.0.1 have the fix")
                 .formatted(file));
       } else if (switchesOverUnasked
           && storesABitmap(image.getValue())
@@ -75,6 +82,43 @@ public final class DiskRisks {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The nodes that an I/O thread serves even while the guest is stopped, if this QEMU can hang when
+   * it opens an image there. A SCSI controller keeps its disks in its thread, and virtio-blk gives
+   * them back.
+   */
+  private static Set<String> unsafeToOpen(QemuCommands qmp, BlockGraph graph) throws IOException {
+    Set<String> nodes = new HashSet<>();
+    if (qmp.call("query-iothreads").isEmpty()
+        || QemuVersion.of(qmp.call("query-version")).opensImagesInThreads()) {
+      return nodes;
+    }
+    for (JsonNode disk : qmp.call("query-block")) {
+      if (!disk.has("qdev") || !disk.has("inserted")) {
+        continue;
+      }
+      String controller =
+          property(qmp, disk.path("qdev").asText(), "parent_bus")
+              .asText()
+              .replaceFirst("/[^/]*$", "");
+      if (controller.endsWith("/virtio-backend")
+          && !(property(qmp, controller, "iothread").asText().isEmpty()
+              && property(qmp, controller, "iothread-vq-mapping").isEmpty())) {
+        chain(disk.at("/inserted/node-name").asText(), graph).forEach(nodes::add);
+      }
+    }
+    return nodes;
+  }
+
+  private static JsonNode property(QemuCommands qmp, String device, String name)
+      throws IOException {
+    try {
+      return qmp.call("qom-get", Map.of("path", device, "property", name));
+    } catch (QemuCommands.Refusal none) {
+      return MissingNode.getInstance();
+    }
   }
 
   /** A {@link DiskRepair} works down from a device, through the layers that it knows. */

@@ -1,6 +1,7 @@
 package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** A release of QEMU. */
@@ -10,6 +11,16 @@ public record QemuVersion(int major, int minor, int micro) {
     JsonNode said = version.path("qemu");
     return new QemuVersion(
         said.path("major").asInt(), said.path("minor").asInt(), said.path("micro").asInt());
+  }
+
+  /** Whether it has QEMU's commit e3082ab3b3, of which no command tells. */
+  public boolean opensImagesInThreads() {
+    return isAtLeast(11, 0, 1)
+        || (major == 10 && (isAtLeast(10, 2, 3) || (minor == 0 && micro >= 10)));
+  }
+
+  boolean isAtLeast(int... other) {
+    return Arrays.compare(new int[] {major, minor, micro}, other) >= 0;
   }
 
   /**

@@ -47,6 +47,7 @@ import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.Qmp;
 import waves.world.GuestLoad;
 
@@ -118,6 +119,27 @@ final class QemuHazardsIT extends OrdinaryQemus {
     var _ = serveDisk();
     await().atMost(LIMIT).ignoreExceptions().untilAsserted(() -> source.resume(VM, 1));
     assertRunsWithItsDisk();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, qcow2, 'virtio-scsi,iothread=i -device scsi-hd,id=sda'",
+    "true, qcow2, 'virtio-scsi,iothread=i -device scsi-hd'",
+    "false, raw, 'virtio-scsi,iothread=i -device scsi-hd'",
+    "false, qcow2, 'virtio-scsi -device scsi-hd'",
+    "false, qcow2, 'virtio-blk,iothread=i'"
+  })
+  void anImageWhoseRepairCouldHangQemuIsAnObstacle(boolean listed, String format, String device)
+      throws IOException {
+    run("qemu-img", "create", "-f" + format, root + "/disk", "1M");
+    Files.writeString(
+        root.resolve("a.late"),
+        "-object iothread,id=i -device %s,drive=d -drive if=none,id=d,format=%s,file=%s/disk"
+            .formatted(device, format, root));
+    boot(PC, 64 * MIB);
+    boolean fixed = QemuVersion.of(commands().call("query-version")).opensImagesInThreads();
+    assertThat(source.guests().getFirst().obstacle())
+        .matches(listed && !fixed ? ".* with an I/O thread, .*" : "");
   }
 
   private Process serveDisk() throws IOException {
