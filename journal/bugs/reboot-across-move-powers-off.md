@@ -15,7 +15,12 @@ alone. `virsh migrate` was not tried.
 | **hear QEMU's `POWERDOWN` through libvirt** | It needs no privilege, but cannot tell a reboot from a shutdown, so the reboot cannot be carried along. Alone, it missed a reboot that was given while the agents started. |
 | **both: the file once, on attaching** | It finds that one too, where the agent may read the file. |
 
-**Left.** An agent that is not root misses a reboot that was asked for while it was down. A shutdown of over 15 minutes can
-still end at the destination. Without a limit, a guest that ignores its button would never move.
+That left two ways, which are now closed.
+
+- An agent that was not root missed a reboot that was asked for while it was down. The packaged unit gives it
+  `CAP_DAC_READ_SEARCH`. That is no new power, since a member of libvirt's group can have any file read. An agent that
+  cannot read the file logs that for each guest.
+- A shutdown of over 15 minutes ended at the destination. The status file is now read again when that time is up, and a guest
+  that is still to reboot stays, listed with the reason. Only a plain shutdown is given up on, which means the same on any host.
 
 **Test.** `LibvirtDriverIT.aGuestThatWasAskedToRebootMovesOnlyOnceItHas`.
