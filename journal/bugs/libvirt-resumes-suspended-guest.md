@@ -1,6 +1,6 @@
 # libvirt resumes a suspended guest whose copy breaks
 
-**Open,** in part. Found by a reading of the libvirt driver.
+**Fixed.** Found by a reading of the libvirt driver.
 
 **How it shows.** Someone suspends a guest in mid-copy, and its source's agent or daemon dies before the agent has drained
 that copy. The guest runs again.
@@ -23,7 +23,16 @@ suspended. `LibvirtDriverIT.aDrainThatOutlastsOneWaitIsStillWaitedFor` shows the
 suspend. The agent hears QEMU's `STOP`, notes it when the daemon hangs up, and suspends the guest again as soon as it has
 attached to the next one. It does so only if the guest still runs by that daemon's resume. The guest runs for that moment.
 
-**Open for the agent's death,** for the reason in the table: a later agent cannot tell, and to stop a guest on a guess is a harm too.
+**Fixed for the agent's death.** A later agent cannot tell, so the copy must not break. A shell now shares the agent's end of
+each stream (`StreamKeeper`). If the agent dies before its own stop, that shell starts a small JVM, which drains the copy of a suspended guest and
+breaks any other. libvirt goes on with a Perform whose client has gone, and leaves the guest stopped once it has completed.
 
-**Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`. `aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies`
-is expected to fail.
+| option | why not |
+| --- | --- |
+| relay every copy through a watchdog, as a throttled one is | It costs a JVM for each copy, and another copy of each byte. |
+| give the socket to a child of the JDK's | That closes all other files in a child, and a socket cannot be opened again by its path. |
+
+**What is assumed.** A suspend can still fall between the last look at the guest and the break of its copy, some milliseconds.
+And the shell must outlive the agent, as the packaged unit has it.
+
+**Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`, and `...ThoughItsAgentDies`.

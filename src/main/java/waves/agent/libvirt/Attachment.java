@@ -12,7 +12,9 @@ import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Polling;
+import waves.agent.qemu.StreamKeeper;
 import waves.agent.qemu.Watchdog;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.Volumes;
@@ -90,6 +92,15 @@ final class Attachment implements Closeable {
   /** This host as it is now, to be asked on that connection. */
   Need.Host host(Libvirt libvirt) throws IOException {
     return new Need.Host(libvirt, new Places(folder, Mounts.OWN), volumes);
+  }
+
+  StreamKeeper keep(Outgoing copy, String vm) throws IOException {
+    try {
+      return new StreamKeeper(copy, OrphanedCopy.command(socket, vm), notes.file(vm, "watchdog"));
+    } catch (IOException e) {
+      copy.close();
+      throw e;
+    }
   }
 
   Watchdog watchdog(String vm) {

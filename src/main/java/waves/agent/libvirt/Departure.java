@@ -21,6 +21,7 @@ import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.RunState;
+import waves.agent.qemu.StreamKeeper;
 import waves.agent.qemu.Watchdog;
 import waves.site.Json;
 
@@ -42,6 +43,7 @@ final class Departure implements ReadableByteChannel {
   private final Libvirt libvirt;
   private final Notes notes;
   private final StalledReboot reboot;
+  private final StreamKeeper keeper;
   private final Path latchImage;
   private final boolean preservesCrash;
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
@@ -97,6 +99,8 @@ final class Departure implements ReadableByteChannel {
         };
     long memoryBytes = libvirt.usedMemoryBytes(domain);
     copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
+    keeper = attachment.keep(copy, domain.name());
+    copy.whenClosed(() -> keeper.end(mayBeSuspended()));
     // QEMU would go on sending, throttled perhaps, for a daemon that has died.
     var _ = libvirt.connection.ended().thenRun(copy::close);
   }
@@ -109,6 +113,7 @@ final class Departure implements ReadableByteChannel {
   void heard(String event) {
     if (event.equals("GUEST_PANICKED") && !preservesCrash && !performed.isDone()) {
       panicked = true;
+      keeper.end(false);
       copy.breakOff("the guest panicked during its copy");
     } else if (event.equals("STOP") || event.equals("RESUME")) {
       suspended = event.equals("STOP") && !stopped && !lastEvent.matches(CAUSES);
@@ -126,6 +131,14 @@ final class Departure implements ReadableByteChannel {
     }
   }
 
+  private boolean mayBeSuspended() {
+    try {
+      return libvirt.state(domain) == State.MIGRATING && !performed.isDone();
+    } catch (IOException unknown) {
+      return true;
+    }
+  }
+
   Progress progress() throws IOException {
     if (!stopped) {
       requireRunning();
@@ -136,6 +149,7 @@ final class Departure implements ReadableByteChannel {
   void stopAndFinish() throws IOException {
     digestAtStop = liveDigest();
     requireRunning();
+    keeper.end(false); // From now on a stop is the agent's, which libvirt may undo.
     // The job keeps others out only until the final copy is over.
     var _ = DiskLatches.close(libvirt.monitor(domain), latchImage, true);
     copy.stop(this::suspend);

@@ -43,6 +43,8 @@ final class LibvirtGuest implements DrivenGuest {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
   static final Duration HUNG_AFTER = Duration.ofSeconds(5);
 
+  private static final Duration ORPHAN_ENDS = Duration.ofSeconds(10);
+
   final Pacing pacing = new Pacing();
 
   private final DiskRisks risks = new DiskRisks(true);
@@ -239,6 +241,8 @@ final class LibvirtGuest implements DrivenGuest {
 
   Description describe() throws IOException {
     Domain domain = requireRunning();
+    // The copy of an agent that has just died lasts until its keeper has looked at the guest.
+    var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
     requireFit(QemuVersion.of(client().monitor(domain).call("query-version")).objection());
     risks.forget();
     requireNone(risks.obstacle(client().monitor(domain)));

@@ -223,6 +223,15 @@ public final class Outgoing implements ReadableByteChannel {
     return canThrottle() ? 0 : looks.sweepS();
   }
 
+  Path socketPath() throws IOException {
+    return socket.path();
+  }
+
+  /** The step runs in a thread of its own. */
+  public void whenClosed(Runnable step) {
+    var _ = closed.thenRunAsync(step, Thread::startVirtualThread);
+  }
+
   public boolean canThrottle() {
     return watchdog != null;
   }

@@ -37,7 +37,7 @@ final class SourceSocket {
   private volatile boolean released;
   private volatile boolean shut;
 
-  private SourceSocket(SocketChannel socket) throws IOException {
+  SourceSocket(SocketChannel socket) throws IOException {
     this.socket = socket;
     selector = Selector.open();
     socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
@@ -88,6 +88,10 @@ final class SourceSocket {
     released = true;
     socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
     selector.wakeup();
+  }
+
+  Path path() throws IOException {
+    return ((UnixDomainSocketAddress) socket.getLocalAddress()).getPath();
   }
 
   boolean isReleased() {

@@ -134,6 +134,15 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   }
 
   private List<String> command(Path stream, String standbyPid) {
+    return java(
+        main,
+        arguments,
+        "-D%s=%s".formatted(SOCKET, stream),
+        "-D%s=%s".formatted(STANDBY, standbyPid));
+  }
+
+  /** The command line of a small JVM beside the agent. */
+  public static List<String> java(Class<?> main, List<String> arguments, String... options) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -144,12 +153,9 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
                 "-Xmx32m",
                 "-XX:+DisplayVMOutputToStderr",
                 "-Xlog:disable",
-                "--enable-native-access=ALL-UNNAMED",
-                "-D%s=%s".formatted(SOCKET, stream),
-                "-D%s=%s".formatted(STANDBY, standbyPid),
-                "-cp",
-                System.getProperty("java.class.path"),
-                main.getName()));
+                "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(List.of(options));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     command.addAll(arguments);
     return command;
   }
@@ -209,7 +215,8 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
         } else if (!Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
           return status;
         }
-        looks.hasStood = overdue;
+        // QEMU may have been frozen since its first answer.
+        looks.hasStood |= looks.standsFor(SyncTimer.HARMLESS_GAP);
         boolean active = phase.equals("active");
         looks.read(
             migration.at("/ram/dirty-sync-count").asLong(),

@@ -26,6 +26,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -827,6 +828,10 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThatIOException()
         .isThrownBy(() -> shakeHands(source, destination))
         .withMessageContaining("asked to shut down or reboot");
+    for (Path note : MoreFiles.listFiles(hosts.daemon(SOURCE).home.resolve("notes"))) {
+      Files.setLastModifiedTime(note, FileTime.fromMillis(0));
+    }
+    assertThat(source.guests().getFirst().obstacle()).contains("has yet to obey");
     enterPowerState(POWER_OFF);
     await().atMost(LIMIT).until(() -> source.guests().getFirst().obstacle().isEmpty());
     await().atMost(LIMIT).until(() -> runState().equals("running"));
@@ -1024,10 +1029,13 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
   }
 
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(value = "libvirt-resumes-suspended-guest", failsWith = "the suspended guest")
-  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled)
+      throws IOException {
+    if (throttled) {
+      source.expectThrottle(VM);
+    }
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       administer(SOURCE, Libvirt::suspend);

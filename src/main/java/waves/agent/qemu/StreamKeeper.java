@@ -1,0 +1,126 @@
+package waves.agent.qemu;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.channels.SocketChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shell that shares the agent's end of a stream, so that the agent's death does not break the
+ * migration. It then runs a program, whose standard input is that socket.
+ *
+ * <p>The C library starts it, since the JDK passes no socket on to a child.
+ */
+public final class StreamKeeper {
+  /** It closes every other file that it has inherited. A line of input dismisses it. */
+  private static final String SCRIPT =
+      """
+      for file in /proc/self/fd/*; do
+        n=${file##*/}
+        ((n < 3 || n == $1)) || exec {n}<&-
+      done
+      exec >/dev/null 2>&1
+      read -r _ || exec "${@:3}" <&"$1" 2>>"$2"
+      """;
+
+  private static final int AF_UNIX = 1;
+  private static final int ADDRESS_BYTES = 128;
+  private static final MethodHandle GETSOCKNAME =
+      libc("getsockname", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle POPEN = libc("popen", ADDRESS, ADDRESS, ADDRESS);
+  private static final MethodHandle FPUTC = libc("fputc", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle PCLOSE = libc("pclose", JAVA_INT, ADDRESS);
+
+  private final MemorySegment input;
+  private final AtomicBoolean told = new AtomicBoolean();
+
+  /** {@code log} takes the program's errors. */
+  public StreamKeeper(Outgoing copy, List<String> program, Path log) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      List<String> words = new ArrayList<>(OwnSession.PREFIX);
+      words.addAll(List.of("bash", "-c", SCRIPT, "waves-stream-keeper"));
+      words.addAll(List.of(descriptor(copy.socketPath(), arena), log.toString()));
+      words.addAll(program);
+      String line =
+          words.stream()
+              .map(word -> word.replace("'", "'\\''"))
+              .collect(joining("' '", "exec '", "'"));
+      input = (MemorySegment) call(POPEN, arena.allocateFrom(line), arena.allocateFrom("we"));
+    }
+    if (input.equals(MemorySegment.NULL)) {
+      throw new IOException("cannot start a shell to keep the stream open");
+    }
+  }
+
+  /** Has it run its program now, or else end without that. Only the first call counts. */
+  public void end(boolean runProgram) {
+    if (!told.getAndSet(true)) {
+      Thread.ofPlatform().daemon().start(() -> awaitEnd(runProgram));
+    }
+  }
+
+  /** For the program: lets the migration of a stopped guest finish, and discards its stream. */
+  public static void drainInherited() throws IOException {
+    var socket = new SourceSocket((SocketChannel) System.inheritedChannel());
+    socket.release();
+    socket.drain();
+  }
+
+  private void awaitEnd(boolean runProgram) {
+    try {
+      if (!runProgram) {
+        var _ = call(FPUTC, (int) '\n', input);
+      }
+      var _ = call(PCLOSE, input);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(StreamKeeper.class).warn("cannot end the keeper of a stream", e);
+    }
+  }
+
+  private static String descriptor(Path socket, Arena arena) throws IOException {
+    MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path file : files) {
+        String number = file.getFileName().toString();
+        MemorySegment room = arena.allocateFrom(JAVA_INT, ADDRESS_BYTES - 1);
+        if (call(GETSOCKNAME, Integer.parseInt(number), address.fill((byte) 0), room).equals(0)
+            && address.get(JAVA_SHORT, 0) == AF_UNIX
+            && address.getString(Short.BYTES).equals(socket.toString())) {
+          return number;
+        }
+      }
+    }
+    throw new IOException("the stream at " + socket + " is closed");
+  }
+
+  private static Object call(MethodHandle function, Object... arguments) throws IOException {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IOException("cannot call the C library", e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // Servers are started with native access.
+  private static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+  }
+}
