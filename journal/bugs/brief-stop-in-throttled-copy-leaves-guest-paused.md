@@ -13,5 +13,9 @@ that only after it has probed the storage, and QEMU answers late in a final copy
 nothing. A `cont` 0.1 s after the `stop` worked, with real agents and a busy Linux guest under emulation.
 
 **Left.** QEMU still refuses a `cont` between its own stop and the agent's cancel. The caller gets an error, and can repeat it.
+No way to close that is known, by the source of 8.2, 10.0 and 11.2. `cont` is refused in the state `finish-migrate`. QEMU enters
+that as soon as a stopped guest has nothing left to send, whatever the hold and the threshold, and before any client hears of it.
+A bitmap that never drains would keep something left, but from 9.0 to 11.0 it also ends the looks for dirty pages. And QEMU tells
+no other monitor of a refused command, so the agent cannot repeat it.
 
 **Test.** `QemuHazardsIT.aBriefStopInACopyThatMayBeThrottledIsUndone`.

@@ -49,7 +49,10 @@ that were sent, so that look finds new ones, and the next is as many pages away.
 - At any look, a processor's thread can be preempted between finding a page dirty and clearing its flag. Every live
   migration of an emulated guest has that race.
 
-The cure for the first is QEMU's: set the flags again whenever a look cleared any bit.
+The cure for the first is QEMU's: set the flags again whenever a look cleared any bit. The agent cannot stand in for it.
+No monitor command dirties a page, and a flush of the TLB after the look comes too late for the pages that QEMU has already
+buffered. To refuse emulated guests, or their throttles, would end every trial of real agents on a machine without KVM. So the manual says that
+emulation is for trials, and labs compare each move.
 
 **Labs** now compare every move of a real guest (`MoveCheck`). Comparing the destination's memory would need its resume
 held, which would spoil the pause. So the lab reads the pages out of the stream as it leaves the source's QEMU, compares

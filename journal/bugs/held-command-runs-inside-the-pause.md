@@ -20,8 +20,15 @@ So nothing that the agent can ask shows it, and waiting 30 s does not help, sinc
 after an abort waits for it too. No fix was built: the first option is what d6cb82d did, and it [ran a guest twice](../libvirt-custody.md#the-sources-job).
 
 **Weighed again.** `max_queued` in `qemu.conf` makes libvirt refuse a call instead of holding it. By its source it counts the
-migration's own calls and the agent's too, so one waiting call could fail the move, and it is a setting for the whole host. It
-was not tried. The [disk latches](../others-acts.md) make a held snapshot or block job fail at once, but do nothing for a held
+migration's own calls and the agent's too, so one waiting call could fail the move, and it is a setting for the whole host. With it
+set to 2, plain moves still worked, and the test's call still ran. The [disk latches](../others-acts.md) make a held snapshot or block job fail at once, but do nothing for a held
 `detach-disk`. So this is part of the [assumption](../../docs/promises.md#what-is-assumed) that nobody acts on a guest in its switchover.
+
+Two more ways were weighed, and not built.
+
+| option | why not |
+| --- | --- |
+| begin a second job the moment that the first ends | The waiting call may win that race. And a daemon that finds such a job cancelled resumes the guest, as it would for the first. |
+| send by monitor commands, with no job at all | Nothing would be held back. But Perform also hands over the lock manager's leases and the TPM, and makes the cookie for Finish. And a call that is given in the pause itself would still run there. |
 
 **Test.** `LibvirtDriverIT.aCallThatLibvirtHoldsBackInTheCopyDoesNotRunInThePause`, expected to fail.
