@@ -39,5 +39,16 @@ under heavy chatter cured none of them. The script passes on real processes, wit
 **Test.** `PlanAndNightTest.aMoveWhoseChatterIsInTheWayOfAWindowIsPutBack`, `aHallFitsOnlyIfTheNightKeepsItsWindows` and
 `aGuestThatGainsTooSlowlyIsThrottledOnlyIfItsWindowNeedsIt`.
 
+**Groups that are found split.** Of 4,000 more halls, 3,516 fitted and 10 lost a window. Two causes were mended:
+
+- The night leaves a VM to its turn for half of its slack. A split group whose window opened in that slack then took the VM's port until the close. Such a
+  VM now presses at once. That cured 4 of the 10. On 3,000 further halls it cured none of the 8 that fitted and failed.
+- In 3 of those 8 the plan had a split group whole with seconds to spare. The night allows it half as long again, and so turned it back. The plan now allows that too. Another hall of the 3,000 had begun to fail meanwhile, so 6 are left.
+
+Pressing every window at its planned start cured two more of the first ten, broke one, and changed none of the further halls. It was not kept.
+
+What is left has no common cause. A switchover at a pause limit of 30 ms is given up, and the window holds no second copy. A group that is timed for the opening ends
+10 s late, in a window of 20 s. Or chatter puts the night a minute behind. A plan could only refuse all such halls, nearly all of which keep their windows.
+
 **Cost.** Neighbours wait for a window, and a move that is put back is copied again. Of the 600 halls, 11 do not fit though their nights keep
 every window, against 3 before. Most of them end within seconds of a close.

@@ -18,6 +18,7 @@ import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Site;
+import waves.site.SwitchWindow;
 import waves.site.Times;
 import waves.site.Units;
 import waves.site.Vm;
@@ -90,7 +91,7 @@ final class Advice {
     }
     for (Unit unit : wholeAfterWindow()) {
       binds.add(
-          "group %s: it starts split, and is made whole after its window has closed"
+          "group %s: it starts split, and may turn back, or be made whole after its window has closed"
               .formatted(unit.name()));
     }
     int stuck = blocked(Cause.CANNOT_MOVE_LIVE).size();
@@ -204,14 +205,17 @@ final class Advice {
 
   /** How long a group that starts split may stay so. */
   private static double splitS(Unit unit) {
-    return unit.endS() + Rehearsal.flowDoubtS(unit.timeS());
+    // In a window the night allows it a margin, and turns it back or calls it blocked without.
+    double marginS =
+        unit.window().equals(SwitchWindow.ALWAYS) ? 0 : (CrossingTime.MARGIN - 1) * unit.timeS();
+    return unit.endS() + Math.max(marginS, Rehearsal.flowDoubtS(unit.timeS()));
   }
 
-  /** The groups that start split, and will pass their windows to be whole. */
+  /** The groups that start split, and may pass their windows to be whole, or turn back. */
   private List<Unit> wholeAfterWindow() {
     long zeroEpochMs = plan.backlog().beginsEpochMs();
     return plan.units().stream()
-        .filter(unit -> unit.split() && unit.endS() > unit.window().closesInS(zeroEpochMs))
+        .filter(unit -> unit.split() && splitS(unit) > unit.window().closesInS(zeroEpochMs))
         .filter(unit -> Double.isFinite(forecast.timeS()))
         .limit(MOST_GUESTS_NAMED)
         .toList();

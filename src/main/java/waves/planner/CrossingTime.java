@@ -8,6 +8,9 @@ import waves.planner.JointConvergence.Member;
  * compression only for a VM that cannot converge raw.
  */
 public final class CrossingTime {
+  /** A split group is allowed this many times its predicted time. */
+  public static final double MARGIN = 1.5;
+
   private final CostModel costs;
   private final WireRate room;
   private final Resources resources = new Resources();

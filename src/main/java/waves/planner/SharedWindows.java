@@ -1,5 +1,8 @@
 package waves.planner;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,15 +46,24 @@ final class SharedWindows {
   /**
    * After a rehearsal, when each job's window presses. The night may leave a job to its turn until
    * half of its slack is used, since going out of turn parks others. Jobs that share a window have
-   * only the slack of the last of them, and one that was begun sooner has none.
+   * only the slack of the last of them, and one that was begun sooner has none. Nor has one in
+   * whose slack a group is split, since that group may take all the rate.
    */
   static ToDoubleFunction<Job> pressingS(List<Job> jobs) {
     Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
     jobs.stream()
         .filter(job -> Double.isFinite(job.closesS) && !job.staged && !job.late)
         .forEach(job -> lastEndsS.merge(job.window, job.endS, Math::max));
+    RangeSet<Double> taken = TreeRangeSet.create();
+    jobs.stream()
+        .filter(job -> job.staged && job.obstacle == null)
+        .forEach(job -> taken.add(Range.closed(Math.min(job.startS, job.endS), job.endS)));
     return job ->
         job.aheadS + job.slowedS > 0
+                || (!job.staged
+                    && Double.isFinite(job.closesS)
+                    && job.endS < job.closesS
+                    && taken.intersects(Range.open(job.endS, job.closesS)))
             ? job.windowReleaseS()
             : Math.min(
                 Math.max(0, job.startS)

@@ -70,7 +70,13 @@ class PlanAndNightTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"busy-guest-on-shared-port", "window-at-end-of-night"})
+  @ValueSource(
+      strings = {
+        "busy-guest-on-shared-port",
+        "window-at-end-of-night",
+        "split-group-in-the-slack",
+        "split-group-in-short-window"
+      })
   void aHallFitsOnlyIfTheNightKeepsItsWindows(String hall) throws Exception {
     World world = stored(hall);
     boolean kept = new Drill(world).evacuate().finish().blocked().isEmpty();

@@ -15,6 +15,7 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.ClusterView.Split;
+import waves.planner.CrossingTime;
 import waves.planner.Directives;
 import waves.planner.DrainTerms;
 import waves.planner.LinkRates;
@@ -34,7 +35,7 @@ import waves.site.Vm;
  */
 final class SplitGuard {
   /** A way is allowed this many times its predicted time, and the way back this share besides. */
-  static final double MARGIN = 1.5;
+  static final double MARGIN = CrossingTime.MARGIN;
 
   private static final double RESERVE_SHARE = 0.15;
 
