@@ -1,5 +1,6 @@
 package waves.planner;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -138,6 +139,20 @@ public final class Destinations {
       plan(mover, kept);
     }
     return found == null ? null : found.host;
+  }
+
+  /** Books a VM that has no destination in that hall, and returns whether it found room. */
+  boolean placeIn(Vm vm, String hall) {
+    HostCapacity found = findIn(hall(hall), vm, _ -> true);
+    if (found != null) {
+      plan(vm, found);
+    }
+    return found != null;
+  }
+
+  /** By VM that has one, its destination. */
+  Map<String, String> all() {
+    return Map.copyOf(Maps.transformValues(capacityOf, capacity -> capacity.host.name()));
   }
 
   /** The hall in which it was booked comes first, and a member of a group has no other. */

@@ -109,12 +109,18 @@ final class HallChoice {
             1.001
                 * sizeBytes(jobs)
                 / (1 + freeBytes.values().stream().mapToDouble(Double::doubleValue).sum()));
-    freeBytes.replaceAll((_, bytes) -> stretch * bytes);
+    freeBytes.replaceAll((_, free) -> stretch * free);
+    Map<Demand, Double> bytes = Maps.transformValues(byDemand, HallChoice::sizeBytes);
+    LinkRates room = links.rehearsed(Map.of(), pairs);
+    double leastS = new HallShares(bytes, this::freeBytes, room).timeS();
+    // A hall is also full once its paths are. Those that have time in hand can make up a delay.
     var shares =
         new HallShares(
-            Maps.transformValues(byDemand, HallChoice::sizeBytes),
-            this::freeBytes,
-            links.rehearsed(Map.of(), pairs));
+            bytes,
+            hall ->
+                Math.min(
+                    freeBytes(hall), 1.001 * leastS * bytesPerSInto(hall, bytes.keySet(), room)),
+            room);
     jobs.stream().filter(job -> job.halls.size() == 1).forEach(this::note);
     byDemand.forEach((demand, order) -> {
       if (demand.halls().size() > 1) {
@@ -122,6 +128,16 @@ final class HallChoice {
         deal(order, hall -> shares.of(demand, hall));
       }
     });
+  }
+
+  private static double bytesPerSInto(String hall, Set<Demand> demands, LinkRates room) {
+    return 1
+        + demands.stream()
+            .filter(demand -> demand.halls().contains(hall))
+            .map(demand -> new HallPair(demand.from(), hall))
+            .distinct()
+            .mapToDouble(room::between)
+            .sum();
   }
 
   private void noteApps(Demand demand) {

@@ -56,6 +56,10 @@ public final class Planner {
       Map<String, Double> pausesS) {}
 
   private final Backlog backlog;
+
+  /** The hosts of the VMs that are not being planned. */
+  private final Map<String, String> booked;
+
   private final Resources resources = new Resources();
   private final Map<String, Writes> measured;
   private final PastMoves pastMoves;
@@ -77,6 +81,19 @@ public final class Planner {
       PastMoves pastMoves,
       Progress progress,
       boolean keepHosts) {
+    this(backlog, backlog.goals(), Map.of(), measured, states, pastMoves, progress, keepHosts);
+  }
+
+  private Planner(
+      Backlog backlog,
+      Map<String, Goal> goals,
+      Map<String, String> booked,
+      Map<String, Writes> measured,
+      Map<Hop, LinkState> states,
+      PastMoves pastMoves,
+      Progress progress,
+      boolean keepHosts) {
+    this.booked = booked;
     this.backlog = backlog;
     this.pastMoves = pastMoves;
     this.measured = measured;
@@ -86,7 +103,7 @@ public final class Planner {
     this.states = states;
     links = new PlannedLinks(backlog, states);
     Impediments impediments = StoresInTheWay.addedTo(backlog);
-    for (Job job : Job.of(backlog)) {
+    for (Job job : Job.of(backlog.withGoals(goals))) {
       List<Blocked> members = hasPath(job) ? impediments.blocking(job) : pathless(job);
       immovable.addAll(members);
       if (members.isEmpty()) {
@@ -95,7 +112,7 @@ public final class Planner {
       }
     }
     Predictor predictor = predictor();
-    var unplanned = new Destinations(backlog, Map.of());
+    var unplanned = new Destinations(backlog, booked);
     floorS = floorS(unplanned);
     jobs.forEach(job -> HallChoice.narrow(job, unplanned, links, predictor));
     route(jobs);
@@ -257,6 +274,20 @@ public final class Planner {
     return fewer > 0 || (fewer == 0 && quicker) ? kept : fresh;
   }
 
+  /**
+   * Plans for these of the backlog's goals alone, where the other VMs have been given those hosts.
+   */
+  static Plan planPart(
+      Backlog backlog,
+      Map<String, Goal> goals,
+      Map<String, String> booked,
+      Map<String, Writes> measured,
+      Map<Hop, LinkState> states,
+      Progress progress) {
+    return new Planner(backlog, goals, booked, measured, states, PastMoves.NONE, progress, false)
+        .toPlan();
+  }
+
   /** Whether it misses a window, or a host takes longer than the links do. */
   private boolean mayHaveWorseHosts(Plan plan) {
     Map<Kind, Double> boundsS = new EnumMap<>(Kind.class);
@@ -323,7 +354,7 @@ public final class Planner {
         .filter(job -> job.late || (job.obstacle != null && !job.urgent()))
         .forEach(last::add);
     for (int round = 1; ; round++) {
-      var fresh = new Destinations(backlog, Map.of());
+      var fresh = new Destinations(backlog, booked);
       homeless.clear();
       homeless.putAll(
           Placement.place(backlog, fresh, byEnd.stream().filter(not(last::contains)).toList()));
@@ -339,7 +370,7 @@ public final class Planner {
 
   /** Gives the jobs that can cross their earlier hosts, and the others what room is left. */
   private Destinations keep(List<Job> byEnd, Map<String, String> earlier) {
-    var kept = new Destinations(backlog, Map.of());
+    var kept = new Destinations(backlog, booked);
     Map<Job, Vm> unplaced = Placement.keep(backlog, kept, byEnd, earlier);
     homeless.clear();
     homeless.putAll(unplaced);
@@ -405,7 +436,8 @@ public final class Planner {
     Forecast forecast = rehearse(byStart);
     ToDoubleFunction<Job> pressingS = SharedWindows.pressingS(byStart);
     Map<Job, Unit> units = new LinkedHashMap<>();
-    Map<String, String> destinations = new LinkedHashMap<>();
+    Map<String, String> destinations =
+        new LinkedHashMap<>(booked.isEmpty() ? Map.of() : book.all());
     for (Job job : Ordering.sortedByStart(byStart)) {
       units.put(job, unit(job, pressingS.applyAsDouble(job)));
       for (PlannedMove move : job.moves) {

@@ -228,6 +228,13 @@ final class CriticalPath {
         usualLeftS = Math.max(countedPortS, usualLinksS);
         backlogs.adopt(count.load, CRITICAL_PORT_SHARE * usualLeftS);
         countedRackS = backlogs.busiestRackS();
+        for (HallPair halls : pairs) {
+          PairRoom paths = bandwidth.of(halls);
+          paths.critical =
+              countedBytes.size() > 1
+                  && countedBytes.getOrDefault(halls, 0.0)
+                      >= CRITICAL_SHARE * usualLeftS * paths.usual().bytesPerS();
+        }
       }
     }
     leftS =
@@ -414,7 +421,7 @@ final class CriticalPath {
    * every move, those that are also long or on a slow host so still come first.
    */
   double criticality(CommitGroup group) {
-    double paths = hasBusyPaths(group) ? BUSY_PATHS : 0;
+    double paths = group.paths().critical ? BUSY_PATHS : 0;
     if (fillsLinks(group)) {
       return paths;
     }
@@ -426,13 +433,6 @@ final class CriticalPath {
       ports = Math.max(ports, rests ? busy - 0.5 : busy);
     }
     return paths + ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
-  }
-
-  /** Whether its own paths have so much left that it cannot leave a shared link to other halls. */
-  private boolean hasBusyPaths(CommitGroup group) {
-    return countedBytes.size() > 1
-        && countedBytes.getOrDefault(group.halls(), 0.0)
-            >= CRITICAL_SHARE * usualLeftS * group.paths().usual().bytesPerS();
   }
 
   /**

@@ -25,6 +25,9 @@ final class PairRoom {
   /** Much of the room had no use in the last round. */
   boolean wasIdle;
 
+  /** It has so much left to carry that it cannot leave a shared link to other halls. */
+  boolean critical;
+
   /** Since when some of it has had no use but to send raw. */
   double spareSinceS = Double.POSITIVE_INFINITY;
 

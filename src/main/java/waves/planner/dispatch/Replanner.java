@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Amendment;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
@@ -22,6 +23,7 @@ import waves.planner.Writes;
 import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
 import waves.site.Hop;
+import waves.site.Site;
 import waves.site.Vm;
 
 /** Keeps a plan: at once from what is known, again with measured rates, and after a change. */
@@ -58,6 +60,9 @@ final class Replanner {
 
   private @Nullable Current current;
   private @Nullable Current arrived;
+
+  /** The inventory of the latest plan, but for its VMs. */
+  private @Nullable Site plannedFrame;
 
   private long revision = -1;
   private long workRevision = -1;
@@ -120,13 +125,13 @@ final class Replanner {
       sorting = false;
       measured = sampler.knownShare() >= MEASURED_SHARE;
     }
-    if (!running
-        && (asked
-            || hasLearned(nowS)
-            || knowsMoreCompression(nowS)
-            || isOutdated(nowS)
-            || isOutOfOrder())) {
-      start(nowS);
+    if (!running) {
+      boolean whole = asked || hasLearned(nowS) || knowsMoreCompression(nowS);
+      if (whole || isOutdated(nowS)) {
+        start(whole, nowS);
+      } else if (isOutOfOrder()) {
+        start(true, nowS);
+      }
     }
     return fresh;
   }
@@ -168,7 +173,11 @@ final class Replanner {
     return sampler.compressible(nowS) > 2 * plannedCompressible;
   }
 
-  private void start(double nowS) {
+  /** {@code whole} is false where an {@link Amendment} to the present plan would do. */
+  private void start(boolean whole, double nowS) {
+    Site frame = cluster.inventory().withVms(List.of());
+    Plan amendable = whole || current == null || !frame.equals(plannedFrame) ? null : current.plan;
+    plannedFrame = frame;
     plannedCompressible = Math.max(plannedCompressible, sampler.compressible(nowS));
     boolean learned = measured || hasLearned(nowS);
     changed = revision != cluster.revision();
@@ -201,15 +210,15 @@ final class Replanner {
             splitsLeftS,
             current == null || revised ? Set.of() : current.plan.missedWindows());
     cluster.background(
-        () ->
-            prepare(
-                rearrange.apply(
-                    Planner.replan(
-                        backlog.get().withCompressions(compressions.get()),
-                        writes.get(),
-                        links,
-                        progress)),
-                revised),
+        () -> {
+          Backlog now = backlog.get().withCompressions(compressions.get());
+          Map<String, Writes> known = writes.get();
+          Plan plan =
+              amendable == null ? null : Amendment.of(amendable, now, known, links, progress);
+          return prepare(
+              plan != null ? plan : rearrange.apply(Planner.replan(now, known, links, progress)),
+              revised);
+        },
         result -> {
           arrived = result;
           chatter.follow(sampled);

@@ -154,6 +154,8 @@ final class Vacancies {
 
   /** Whether another move should stand ready. One does even while the links are full. */
   boolean wantsMore(HallPair halls) {
-    return soon.balance(halls) > -1;
+    PairRoom paths = bandwidth.of(halls);
+    return soon.balance(halls) > -1
+        || (paths.critical && soon.used().getOrDefault(halls, 0.0) < paths.now().bytesPerS() + 1);
   }
 }

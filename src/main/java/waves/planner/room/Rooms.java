@@ -3,6 +3,7 @@ package waves.planner.room;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,10 @@ import waves.site.Site;
 public final class Rooms {
   private final ClusterView cluster;
   private Map<String, TwoWayLink> links = new LinkedHashMap<>();
+
+  /** Those that later files have dropped too, since the next files may bring them back. */
+  private final Map<String, TwoWayLink> known = new HashMap<>();
+
   private Topology topology;
 
   private long revision = -1;
@@ -45,7 +50,7 @@ public final class Rooms {
       Site site = cluster.outbound();
       Map<String, TwoWayLink> next = new LinkedHashMap<>();
       for (Link link : site.links()) {
-        TwoWayLink both = links.get(link.name());
+        TwoWayLink both = known.get(link.name());
         Hop out = site.outward(link);
         both =
             both != null
@@ -57,6 +62,7 @@ public final class Rooms {
         next.put(link.name(), both);
       }
       links = next;
+      known.putAll(next);
       topology = new Topology(site);
     }
     return links;
