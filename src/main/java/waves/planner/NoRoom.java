@@ -37,16 +37,20 @@ final class NoRoom {
   }
 
   Obstacle obstacle(Job job, Vm misfit) {
-    String hall = job.moves.getFirst().goal.hall();
+    String hall = job.hall;
     for (Host host : failing) {
       Obstacle fault = backlog.impediments().closing(host.name());
-      if (fault != null && host.hall().equals(hall) && couldHold(host, misfit)) {
+      if (fault != null && job.halls.contains(host.hall()) && couldHold(host, misfit)) {
         return new Obstacle("no sound host has room for it: " + fault.reason(), fault.fix());
       }
     }
-    String reason = reason(job, misfit, hall);
+    String everywhere =
+        job.halls.size() > 1
+            ? "it fits in none of %s: ".formatted(String.join(", ", job.halls))
+            : "";
+    String reason = everywhere + reason(job, misfit, hall);
     for (Host host : cordoned) {
-      if (host.hall().equals(hall) && couldHold(host, misfit)) {
+      if (job.halls.contains(host.hall()) && couldHold(host, misfit)) {
         return new Obstacle(
             reason + "; or lift a cordon", Shell.command("waves cordon --undo", host.name()));
       }

@@ -165,7 +165,9 @@ final class Switchovers {
     for (String member : fleet.members(unit.getFirst().vm.affinityGroup())) {
       var tracked = fleet.get(member);
       boolean there = tracked.host().hall().equals(unit.getFirst().destination().hall());
-      due += tracked.inPlay() && !there ? 1 : 0;
+      boolean counts =
+          unit.getFirst().attempt.getDrainsOnly() ? tracked.present() : tracked.inPlay();
+      due += counts && !there ? 1 : 0;
     }
     return due == unit.size();
   }

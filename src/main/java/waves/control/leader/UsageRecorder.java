@@ -11,6 +11,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.LinkUsage;
 import waves.control.proto.Usage;
 import waves.planner.Dispatcher;
+import waves.planner.Goal;
 import waves.planner.LinkState;
 import waves.planner.Outlook;
 
@@ -43,7 +44,7 @@ final class UsageRecorder {
             .setEpochMs(epochMs)
             .setVmsLeft(left)
             .setBytesLeft((double) ledger.fleet().bytesLeft())
-            .setForecastS(outlook.remainingS());
+            .setForecastS(outlook.remainingS(Goal.EVACUATION));
     for (LinkAccount account : leases.accounts().busierWays(this::sinceBytes)) {
       LinkUsage.Builder link =
           LinkUsage.newBuilder()
