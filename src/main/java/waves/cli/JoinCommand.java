@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.net.Address;
@@ -48,9 +51,16 @@ final class JoinCommand implements Callable<Integer> {
       List.of(Path.of("/run/libvirt/virtqemud-sock"), Path.of("/run/libvirt/libvirt-sock"));
 
   @Parameters(
+      index = "0",
       paramLabel = "INVITATION",
       description = "What `waves invite` made: a token, a file, or - for standard input.")
   String invitation;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "OPTION",
+      description = "After --, more options for `waves agent` or `waves scheduler`.")
+  List<String> more = List.of();
 
   @Option(names = "--hall", paramLabel = "NAME", description = "The hall that this host is in.")
   @Nullable String hall;
@@ -73,12 +83,6 @@ final class JoinCommand implements Callable<Integer> {
       description =
           "Where to take streams. Default: port 7410 of the address towards the schedulers.")
   @Nullable String listen;
-
-  @Option(
-      names = "--advertise",
-      paramLabel = "LINK=ADDRESS:PORT",
-      description = "As for `waves agent`.")
-  Map<String, String> advertise = new LinkedHashMap<>();
 
   @Option(
       names = "--out",
@@ -109,7 +113,10 @@ final class JoinCommand implements Callable<Integer> {
     Identity joined;
     if (text.startsWith("{")) {
       SchedulerKeys keys = SchedulerKeys.parse(text);
+      Map<String, String> options =
+          options(new SchedulerCommand(), "--id=x", "--cluster=x", "--data=x", "--runtime=x");
       keys.writeTo(folder);
+      folder.set(Role.SCHEDULER, options);
       joined = Identity.scheduler(keys.id());
     } else {
       joined = joinAsHost(text, folder);
@@ -185,17 +192,14 @@ final class JoinCommand implements Callable<Integer> {
     if (listen != null) {
       settings.put("LISTEN", Address.parse(listen).toString());
     } else if (folder.setting(Role.AGENT, "LISTEN").isEmpty()) {
-      String address = advertise.isEmpty() ? addressTowards(cluster) : "0.0.0.0";
+      String address =
+          more.stream().anyMatch(word -> word.startsWith("--advertise"))
+              ? "0.0.0.0"
+              : addressTowards(cluster);
       settings.put("LISTEN", new Address(address, STREAM_PORT).toString());
     }
-    if (!advertise.isEmpty()) {
-      settings.put(
-          "ADVERTISE",
-          advertise.entrySet().stream()
-              .map(each ->
-                  "--advertise=" + Shell.word(each.getKey() + "=" + Address.parse(each.getValue())))
-              .collect(Collectors.joining(" ")));
-    }
+    settings.putAll(
+        options(new AgentCommand(), "--host=x", "--cluster=x", "--hypervisor=x", "--listen=x"));
     if (hall != null) {
       settings.put("WAVES_HALL", hall);
     }
@@ -203,6 +207,20 @@ final class JoinCommand implements Callable<Integer> {
       settings.put("WAVES_RACK", rack);
     }
     return settings;
+  }
+
+  /** The variable for the further options, once the service's own command has accepted them. */
+  private Map<String, String> options(Object service, String... ofItsUnit) {
+    try {
+      new CommandLine(service)
+          .setExpandAtFiles(false)
+          .parseArgs(Stream.concat(Stream.of(ofItsUnit), more.stream()).toArray(String[]::new));
+    } catch (ParameterException e) {
+      throw new BadInput("After --: " + e.getMessage(), e);
+    }
+    return more.isEmpty()
+        ? Map.of()
+        : Map.of("OPTIONS", more.stream().map(Shell::word).collect(Collectors.joining(" ")));
   }
 
   private static String machineName() throws IOException {

@@ -67,6 +67,7 @@ class JoinIT {
     assertThat(join(token, "a-1", "--hall", "old", "--rack", "r 1")).startsWith("exit 0");
     assertThat(join(token, "a-1")).as("again, with its settings kept").startsWith("exit 0");
     assertThat(join(token, "b-1", "--hall", "new")).startsWith("exit 0");
+    assertThat(join(token, "b-1", "--", "--verfy=ping")).startsWith("exit 2").contains("--verfy");
     runAgent("a-1");
     runAgent("b-1");
     try (ApiClient client = cluster.client(VIEWER)) {
