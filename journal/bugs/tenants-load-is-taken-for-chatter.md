@@ -44,3 +44,6 @@ With tenants that rise by 16 Gbps in 40 s under small guests, the chart had 15 t
 
 Without samples from every host nothing can tell the two apart, and status now says so. Such a night can still stop, which is among the promises'
 assumptions. A test had asked the counters alone to find no chatter in the very counts in which another test asks them to find it. It was removed.
+
+**Also tried:** the lone commits with no samples at all, so that any stopped night tries one more move, and three quiet ones give the load back. Where the chatter is real, that
+move spends the reserve that the night needs to go on. One of three such halls, which had stopped and was then told who talks to whom, ended with 18 of 96 VMs moved instead of all. It was dropped.

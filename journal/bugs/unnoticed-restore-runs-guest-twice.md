@@ -16,15 +16,18 @@ than the leader, but only started over after 10 s, and that join aborted the mov
   compares only after a later entry has committed, so neither a deposed leader nor a quicker follower sets it off. Such an era also doubts
   the aborts that a source has yet to carry out, since the restored log may have made them.
 - A release's log with open moves begins an era if most generations are younger than its last event.
+- A new leader neither aborts an inherited move whose source may be `READY`, nor logs that source's join, until it has heard the destination or the
+  roll call's 5 s are over. Before, whichever agent spoke first decided. That was at first declined for its cost, which falls only on a double fault: a guest that is `READY` when both the leader and
+  its destination's agent fail stays stopped for up to 5 s instead of 0.25 s past the election. 700 seeds of `bench/faults` pass with it, under the same audit.
 
 | also considered | why not |
 | --- | --- |
 | An era at every restart of most schedulers | It needs no proof, but a crash would then keep a `READY` guest stopped for as long as its destination is silent. |
 | An era at every upgrade with open moves | The schedulers are upgraded first, and older agents cannot answer a doubt. |
-| A new leader holds a source's join until it has heard the destination | It closes the race below, but lengthens pauses after ordinary faults by up to the roll call's 5 s. |
+| Wait for the destination with no limit | After an ordinary failover, a dead destination would then keep a `READY` guest stopped until the operator spoke. |
 
-**What is left.** If the marks are overwritten in place, or come back with a machine's memory, only the agents can tell. A source that
-hears the restored log's abort before an agent that knows more has spoken still resumes, and events up to then reuse indexes.
+**What is left.** If the marks are overwritten in place, or come back with a machine's memory, only the agents can tell. A source
+still resumes if its destination's agent has restarted too or is silent through the roll call, or if a command aborts the move before that agent is heard, and events up to then reuse indexes.
 Agents of f16facc3 know no eras.
 
 **Tests.** `MarkFileTest`, and in `RestoreTest` the cases of a destination that knows more, of a source that has heard the commit, and of a release's log.

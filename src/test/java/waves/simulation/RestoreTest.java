@@ -130,6 +130,21 @@ class RestoreTest {
     assertItLandedOnce();
   }
 
+  /** The source is back 7 s after the restore, and the destination 2 s later, in the roll call. */
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "CUT", "PAUSE"})
+  void soItDoesIfItIsHeardAfterItsSource(Fault.Action lost) {
+    switchOverWhileSourceIs(lost);
+    Map<String, Long> disks = drill.simulation.log.disks;
+    drill
+        .fault(Fault.Action.CUT, destination, 9)
+        .fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 6);
+    drill.simulation.log.restore(backup);
+    drill.simulation.log.disks = disks;
+    drill.pass(60);
+    assertItLandedOnce();
+  }
+
   /** The destination's new agent has the restored log abort the move before the source is heard. */
   @Test
   void aSourceThatHasHeardTheLostCommitHasTheAbortDoubted() {

@@ -116,6 +116,10 @@ final class AgentRegistry {
     return !unheard.isEmpty();
   }
 
+  boolean isUnheard(String host) {
+    return unheard.contains(host);
+  }
+
   /** Whether a listing is due and not overdue: the leader is new, or a move outdated the last. */
   boolean awaits(String host) {
     Session session = sessions.get(host);

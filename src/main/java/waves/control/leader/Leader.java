@@ -124,7 +124,7 @@ public final class Leader {
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
-    losses = new LossWatch(ledger, prover, disks);
+    losses = new LossWatch(ledger, registry, prover, disks);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, budgets, effects);
     gate = flights.gate();
@@ -133,6 +133,7 @@ public final class Leader {
     switchovers =
         new Switchovers(
             ledger,
+            losses,
             outbox,
             wallClock,
             leases,
@@ -267,7 +268,11 @@ public final class Leader {
 
   public void received(String host, ToScheduler message, double nowS) {
     switch (message.getBodyCase()) {
-      case JOIN -> registry.join(host, message.getJoin(), () -> flights.costsSentBy(host));
+      case JOIN -> {
+        if (!losses.holdsJoinOf(host)) {
+          registry.join(host, message.getJoin(), () -> flights.costsSentBy(host));
+        }
+      }
       case REPORT -> reported(registry.session(host), message.getReport(), nowS);
       case LISTING -> {
         registry.listed(host, message.getListing());

@@ -18,11 +18,33 @@ final class LossWatch {
   private final Ledger ledger;
   private final Prover prover;
   private final DiskRecorder disks;
+  private final AgentRegistry registry;
+  private final long lastInheritedAttempt;
+  private int openChecks;
 
-  LossWatch(Ledger ledger, Prover prover, DiskRecorder disks) {
+  LossWatch(Ledger ledger, AgentRegistry registry, Prover prover, DiskRecorder disks) {
     this.ledger = ledger;
     this.prover = prover;
     this.disks = disks;
+    this.registry = registry;
+    lastInheritedAttempt = ledger.attempts().lastId();
+  }
+
+  /**
+   * Whether a lost part of the log may have committed the attempt, which its destination is about
+   * to say. Nothing should release its source's copy meanwhile.
+   */
+  boolean awaitsWordOn(Attempt attempt) {
+    return attempt.getId() <= lastInheritedAttempt
+        && attempt.getOutcome() == Outcome.UNDECIDED
+        && !attempt.getDoubted()
+        && (openChecks > 0 || registry.isUnheard(attempt.getDestination()));
+  }
+
+  /** A join aborts its host's attempts. The agent repeats one that is not answered. */
+  boolean holdsJoinOf(String host) {
+    return ledger.attempts().awaiting(host).stream()
+        .anyMatch(attempt -> attempt.getSource().equals(host) && awaitsWordOn(attempt));
   }
 
   void hear(String host, Ahead claim, double nowS) {
@@ -48,8 +70,10 @@ final class LossWatch {
               && isAhead.getAsBoolean();
         };
     if (isLost.getAsBoolean()) {
+      openChecks++;
       prover.read(
           _ -> {
+            openChecks--;
             if (isLost.getAsBoolean()) {
               disks.beginEra();
             }

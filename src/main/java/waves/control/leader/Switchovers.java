@@ -55,6 +55,7 @@ final class Switchovers {
   }
 
   private final Ledger ledger;
+  private final LossWatch losses;
   private final Outbox outbox;
   private final WallClockCheck clocks;
   private final Leases leases;
@@ -69,6 +70,7 @@ final class Switchovers {
 
   Switchovers(
       Ledger ledger,
+      LossWatch losses,
       Outbox outbox,
       WallClockCheck clocks,
       Leases leases,
@@ -80,6 +82,7 @@ final class Switchovers {
       double electedAtS) {
     this.epochMs = epochMs;
     this.ledger = ledger;
+    this.losses = losses;
     this.outbox = outbox;
     this.clocks = clocks;
     this.leases = leases;
@@ -363,12 +366,20 @@ final class Switchovers {
   }
 
   void abort(List<Flight> flights, String reason) {
-    List<Flight> open = flights.stream().filter(flight -> !flight.switchover.isDeciding()).toList();
+    List<Flight> open =
+        flights.stream()
+            .filter(flight -> !flight.switchover.isDeciding() && !mayRunElsewhere(flight))
+            .toList();
     if (!open.isEmpty()) {
       Abort.Builder abort = Abort.newBuilder().setReason(reason);
       open.forEach(flight -> abort.addAttempts(flight.cost()));
       decide(open, Entry.newBuilder().setAbort(abort));
     }
+  }
+
+  private boolean mayRunElsewhere(Flight flight) {
+    return losses.awaitsWordOn(flight.attempt)
+        && (!flight.reports.sourceHeard() || flight.reports.sourceStep() == Step.READY);
   }
 
   private void decide(List<Flight> flights, Entry.Builder record) {
