@@ -20,7 +20,7 @@ its whole copy. At 15 ms a fifth of the links' time also goes to guests that wai
 
 **Fix.** `PauseBudget.expectedTries` is a curve fitted to those medians, and the last moves get time for their retries. So it holds for the simulator's
 delays, and is only a guide for real hosts. No forecast can be within 5% of each single night, since they differ by more from each other. The range covers them: it has half as many retries at one end, and half
-as many again at the other. The bytes count the wait for the log as if it were copying, so at 15 ms they are a third too high. Such a hall still does
+as many again at the other. At first the bytes counted the wait for the log as if it were copying: 2.26 times the memory at 15 ms, where 15 seeds sent 1.41 to 1.86. They now count at most 40% of switchovers as given up, which makes 1.7. Such a hall still does
 not fit. Blocking every limit under 20 ms would have made plan and night agree, by leaving VMs that can move.
 
 ## One group, alone at the end

@@ -148,6 +148,12 @@ final class Job {
   /** It could not cross under its neighbours' chatter, so it goes before them. */
   boolean leads;
 
+  /** Some job {@link #follows} it. */
+  boolean followed;
+
+  /** The part of its bytes that stands for time in which it holds the links and sends nothing. */
+  double idleBytes;
+
   /** The neighbours that lead, and that it waits for. */
   final List<Job> follows = new ArrayList<>(0);
 
@@ -307,6 +313,7 @@ final class Job {
     copy.aheadS = aheadS;
     copy.slowedS = slowedS;
     copy.leads = leads;
+    copy.followed = followed;
     copy.maxSplitS = maxSplitS;
     copy.splitLeftS = splitLeftS;
     for (PlannedMove move : moves) {

@@ -23,6 +23,11 @@ public final class PauseBudget {
    */
   private static final double LOST_AT_LEAST_LIMIT = 0.55;
 
+  /**
+   * No greater share of switchovers is given up, since guests then wait for a quick log instead.
+   */
+  private static final double MOST_GIVEN_UP = 0.4;
+
   private static final double LOST_POWER = 1.5;
 
   /** A unit that has failed five times is left alone. */
@@ -88,6 +93,11 @@ public final class PauseBudget {
             / (LEAST_SURE_COPY_S - copyS(LEAST_LIMIT_S));
     double keptShare = 1 - LOST_AT_LEAST_LIMIT * Math.pow(shortfall, LOST_POWER);
     return Math.min(MOST_TRIES, Math.pow(keptShare, -members));
+  }
+
+  /** The part of so many {@link #expectedTries} that sends bytes. The rest is waiting. */
+  static double expectedCopies(double tries, int members) {
+    return Math.min(tries, Math.pow(1 - MOST_GIVEN_UP, -members));
   }
 
   /** How long after its stop a guest is given up on, leaving time to decide and to resume it. */

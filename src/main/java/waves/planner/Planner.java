@@ -70,9 +70,9 @@ public final class Planner {
   private final double floorS;
   private final List<Job> jobs = new ArrayList<>();
   private final List<Blocked> immovable = new ArrayList<>();
-  private final Destinations book;
+  private Destinations book;
   private final Map<Job, Vm> homeless = new LinkedHashMap<>();
-  private final List<Job> byStart;
+  private List<Job> byStart;
 
   private Planner(
       Backlog backlog,
@@ -119,6 +119,20 @@ public final class Planner {
     Stranding.find(jobs, traffic, links, predictor);
     List<List<Job>> batches = Ordering.arrange(jobs, traffic, links);
     HallChoice.choose(batches, traffic, unplanned, links);
+    schedule(batches, progress, keepHosts);
+    Set<Job> talkers = Stranding.talkers(byStart, traffic, links);
+    if (!talkers.isEmpty() || byStart.stream().anyMatch(job -> job.leads)) {
+      rehearse(byStart);
+      if (Stranding.promote(byStart, talkers, traffic, predictor())) {
+        schedule(Ordering.arrange(jobs, traffic, links), progress, keepHosts);
+        rehearse(byStart);
+      }
+      Stranding.block(byStart, predictor());
+      Stranding.keepTurns(byStart, talkers, traffic, predictor());
+    }
+  }
+
+  private void schedule(List<List<Job>> batches, Progress progress, boolean keepHosts) {
     List<Job> byEnd = Ordering.byEnd(batches, links);
     Destinations hosts = place(byEnd, progress.hosts(), keepHosts);
     List<Job> order = start(byEnd);
@@ -130,10 +144,6 @@ public final class Planner {
     }
     book = hosts;
     byStart = order;
-    if (byStart.stream().anyMatch(job -> job.leads)) {
-      rehearse(byStart);
-      Stranding.block(byStart, predictor());
-    }
   }
 
   /** Keeps the job to the halls to which a path leads, and returns whether there are any. */

@@ -113,6 +113,7 @@ final class Predictor {
     double tightestS =
         job.moves.stream().mapToDouble(move -> move.vm.maxDowntimeS()).min().orElseThrow();
     job.unluckyS = 0;
+    job.idleBytes = 0;
     for (PlannedMove move : job.moves) {
       double tries =
           PauseBudget.expectedTries(
@@ -121,8 +122,10 @@ final class Predictor {
               together ? job.moves.size() : 1);
       tries = 1 + (tries - 1) * (1 + LUCK_SHARE * Math.signum(rates.doubt() - 1));
       job.unluckyS = Math.max(job.unluckyS, UNLUCKY_TIMES * (tries - 1) * move.timeS());
+      double copies = PauseBudget.expectedCopies(tries, together ? job.moves.size() : 1);
+      job.idleBytes += move.bytes * (tries - copies);
       move.bytes *= tries;
-      move.memoryBytes *= tries;
+      move.memoryBytes *= copies;
     }
   }
 

@@ -152,6 +152,10 @@ final class Rehearsal {
       job.endS = Math.max(job.opensS, leadS + at.applyAsDouble(job.endS));
     }
     night.spells.replaceAll(spell -> end.of(spell).delayed(leadS));
+    double sentShare =
+        1
+            - movable.stream().mapToDouble(job -> job.idleBytes).sum()
+                / Math.max(1, movable.stream().mapToDouble(job -> job.bytes).sum());
     return new Forecast(
         stopped
             ? Double.POSITIVE_INFINITY
@@ -160,8 +164,8 @@ final class Rehearsal {
                 .reduce(leadS + end.at(night.nowS), Math::max),
         floorS,
         movable.stream().mapToDouble(job -> job.memoryBytes).sum(),
-        bytes,
-        night.uncompressedBytes,
+        bytes * sentShare,
+        night.uncompressedBytes * sentShare,
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,

@@ -1,12 +1,21 @@
 package waves.planner;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import waves.planner.Job.PlannedMove;
 import waves.site.HallPair;
 import waves.site.Units;
+import waves.site.Vm;
 
 /**
  * Finds the jobs that their neighbours would strand. Chatter that only passes makes a busy guest
@@ -23,12 +32,17 @@ final class Stranding {
   /** One that does not lead begins this many copies, under the chatter, before its window opens. */
   private static final double EARLY_TIMES = 1.5;
 
+  /** Chatter that takes less than this share of the room strands nobody. */
+  private static final double NOTABLE_SHARE = 0.2;
+
+  /** So many talkers would fill the links. */
+  private static final int MOST_OUT_OF_TURN = 5;
+
   private Stranding() {}
 
   /** Sets which of the jobs lead, and which follow them. They must have been predicted. */
   static void find(List<Job> jobs, Traffic traffic, PlannedLinks links, Predictor predictor) {
-    List<Job> movable =
-        jobs.stream().filter(job -> job.obstacle == null && !job.pair().isLocal()).toList();
+    List<Job> movable = jobs.stream().filter(Stranding::crosses).toList();
     var end = new HallTraffic(traffic);
     Map<String, Job> byVm = new HashMap<>();
     for (Job job : movable) {
@@ -84,6 +98,93 @@ final class Stranding {
         && job.heldUntilS >= leader.heldUntilS
         && !job.follows.contains(leader)
         && job.closesS > Math.max(leader.timeS, leader.opensS) + job.timeS;
+  }
+
+  /** The jobs whose own traffic is heavy enough to strand another, or to be stranded by. */
+  static Set<Job> talkers(List<Job> jobs, Traffic traffic, PlannedLinks links) {
+    var now = new HallTraffic(traffic);
+    Map<HallPair, Double> rooms = new HashMap<>();
+    Set<Job> talkers = new HashSet<>();
+    for (Job job : jobs) {
+      var own = new DoubleSummaryStatistics();
+      job.moves.forEach(move -> now.forEachPeer(move.vm.name(), (_, rate) -> own.accept(rate)));
+      if (crosses(job)
+          && own.getSum()
+              > NOTABLE_SHARE * rooms.computeIfAbsent(job.pair(), links::workingBytesPerS)) {
+        talkers.add(job);
+      }
+    }
+    return talkers;
+  }
+
+  /**
+   * After a rehearsal, lets those talkers lead that could cross neither at their turn nor later, as
+   * where two strand each other. Returns whether there were any.
+   */
+  static boolean promote(List<Job> jobs, Set<Job> talkers, Traffic traffic, Predictor predictor) {
+    var now = new HallTraffic(traffic);
+    List<Job> left = byEnd(jobs);
+    for (int before = 0; before != left.size(); ) {
+      before = left.size();
+      List<Job> waiting = new ArrayList<>();
+      for (Job job : left) {
+        double rise = job.staged && !job.split ? now.riseWithOthers(job.vms(), job.pair()) : 0;
+        if (talkers.contains(job)
+            && !job.leads
+            && predictor.under(job, now.on(job.pair()) + rise).obstacle() != null) {
+          waiting.add(job);
+        } else {
+          now.move(job);
+        }
+      }
+      left = waiting;
+    }
+    left.forEach(job -> job.leads = true);
+    return !left.isEmpty();
+  }
+
+  /**
+   * After a rehearsal, has later talkers wait for one that could not cross under their chatter. The
+   * night would otherwise begin them out of turn. Windows settle their own order.
+   */
+  static void keepTurns(List<Job> jobs, Set<Job> talkers, Traffic traffic, Predictor predictor) {
+    List<Job> byEnd = byEnd(jobs).stream().filter(talkers::contains).toList();
+    var now = new HallTraffic(traffic);
+    for (Job job : byEnd) {
+      ToDoubleFunction<Job> rise =
+          other ->
+              now.changeIfMoved(
+                  Maps.toMap(Lists.transform(other.vms(), Vm::name), _ -> other.hall), job.pair());
+      List<Job> later =
+          byEnd.stream()
+              .filter(other ->
+                  other.startS >= job.startS
+                      && other.endS > job.endS
+                      && rise.applyAsDouble(other) > 0)
+              .limit(MOST_OUT_OF_TURN)
+              .toList();
+      double chatter = job.underBytesPerS + later.stream().mapToDouble(rise).sum();
+      if (!later.isEmpty() && predictor.under(job, chatter).obstacle() != null) {
+        for (Job other : later) {
+          if (canWait(other, job) && job.opensS <= 0 && Double.isInfinite(other.closesS)) {
+            other.follows.add(job);
+            job.followed = true;
+          }
+        }
+      }
+      now.move(job);
+    }
+  }
+
+  private static List<Job> byEnd(List<Job> jobs) {
+    return jobs.stream()
+        .filter(Stranding::crosses)
+        .sorted(Comparator.comparingDouble(job -> job.endS))
+        .toList();
+  }
+
+  private static boolean crosses(Job job) {
+    return job.obstacle == null && !job.pair().isLocal();
   }
 
   /** After a rehearsal, blocks the jobs that it strands all the same. */

@@ -215,7 +215,7 @@ final class WaitingMoves {
   void crossed(Job job) {
     job.crossed = true;
     boolean wasInTheWay = job.staged ? apart.remove(job) : pressing.remove(job);
-    if (wasInTheWay || job.leads) {
+    if (wasInTheWay || job.leads || job.followed) {
       held.forEach(this::resume);
       held.clear();
     }

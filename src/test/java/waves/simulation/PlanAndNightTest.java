@@ -397,6 +397,21 @@ class PlanAndNightTest {
   }
 
   @Test
+  void waitingForAQuickLogIsNotCountedAsBytes() {
+    Assessment plan = plan(Drill.hall(12, vm -> vm.withLimits(0.015, 0.99)));
+    // Simulated nights send 1.4 to 1.9 times their memory.
+    assertThat(plan.wireBytes() / plan.memoryBytes()).isBetween(1.4, 1.9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stranded-together", "stranded-staging"})
+  void aHallOfBusyTalkersFitsOnlyIfItsNightEmptiesIt(String hall) throws Exception {
+    World world = stored(hall);
+    Drill drill = new Drill(world).evacuate().pass(900);
+    assertThat(drill.ledger().fleet().vmsLeft() == 0).isEqualTo(plan(world).fits());
+  }
+
+  @Test
   void aVmThatALongPathBlocksStaysBlockedWhileThePathIsMeasuredAgain() {
     var drill =
         new Drill(
