@@ -20,7 +20,9 @@ final class RacksCommand extends ClientCommand {
     List<RackStatus> racks =
         client.racks().stream().sorted(Comparator.comparing(RackStatus::rack)).toList();
     if (racks.isEmpty()) {
-      throw new BadInput("The cluster knows no racks yet. Run: waves survey SITE");
+      throw new BadInput(
+          "The cluster knows no racks to evacuate yet. Run: waves survey SITE. For drained hosts,"
+              + " see: waves drains");
     }
     int width = racks.stream().mapToInt(rack -> rack.rack().length()).reduce(1, Math::max);
     print(

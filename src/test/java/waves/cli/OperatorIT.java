@@ -451,4 +451,19 @@ class OperatorIT {
     var out = new PrintWriter(text, true);
     return new Run(Main.commandLine(line).setOut(out).setErr(out).execute(line), text.toString());
   }
+
+  @Test
+  void aSiteWithNoEvacuationIsSurveyedDrainedAndReportedOn() throws IOException {
+    Path files = folder.resolve("none");
+    SiteWriter.write(site.withEvacuation(Evacuation.NONE), files);
+    assertThat(run("survey", files.toString(), "--for", "1s").text()).contains("no `evacuate`");
+    assertThat(ok("plan", files.toString())).contains("nothing has to move");
+    assertThat(run("evacuate", files.toString()).exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("racks").text()).contains("waves drains");
+    assertThat(ok("drain", "--host", "a-1")).contains("for 5 VMs");
+    assertThat(ok("status")).startsWith("Draining");
+    assertThat(ok("why", "wiki")).contains("Drain a-1 is to move it");
+    assertThat(json("drains").at("/0/left").asInt()).isEqualTo(5);
+    assertThat(json("report").at("/drains/0/name").asText()).isEqualTo("a-1");
+  }
 }

@@ -125,6 +125,8 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
               ? "nothing moves until `waves resume`"
               : "nothing moves before " + Details.time(controls.startEpochMs());
       addNote(reply, holdUp);
+    } else if (reply.getVms() > 0 && !ledger.fleet().evacuationPaused().isEmpty()) {
+      addNote(reply, "nothing leaves the hall until `waves drain --resume evacuation`");
     }
     return reply;
   }
@@ -192,7 +194,11 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         if (change.getEnd() && change.getName().equals(Goal.EVACUATION)) {
           return requests().cancel(Cancel.newBuilder().setEverything(true).build());
         }
-        drains.steer(change);
+        if (change.getName().equals(Goal.EVACUATION) && (change.getResume() || change.hasPause())) {
+          drains.pauseEvacuation(change.getPause());
+        } else {
+          drains.steer(change);
+        }
       }
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }

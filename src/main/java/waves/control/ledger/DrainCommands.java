@@ -219,6 +219,14 @@ record DrainCommands(Ledger ledger, long epochMs) {
         "paused: " + why);
   }
 
+  /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
+  void pauseEvacuation(String why) {
+    ledger.fleet().pauseEvacuation(Ascii.truncate(why, MOST_REASON_CHARS, "..."));
+    AskDrain night = AskDrain.newBuilder().setName(Goal.EVACUATION).build();
+    new EventRecords(ledger, epochMs)
+        .ofDrain(Kind.DRAIN, night, "", why.isEmpty() ? "resumed" : "paused: " + why);
+  }
+
   /** A drain takes the hosts that new files put in its racks, and waits for none that they drop. */
   void followFiles() {
     for (HostDrain drain : drains().open()) {
@@ -248,6 +256,10 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Set<String> now = new TreeSet<>(next.getOutList());
     boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
+    if (ends && HostDrains.emptiesAll(asked, asked.getHall())) {
+      // Other drains of that hall no longer send their guests after this one's.
+      ledger.fleet().refreshOn(drains().out());
+    }
     var told = new EventRecords(ledger, epochMs);
     Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, asked, host, ""));
     if (ends || !news.isEmpty()) {

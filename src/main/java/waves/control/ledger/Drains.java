@@ -33,6 +33,7 @@ final class Drains {
   private final Map<Long, List<String>> emptiedAfter = new HashMap<>();
   private @Nullable SiteIndex emptiedIn;
   private long lastId;
+  String paused = "";
 
   /** With id 0, one that asks for nothing. */
   Drain get(long id) {

@@ -139,6 +139,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       throw new Refusal("VMs are still to leave the hall; wait for them or cancel them");
     }
     fleet.drains().stopEmptying();
+    fleet.followScopes();
     List<VmState> away = fleet.get(way.hosts().keySet());
     Reply.Builder reply = send(away, Drain.newBuilder().addToHalls(fleet.files().fromHall()));
     setClock(away, request.hasStartEpochMs() ? request.getStartEpochMs() : null, idle, idle);

@@ -308,7 +308,20 @@ public final class Fleet {
   /** After a change of the hosts that the evacuation empties, which other moves keep off. */
   void followScopes() {
     get(index.askedBack).forEach(this::refresh);
+    splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
+    get(index.undoing).forEach(this::refresh);
     refreshOn(hostDrains.out());
+  }
+
+  /** Holds the evacuation's moves out of the hall for this reason, or with none lets them go on. */
+  void pauseEvacuation(String why) {
+    drains.paused = why;
+    copyOfAll().stream().filter(VmState::due).forEach(this::refresh);
+  }
+
+  /** Why the evacuation alone is paused, or nothing. */
+  public String evacuationPaused() {
+    return drains.paused;
   }
 
   /** After a change of the drains that have these hosts out. */

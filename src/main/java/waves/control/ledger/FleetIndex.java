@@ -48,6 +48,9 @@ final class FleetIndex {
   /** Those that any files could change, whatever rows they share with the last. */
   final Set<String> offRow = new TreeSet<>();
 
+  /** Those that were asked back to where a host drain took them from. */
+  final Set<String> undoing = new TreeSet<>();
+
   int vmsLeft;
   int drainedOnly;
   long bytesLeft;
@@ -79,6 +82,7 @@ final class FleetIndex {
         (next != null && next.drainsOnly() ? 1 : 0) - (old != null && old.drainsOnly() ? 1 : 0);
     bytesLeft += dueBytes(next) - dueBytes(old);
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
+    list(undoing, name, next != null && next.request().hasUndo());
     list(offRow, name, next != null && isOffRow(next));
   }
 

@@ -102,6 +102,7 @@ final class InventoryChange {
       ledger.archive().close(ledger, epochMs);
     }
     ledger.history().clearUsage();
+    fleet.drains().paused = "";
     fleet.drains().stopEmptying();
     ledger.changeSettings(settings -> settings.setStagingAll(settings.getStagingAhead()));
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));

@@ -24,6 +24,7 @@ import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
+import waves.control.proto.RequestedVm;
 import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
@@ -200,6 +201,11 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
           if (attempt.getDrainsCount() > 0 && row.getDrainJourney().getFirstHost().isEmpty()) {
             row.getDrainJourneyBuilder().setFirstHost(attempt.getSource());
           }
+          if (row.hasDrainJourney()) {
+            // A move back has undone the drain's move, and is not itself undone.
+            boolean drained = attempt.getDrainsOnly() && !vm.request().hasUndo();
+            row.getDrainJourneyBuilder().setLeftHost(drained ? attempt.getSource() : "");
+          }
           if (!isInHall(fleet, attempt)) {
             journey
                 .setHome(leaves ? attempt.getSource() : vm.home())
@@ -368,6 +374,15 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         next.setDestinationSettled(true);
         if (attempt.getOutcome() == Outcome.COMMITTED) {
           next.setOutcome(Outcome.LANDED);
+          if (ledger
+              .fleet()
+              .get(attempt.getVm())
+              .request()
+              .getUndo()
+              .getFromHost()
+              .equals(attempt.getSource())) {
+            ledger.fleet().request(attempt.getVm(), RequestedVm.Builder::clearUndo);
+          }
           told.ofMove(Kind.RESUMED, attempt, "");
           ledger
               .fleet()

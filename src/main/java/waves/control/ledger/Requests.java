@@ -1,10 +1,14 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Cancel;
@@ -13,6 +17,8 @@ import waves.control.proto.Exclude;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
+import waves.control.proto.RequestedVm;
+import waves.control.proto.Undo;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
 record Requests(Ledger ledger, Fleet fleet) {
@@ -86,6 +92,9 @@ record Requests(Ledger ledger, Fleet fleet) {
     Drain drain = fleet.drains().open(asked);
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
+      if (vm.request().hasUndo()) {
+        fleet.request(vm.name(), RequestedVm.Builder::clearUndo);
+      }
       if (!isMovable(vm)) {
         fleet.assign(vm.name(), next -> next.clearDrain().clearCancelled());
         continue;
@@ -114,15 +123,25 @@ record Requests(Ledger ledger, Fleet fleet) {
   }
 
   Reply.Builder move(MoveVms request) throws Refusal {
-    Evacuations.requireOne(fleet.files());
     List<VmState> named = lookUp(request.getVmsList());
+    boolean undoes = request.getBack() && named.stream().allMatch(Requests::wasLastDrained);
+    if (!undoes) {
+      Evacuations.requireOne(fleet.files());
+    }
     for (VmState vm : named) {
       if (vm.excluded()) {
         throw new Refusal(vm.name() + " is excluded; include it again first");
-      } else if (!vm.inPlay()) {
+      } else if (request.getBack() && !undoes && wasLastDrained(vm)) {
+        throw new Refusal(
+            "a drain moved %s last, and not all the others; move it back by itself"
+                .formatted(vm.name()));
+      } else if (!(undoes ? vm.present() : vm.inPlay())) {
         throw new Refusal(
             vm.name() + (vm.present() ? " is in neither hall" : " is no longer running"));
       }
+    }
+    if (undoes) {
+      return undo(named);
     }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
@@ -133,11 +152,51 @@ record Requests(Ledger ledger, Fleet fleet) {
     return Reply.newBuilder().setVms(ask(named, drain).size());
   }
 
+  private static boolean wasLastDrained(VmState vm) {
+    return vm.switchedEpochMs() > vm.journey().getSwitchedEpochMs()
+        && !vm.observed().getDrainJourney().getLeftHost().isEmpty();
+  }
+
+  /** Sends each VM back to where a host drain took it from. To another hall, its group goes too. */
+  private Reply.Builder undo(List<VmState> named) {
+    Map<String, Undo> undos = new TreeMap<>();
+    for (VmState vm : named) {
+      String hall =
+          requireNonNullElse(
+                  fleet.findHost(vm.observed().getDrainJourney().getLeftHost()), vm.host())
+              .hall();
+      boolean crosses = !hall.equals(vm.host().hall());
+      for (VmState one : crosses ? fleet.withMates(List.of(vm)) : List.of(vm)) {
+        if (!crosses || !hall.equals(one.host().hall())) {
+          undos.put(
+              one.name(),
+              Undo.newBuilder()
+                  .setFromHost(one.host().name())
+                  .setToHall(hall)
+                  .setToHost(one.observed().getDrainJourney().getLeftHost())
+                  .build());
+        }
+      }
+    }
+    undos.forEach((vm, undo) -> fleet.request(vm, row -> row.setUndo(undo)));
+    boolean closed =
+        undos.values().stream().map(Undo::getToHost).anyMatch(fleet.hostDrains().out()::contains);
+    return Reply.newBuilder()
+        .setVms(undos.size())
+        .setMessage(
+            "this undoes a drain's move"
+                + (closed
+                    ? ", to another host of that hall while the drain has the old one out"
+                    : ""));
+  }
+
   /** It marks the VMs. {@link VmStates} says when that holds them, and when they must go on. */
   Reply.Builder cancel(Cancel request) throws Refusal {
     List<VmState> named =
         request.getEverything()
-            ? fleet.all().stream().filter(vm -> vm.standing() != Standing.UNASKED).toList()
+            ? fleet.all().stream()
+                .filter(vm -> vm.standing() != Standing.UNASKED || vm.request().hasUndo())
+                .toList()
             : fleet.withMates(lookUp(namedBy(request)));
     Reply.Builder reply = Reply.newBuilder();
     boolean stopsAny = false;
@@ -167,7 +226,8 @@ record Requests(Ledger ledger, Fleet fleet) {
       fleet.request(
           vm.name(),
           row ->
-              row.setCancelledThrough(Math.max(through, row.getCancelledThrough()))
+              row.clearUndo()
+                  .setCancelledThrough(Math.max(through, row.getCancelledThrough()))
                   .getAssignmentBuilder()
                   .setCancelled(true));
     }

@@ -38,6 +38,7 @@ public final class Snapshots {
             .addAllDrains(fleet.drains().all())
             .setLastDrainId(fleet.drains().lastId())
             .addAllHostDrains(fleet.hostDrains().all())
+            .setEvacuationPaused(fleet.evacuationPaused())
             .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
     for (VmState vm : fleet.all()) {
@@ -104,6 +105,7 @@ public final class Snapshots {
     fleet.drains().restore(requests.getDrainsList(), requests.getLastDrainId());
     requests.getHostDrainsList().forEach(fleet.hostDrains()::put);
     fleet.hostDrains().beforeStart = requests.getBeforeStart();
+    fleet.drains().paused = requests.getEvacuationPaused();
     fleet.setLastId(in.getDeclared().getLastVmId());
     var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
     var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);

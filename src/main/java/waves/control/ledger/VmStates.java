@@ -16,6 +16,7 @@ import waves.control.proto.HostDrain;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.RequestedVm;
+import waves.control.proto.Undo;
 import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Vm;
@@ -109,7 +110,19 @@ final class VmStates {
               : null;
       state =
           state.heading(
-              vm, heldBy == null ? goal(state, drain, halls, group, files) : null, heldBy, false);
+              vm, heldBy == null ? goal(state, drain, halls, group, fleet) : null, heldBy, false);
+    }
+    Undo undo = request.getUndo();
+    if (present
+        && !state.excluded()
+        && !group.mustGoOn()
+        && undo.getFromHost().equals(host.name())) {
+      List<String> back = List.of(undo.getToHall());
+      Absentee mate =
+          group.absenteeIn(other -> !back.contains(other) && !back.contains(host.hall()));
+      return mate != null
+          ? state.heading(vm, null, mate, false)
+          : sent(state, back, undo.getToHost(), null, fleet);
     }
     boolean drained = !claims.isEmpty() || group.drainedTo() != null;
     return drained && present && !state.excluded()
@@ -215,7 +228,9 @@ final class VmStates {
   }
 
   private static @Nullable Goal goal(
-      VmState vm, Drain drain, List<String> halls, GroupState group, SiteIndex files) {
+      VmState vm, Drain drain, List<String> halls, GroupState group, Fleet fleet) {
+    SiteIndex files = fleet.files();
+    boolean paused = !fleet.evacuationPaused().isEmpty();
     if (group.retreatsTo() instanceof String hall) {
       return hall.equals(vm.host().hall())
           ? null
@@ -225,6 +240,9 @@ final class VmStates {
     }
     Assignment assignment = vm.assignment();
     boolean outward = vm.askedHall().equals(files.toHall());
+    if (outward && paused && !group.mustGoOn()) {
+      return null;
+    }
     String home =
         outward && assignment.hasOriginalHost() ? assignment.getOriginalHost() : vm.home();
     var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);

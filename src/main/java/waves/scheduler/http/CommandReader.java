@@ -140,7 +140,8 @@ final class CommandReader {
   }
 
   private static void check(Inventory inventory) {
-    checkDeadline(inventory.hasByEpochMs(), inventory.getByEpochMs());
+    checkDeadline(
+        inventory.hasByEpochMs() && !inventory.getFromHall().isEmpty(), inventory.getByEpochMs());
     int flows = inventory.getFlowBytesPerSCount();
     if (inventory.getFlowFromCount() != flows || inventory.getFlowToCount() != flows) {
       throw new BadInput("flow_from, flow_to and flow_bytes_per_s must be of one length.");

@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -198,7 +199,9 @@ final class DrainRows {
     return new DrainStatus(
         name,
         left > 0 ? state : keepsHosts ? State.DONE : State.ENDED,
-        tally.blocked.isEmpty() ? null : words(tally.blocked.getFirst()),
+        tally.blocked.isEmpty()
+            ? Strings.emptyToNull(rows.evacuationPaused())
+            : words(tally.blocked.getFirst()),
         counts.moved(),
         left,
         counts.blocked(),

@@ -260,7 +260,8 @@ public final class StatusReader {
         new Withheld(leaderFacts.hosts()),
         view.impediments(),
         leaderFacts.waits(),
-        Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId));
+        Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId),
+        ledger.fleet().evacuationPaused());
   }
 
   /** By VM. An attempt that still holds its guest outranks a later one. */

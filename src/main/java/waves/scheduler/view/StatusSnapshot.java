@@ -272,7 +272,7 @@ public final class StatusSnapshot {
         counts.due() > 0 || facts.emptying().getWholeHall() || facts.emptying().getHostsCount() > 0;
     if (asked && counts.moved() == counts.due() && !isFindingGuests()) {
       return State.DONE;
-    } else if (settings.getPaused()) {
+    } else if (settings.getPaused() || !facts.rows().evacuationPaused().isEmpty()) {
       return State.PAUSED;
     } else if (!asked) {
       return State.IDLE;

@@ -45,7 +45,8 @@ record VmRows(
     Withheld withheld,
     Impediments impediments,
     Waits waits,
-    Map<Long, HostDrain> drains) {
+    Map<Long, HostDrain> drains,
+    String evacuationPaused) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
       new Reason("The start time has not come.", "waves schedule --start now");
@@ -247,6 +248,7 @@ record VmRows(
     boolean hasOwnStart =
         vm.goal() instanceof Goal goal && controls.drains().containsKey(goal.drain());
     boolean holds = hasOwnStart ? controls.paused() : controls.holds(epochMs);
+    holds |= vm.due() && vm.goal() == null && !evacuationPaused.isEmpty();
     return holds && !splits.containsKey(vm.group()) ? queued() : null;
   }
 
@@ -274,6 +276,10 @@ record VmRows(
   Reason queued() {
     if (controls.holds(epochMs)) {
       return controls.paused() ? PAUSED : EARLY;
+    } else if (!evacuationPaused.isEmpty()) {
+      return new Reason(
+          "The evacuation is paused: %s.".formatted(evacuationPaused),
+          "waves drain --resume evacuation");
     }
     return waits.rest() instanceof String clause ? Reason.routine(clause) : QUEUED;
   }

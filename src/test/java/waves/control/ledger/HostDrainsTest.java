@@ -240,4 +240,33 @@ class HostDrainsTest {
     }
     assertThat(log.ledger.fleet().hostDrains().all()).hasSize(101);
   }
+
+  @Test
+  void aMoveBackUndoesADrainsMoveWhileThatDrainIsPaused() {
+    log = surveyed(NO_EVACUATION);
+    drain(of("a1").addToHalls("b"));
+    log.cross("lone", "b1", false);
+    steer(named("a1").setPause("a check failed"));
+    assertThat(log.move("lone", true).getMessage()).contains("another host");
+    assertThat(log.admit("lone", "a1", false)).isZero();
+    log.cross("lone", "a3", false);
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+    assertRefused(log.move("lone", true), "no `evacuate`");
+  }
+
+  @Test
+  void theEvacuationAloneIsPausedWhileMovesBackAndDrainsGoOn() {
+    log.evacuate(SITE);
+    log.cross("lone", "b1", false);
+    log.cross("spare", "b2", false);
+    long copying = log.admit("db1", "b1", false);
+    steer(named("evacuation").setPause("a check failed"));
+    assertThat(log.outcome(copying)).isEqualTo(Outcome.ABORTED);
+    log.move("lone", true);
+    drain(of("b2"));
+    assertThat(List.of(goal("db1"), goal("lone"), goal("spare")))
+        .containsExactly("", "evacuation[a]", "b2[b]");
+    steer(named("evacuation").setResume(true));
+    assertThat(goal("db1")).isEqualTo("evacuation[b]");
+  }
 }

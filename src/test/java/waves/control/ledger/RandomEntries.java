@@ -211,7 +211,7 @@ public final class RandomEntries {
   }
 
   private void drain(Command.Builder command) {
-    String name = "d" + random.nextInt(3);
+    String name = any(List.of("d0", "d1", "d2", "d0", "d1", Goal.EVACUATION));
     switch (random.nextInt(10)) {
       case 0, 1 -> command.getSteerDrainBuilder().setName(name).setEnd(true);
       case 2 -> command.getSteerDrainBuilder().setDone(any(HOSTS));

@@ -25,7 +25,7 @@ class RandomLogsTest {
 
   @Test
   void soItDoesWithDrainsOfHostsWhichGetNoGuestOnceEmpty() {
-    LongStream.range(0, Long.getLong("replay.seeds", 100)).forEach(seed -> replayTwice(seed, true));
+    LongStream.range(0, Long.getLong("replay.seeds", 200)).forEach(seed -> replayTwice(seed, true));
   }
 
   /** The hosts that a read could call empty, of those that are out or in the hall to evacuate. */

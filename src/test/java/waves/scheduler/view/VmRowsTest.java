@@ -239,7 +239,8 @@ class VmRowsTest {
         new Withheld(listed),
         Impediments.NONE,
         waits,
-        Map.of());
+        Map.of(),
+        "");
   }
 
   private static HostFacts facts(Host host, Random random) {
