@@ -39,8 +39,9 @@ public final class Audit {
   public static Summary judge(Night night, int evacuation) {
     var oneHost = new OneHostCheck(night);
     var budget = new BudgetCheck(night);
+    var disks = new DisksCheck(night);
     Map<String, Findings> checks = new LinkedHashMap<>();
-    checks.put(Summary.ONE_HOST, oneHost.findings);
+    checks.put(Summary.ONE_HOST, disks.keepsWrites(oneHost.findings));
     checks.put("budget", budget.findings);
     checks.put(
         "durable",
@@ -52,7 +53,7 @@ public final class Audit {
     checks.put("tenants", TenantsCheck.check(night));
     checks.put(
         "safe-racks", SafeRacksCheck.withEmptyHosts(night, inEach(night, SafeRacksCheck::check)));
-    checks.put("placement", PlacementCheck.check(night));
+    checks.put("placement", disks.keepsSpace(PlacementCheck.check(night)));
     checks.put("windows", inEach(night, WindowsCheck::check));
     Map<String, Verdict> verdicts = new LinkedHashMap<>();
     Map<String, List<String>> grounds = new LinkedHashMap<>();

@@ -54,6 +54,7 @@ final class Figures {
                 night.steering.deadlineS(siteS).most(Math.nextUp(endS), endS)
                     - Math.round(night.startS * 1000) / 1000.0,
                 3);
+    var disks = new DisksCheck(night);
     return new Summary(
         moved,
         left,
@@ -66,6 +67,9 @@ final class Figures {
         round(sentBytes / 1e9, 2),
         movedBytes == 0 ? null : round(linkBytes / movedBytes, 4),
         round(linkBytes / 1e9, 2),
+        round(disks.prepareS(), 2),
+        round(disks.prepareBytes() / 1e12, 6),
+        round(disks.nightBytes() / 1e12, 6),
         pauseMs(50),
         pauseMs(99),
         pauseMs(100),

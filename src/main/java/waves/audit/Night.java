@@ -43,6 +43,8 @@ public final class Night {
   final Groups groups;
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
+  final List<Event.Image> images;
+  final List<Event.DiskSent> diskStreams;
   final List<Event.DrainsRead> drainsReads;
   final List<Event.PortPeak> portPeaks;
 
@@ -100,6 +102,8 @@ public final class Night {
     List<Event.FaultBegan> began = only(Event.FaultBegan.class, events);
     requests = only(Event.Request.class, events);
     racksReads = only(Event.RacksRead.class, events);
+    images = only(Event.Image.class, events);
+    diskStreams = only(Event.DiskSent.class, events);
     drainsReads = only(Event.DrainsRead.class, events);
     portPeaks = only(Event.PortPeak.class, events);
     drains = run == null ? DrainHistory.of(requests, drainsReads) : run.drains;

@@ -17,6 +17,9 @@ import waves.site.Json;
  * @param late whether the last switchover came after the deadline
  * @param bytesRatio memory sent over memory moved; none where nothing moved
  * @param linkRatio likewise for the bytes on the links
+ * @param prepareS from the start of the preparation until every disk was seeded, or the night began
+ * @param prepareTb all that the links carried in the preparation
+ * @param diskTb the bytes of disks that they carried in the night
  * @param longPauses pauses past their limit, whether or not a fault explains them
  * @param bytesPerRealByte the lab's scale, or 0 in a simulation
  * @param findings the grounds for each verdict other than held
@@ -33,6 +36,9 @@ public record Summary(
     double sentGb,
     @Nullable Double linkRatio,
     double linkGb,
+    double prepareS,
+    double prepareTb,
+    double diskTb,
     double p50PauseMs,
     double p99PauseMs,
     double longestPauseMs,

@@ -51,6 +51,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Mixin RoundTrip roundTrip;
   @Mixin FlowSampling flowSampling;
   @Mixin Like like;
+  @Mixin PrepareOption prepare;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -85,7 +86,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--shrink",
       paramLabel = "N",
-      description = "Divide memory, the deadline, the split limit and every at_s by N.")
+      description =
+          "Divide memory, disks, --prepare, the deadline, the split limit and every at_s by N.")
   int shrink = 1;
 
   @Option(names = "--schedulers", paramLabel = "N", description = "3 (the default) or 5.")
@@ -211,6 +213,15 @@ final class SimulateCommand implements Callable<Integer> {
       simulation.script(commands, progress::note);
       if (faultGapS != null) {
         simulation.troubleNetwork(troubleS(world), 3 * faultGapS);
+      }
+      double prepareS = prepare.seconds(world.site()) / shrink;
+      if (prepareS > 0) {
+        simulation.prepare(
+            prepareS,
+            doneS -> {
+              record.follow(simulation.evidence());
+              progress.update(doneS / prepareS, () -> "Disks seeded for " + Times.words(doneS));
+            });
       }
       return simulation.run(
           options,

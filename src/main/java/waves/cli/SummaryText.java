@@ -61,6 +61,11 @@ final class SummaryText {
     out.printf(
         "  guests   %.0f throttle seconds; longest split %.1f s; %d groups staged%n",
         s.throttleS(), s.longestSplitS(), s.stagedGroups());
+    if (s.prepareTb() + s.diskTb() > 0) {
+      out.printf(
+          "  disks    %.3f TB in preparation, seeded after %.1f s; %.3f TB in the night%n",
+          s.prepareTb(), s.prepareS(), s.diskTb());
+    }
     if (s.bytesPerRealByte() > 0) {
       out.printf("  scale    one real byte stood for %.0f%n", s.bytesPerRealByte());
     }

@@ -1,5 +1,6 @@
 package waves.planner;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import waves.site.Vm;
  * @param inFlight by VM, the destination on which an undecided attempt holds room
  * @param compressions by VM, those that have been measured
  * @param roundTripsS between the halls for which one is known
+ * @param disks by VM, those that must go with it
  */
 public record Backlog(
     Site site,
@@ -28,7 +30,8 @@ public record Backlog(
     long epochMs,
     Impediments impediments,
     Map<String, Compression> compressions,
-    Map<HallPair, Double> roundTripsS) {
+    Map<HallPair, Double> roundTripsS,
+    Map<String, DiskMove> disks) {
   /** With nothing known against any guest or host. */
   public Backlog(
       Site site,
@@ -36,18 +39,18 @@ public record Backlog(
       Map<String, String> inFlight,
       Controls controls,
       long epochMs) {
-    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of(), Map.of());
+    this(site, goals, inFlight, controls, epochMs, Impediments.NONE, Map.of(), Map.of(), Map.of());
   }
 
   public Backlog with(Impediments known) {
     Site labelled = Impediments.labelled(site, known.refusals());
     return new Backlog(
-        labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS);
+        labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS, disks);
   }
 
   public Backlog withCompressions(Map<String, Compression> measured) {
     return new Backlog(
-        site, goals, inFlight, controls, epochMs, impediments, measured, roundTripsS);
+        site, goals, inFlight, controls, epochMs, impediments, measured, roundTripsS, disks);
   }
 
   /** With this round trip between any two halls. */
@@ -57,7 +60,7 @@ public record Backlog(
 
   public Backlog apart(Map<HallPair, Double> othersS) {
     return new Backlog(
-        site, goals, inFlight, controls, epochMs, impediments, compressions, othersS);
+        site, goals, inFlight, controls, epochMs, impediments, compressions, othersS, disks);
   }
 
   double roundTripS(HallPair halls) {
@@ -74,7 +77,7 @@ public record Backlog(
 
   public Backlog withGoals(Map<String, Goal> others) {
     return new Backlog(
-        site, others, inFlight, controls, epochMs, impediments, compressions, roundTripsS);
+        site, others, inFlight, controls, epochMs, impediments, compressions, roundTripsS, disks);
   }
 
   /** What a plan's times count from: the first moment at which some drain may move. */
@@ -92,7 +95,8 @@ public record Backlog(
         Math.max(epochMs, controls.startEpochMs()),
         impediments,
         compressions,
-        roundTripsS);
+        roundTripsS,
+        disks);
   }
 
   /** With these hosts at the rates that they have been found to carry. */
@@ -108,13 +112,42 @@ public record Backlog(
     return controls.takesVms(host) && impediments.closing(host) == null;
   }
 
+  public Backlog withDisks(Map<String, DiskMove> others) {
+    return new Backlog(
+        site, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS, others);
+  }
+
+  /** The host on which an attempt or a seed holds the VM's place, or empty. */
+  String reservedHost(String vm) {
+    return inFlight.getOrDefault(vm, seedHost(vm));
+  }
+
+  String seedHost(String vm) {
+    return disks.get(vm) instanceof DiskMove move ? move.host() : "";
+  }
+
+  /** The impediments, with the disks that cannot move. */
+  Impediments allImpediments() {
+    Map<String, Impediments.Impediment> guests = new HashMap<>(impediments.guests());
+    disks.forEach((vm, move) -> {
+      if (move.obstacle() instanceof Obstacle obstacle) {
+        guests.put(vm, new Impediments.Impediment(obstacle, false));
+      }
+    });
+    return new Impediments(guests, impediments.hosts(), impediments.refusals());
+  }
+
+  public Backlog withHosts(List<Host> hosts) {
+    return withSite(site.withHosts(hosts));
+  }
+
   public Backlog withTraffic(List<Flow> flows) {
     return withSite(site.withTraffic(flows));
   }
 
   private Backlog withSite(Site other) {
     return new Backlog(
-        other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS);
+        other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS, disks);
   }
 
   /** The hosts that would take VMs but for their failures. */
@@ -155,6 +188,6 @@ public record Backlog(
     Controls controls =
         new Controls(
             false, 0, deadline, Map.of(), Set.of(), Set.of(), Set.of(), false, acknowledgedEpochMs);
-    return new Backlog(site, goals, Map.of(), controls, epochMs);
+    return new Backlog(site, goals, Map.of(), controls, epochMs).withDisks(DiskMove.of(site));
   }
 }

@@ -77,6 +77,16 @@ public interface ClusterView {
   /** Whether the VM has a goal, its host is reachable, and no earlier attempt is in the way. */
   boolean mayStart(String vm);
 
+  /** What the VM's disks keep it waiting for, if anything. */
+  default @Nullable SeedWait seedWait(String vm, double nowS) {
+    return null;
+  }
+
+  /** Whether disks are being copied for moves that will follow. */
+  default boolean isSeeding() {
+    return false;
+  }
+
   /** Whether something is known against moving the VM live, even if it is to be tried again. */
   default boolean isImpeded(String vm) {
     return false;

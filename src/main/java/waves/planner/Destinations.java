@@ -63,7 +63,7 @@ public final class Destinations {
       }
       if (backlog.goals().containsKey(vm.name())) {
         moving.put(vm.name(), vm);
-        HostCapacity held = capacities.get(backlog.inFlight().get(vm.name()));
+        HostCapacity held = capacities.get(backlog.reservedHost(vm.name()));
         HostCapacity due = capacities.get(planned.get(vm.name()));
         if (held != null) {
           hold(vm, held);
@@ -112,7 +112,7 @@ public final class Destinations {
   public void unpin(String vm) {
     Vm mover = moving.get(vm);
     HostCapacity capacity = capacityOf.get(vm);
-    if (mover != null && capacity != null && pinned.remove(vm)) {
+    if (mover != null && capacity != null && backlog.seedHost(vm).isEmpty() && pinned.remove(vm)) {
       capacity.planned.add(mover);
     }
   }

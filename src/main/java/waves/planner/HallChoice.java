@@ -86,8 +86,8 @@ final class HallChoice {
   }
 
   private void choose(List<Job> all, Destinations book, PlannedLinks links) {
-    all.stream().filter(job -> job.inFlight).forEach(this::note);
-    List<Job> jobs = all.stream().filter(job -> !job.inFlight).toList();
+    all.stream().filter(job -> job.reserved).forEach(this::note);
+    List<Job> jobs = all.stream().filter(job -> !job.reserved).toList();
     double vcpus = jobs.stream().flatMap(job -> job.vms().stream()).mapToDouble(Vm::vcpus).sum();
     double bytesPerVcpu = sizeBytes(jobs) / vcpus;
     Set<HallPair> pairs = new HashSet<>();

@@ -44,6 +44,7 @@ final class HostCapacity {
 
   private long freeBytes;
   private double freeVcpus;
+  private double freeDiskBytes;
 
   HostCapacity(Host host, double vcpusPerCore, boolean open, Rack rack) {
     this.rack = rack;
@@ -52,6 +53,7 @@ final class HostCapacity {
     vcpus = host.cores() * vcpusPerCore;
     freeBytes = host.memoryBytes();
     freeVcpus = vcpus;
+    freeDiskBytes = host.disks().spaceBytes();
   }
 
   long freeBytes() {
@@ -79,13 +81,22 @@ final class HostCapacity {
   }
 
   boolean hasRoom(Vm vm) {
-    return vm.memoryBytes() <= freeBytes && vm.vcpus() <= freeVcpus + VCPU_ROUNDING;
+    return vm.memoryBytes() <= freeBytes
+        && vm.vcpus() <= freeVcpus + VCPU_ROUNDING
+        && diskLack(vm, 0) == 0;
+  }
+
+  /** The share of the VM's local disks for which there is no space, once so much more is free. */
+  double diskLack(Vm vm, long freedBytes) {
+    double bytes = (double) vm.disks().localBytes();
+    return bytes == 0 ? 0 : Math.max(0, bytes - freeDiskBytes - (double) freedBytes) / bytes;
   }
 
   boolean fitsInPlaceOf(Vm vm, Vm leaving) {
     return isOpenTo(vm)
         && vm.memoryBytes() <= freeBytes + leaving.memoryBytes()
         && vm.vcpus() <= freeVcpus + leaving.vcpus() + VCPU_ROUNDING
+        && diskLack(vm, leaving.disks().localBytes()) == 0
         && breaches(vm, leaving, null) == 0;
   }
 
@@ -123,12 +134,17 @@ final class HostCapacity {
     return group.isEmpty() ? List.of() : rack.spread.get(group);
   }
 
-  /** The share in use of whichever is fuller, memory or vCPUs, if the VM came. */
+  /** The share in use of whichever is fullest, memory, vCPUs or disks, if the VM came. */
   double fillWith(Vm vm) {
-    return 1
-        - Math.min(
+    double free =
+        Math.min(
             (double) (freeBytes - vm.memoryBytes()) / host.memoryBytes(),
             (freeVcpus - vm.vcpus()) / vcpus);
+    double diskBytes = (double) vm.disks().localBytes();
+    return 1
+        - (diskBytes > 0 && Double.isFinite(freeDiskBytes)
+            ? Math.min(free, (freeDiskBytes - diskBytes) / host.disks().spaceBytes())
+            : free);
   }
 
   /**
@@ -138,16 +154,20 @@ final class HostCapacity {
   double lack(Vm vm, @Nullable Vm leaving, @Nullable Vm coming) {
     double bytes = vm.memoryBytes() - freeBytes;
     double cpus = vm.vcpus() - freeVcpus - VCPU_ROUNDING;
+    long freedDiskBytes = 0;
     if (leaving != null) {
+      freedDiskBytes += leaving.disks().localBytes();
       bytes -= leaving.memoryBytes();
       cpus -= leaving.vcpus();
     }
     if (coming != null) {
+      freedDiskBytes -= coming.disks().localBytes();
       bytes += coming.memoryBytes();
       cpus += coming.vcpus();
     }
     return Math.max(0, bytes) / vm.memoryBytes()
         + Math.max(0, cpus) / Math.max(1, vm.vcpus())
+        + diskLack(vm, freedDiskBytes)
         + 2 * breaches(vm, leaving, coming);
   }
 
@@ -165,6 +185,7 @@ final class HostCapacity {
   private void count(Vm vm, int sign) {
     freeBytes -= sign * vm.memoryBytes();
     freeVcpus -= sign * vm.vcpus();
+    freeDiskBytes -= (double) (sign * vm.disks().localBytes());
     list(vm.spreadGroup(), vm, sign);
     String group = vm.rules().softSpreadGroup();
     if (!group.isEmpty()) {

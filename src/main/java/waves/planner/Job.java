@@ -90,6 +90,9 @@ final class Job {
 
   boolean inFlight;
 
+  /** An attempt or a seed holds a place for some member, which fixes the hall. */
+  boolean reserved;
+
   /** The most urgent of its VMs' drains, and that one's priority. */
   String drain = "";
 
@@ -221,8 +224,9 @@ final class Job {
       }
       job.moves.add(new PlannedMove(vm, from, goal, node));
       job.serve(goal, backlog);
-      if (hosts.get(backlog.inFlight().get(vm.name())) instanceof Host to) {
-        job.inFlight = true;
+      if (hosts.get(backlog.reservedHost(vm.name())) instanceof Host to) {
+        job.reserved = true;
+        job.inFlight |= backlog.inFlight().containsKey(vm.name());
         job.narrowTo(to.hall()::equals);
       }
     }
@@ -307,6 +311,7 @@ final class Job {
     copy.heldUntilS = heldUntilS;
     copy.split = split;
     copy.inFlight = inFlight;
+    copy.reserved = reserved;
     copy.priority = priority;
     copy.opensS = opensS;
     copy.closesS = closesS;

@@ -64,6 +64,11 @@ final class NoRoom {
     String size =
         "%.0f GiB and %.0f vCPUs"
             .formatted(Math.ceil(misfit.memoryBytes() / Units.GIB), Math.ceil(misfit.vcpus()));
+    if (misfit.disks().localBytes() > 0) {
+      size +=
+          ", with %,.0f GiB of local disks"
+              .formatted(Math.ceil(misfit.disks().localBytes() / Units.GIB));
+    }
     if (capacities.isEmpty()) {
       return "%s has no host that takes new VMs; add one".formatted(hall);
     }
@@ -99,6 +104,7 @@ final class NoRoom {
 
   private boolean couldHold(Host host, Vm vm) {
     return host.memoryBytes() >= vm.memoryBytes()
+        && host.disks().spaceBytes() >= (double) vm.disks().localBytes()
         && Constraint.broken(vm, host, List.of()) == null
         && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
   }

@@ -410,7 +410,7 @@ final class Placement {
   }
 
   private List<PlannedMove> waiting(Job job) {
-    return job.inFlight
+    return job.reserved
         ? job.moves.stream().filter(move -> !book.isPinned(move.vm)).toList()
         : job.moves;
   }

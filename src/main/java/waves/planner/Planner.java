@@ -102,7 +102,7 @@ public final class Planner {
     traffic = new Traffic(backlog.site());
     this.states = states;
     links = new PlannedLinks(backlog, states);
-    Impediments impediments = StoresInTheWay.addedTo(backlog);
+    Impediments impediments = backlog.allImpediments();
     for (Job job : Job.of(backlog.withGoals(goals))) {
       List<Blocked> members = hasPath(job) ? impediments.blocking(job) : pathless(job);
       immovable.addAll(members);
@@ -178,7 +178,13 @@ public final class Planner {
     Map<String, Double> heldBytes = new HashMap<>();
     for (Job job : jobs) {
       bytes.merge(HallShares.Demand.of(job), job.sizeBytes(), Double::sum);
-      heldBytes.merge(job.hall, job.inFlight ? job.sizeBytes() : 0, Double::sum);
+      heldBytes.merge(
+          job.hall,
+          job.moves.stream()
+              .filter(move -> !backlog.reservedHost(move.vm.name()).isEmpty())
+              .mapToDouble(move -> (double) move.vm.memoryBytes())
+              .sum(),
+          Double::sum);
     }
     var shares =
         new HallShares(

@@ -7,6 +7,7 @@ import waves.site.Vm;
 record Shape(
     long memoryBytes,
     double vcpus,
+    long diskBytes,
     String spreadGroup,
     List<String> needs,
     List<String> ownHosts,
@@ -15,6 +16,7 @@ record Shape(
     return new Shape(
         vm.memoryBytes(),
         vm.vcpus(),
+        vm.disks().localBytes(),
         vm.spreadGroup(),
         vm.rules().needs(),
         vm.rules().ownHosts(),

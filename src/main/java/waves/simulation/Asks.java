@@ -73,6 +73,8 @@ public final class Asks {
       case RESOLVE_HOST_OFF -> one(Action.HOST_OFF, List.of(command.getResolveHostOff()));
       case RESOLVE_GONE -> one(Action.GONE, List.of(command.getResolveGone()));
       case DRAIN -> drain(command.getDrain(), site.get());
+      case SET_PREPARING -> command.getSetPreparing() ? one(Action.PREPARE, List.of()) : List.of();
+      case DELETE_SET_ASIDE -> one(Action.DELETE_DISKS, command.getDeleteSetAside().getVmsList());
       case STEER_DRAIN -> steer(command.getSteerDrain());
       case SET_SCHEDULE -> schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget(), site);

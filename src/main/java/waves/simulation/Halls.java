@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.BiConsumer;
 import waves.control.flows.FlowKey;
 import waves.control.proto.Attempt;
 import waves.control.proto.Progress;
+import waves.control.proto.Transfer;
 import waves.world.Fault;
 import waves.world.VirtualSwitches;
 
@@ -23,6 +25,7 @@ final class Halls {
   final Links links;
   final Ports ports = new Ports();
   final Schedule schedule;
+  final DiskImages images;
   final VirtualSwitches<FlowKey> switches;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
   final List<Stream> streams = new ArrayList<>();
@@ -39,6 +42,7 @@ final class Halls {
   /** Shared by the streams, since each is polled several times a second. */
   final Progress.Builder progress = Progress.newBuilder();
 
+  private final Map<Long, DiskCopyFlow> diskCopies = new HashMap<>();
   private BiConsumer<Fault.Step, Attempt> watcher = (_, _) -> {};
 
   Halls(Scene scene, Setup setup, Writer scheduleCsv) {
@@ -49,12 +53,18 @@ final class Halls {
     links = new Links(scene);
     switches = VirtualSwitches.keyed(scene.world);
     schedule = new Schedule(scene, scheduleCsv);
+    images = new DiskImages(scene.world.site(), scene::nowS, scene::record);
     scene
         .world
         .site()
         .hosts()
         .forEach(host -> hosts.put(host.name(), new SimulatedHost(this, host)));
     scene.world.site().vms().forEach(vm -> host(vm.host()).hypervisor.boot(vm));
+  }
+
+  DiskCopyFlow diskCopy(Transfer transfer) {
+    return diskCopies.computeIfAbsent(
+        transfer.getId(), _ -> new DiskCopyFlow(scene.world, transfer));
   }
 
   SimulatedHost host(String name) {

@@ -17,6 +17,7 @@ import waves.control.host.Holding;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.Transfer;
 import waves.site.Addresses;
 import waves.site.Host;
 import waves.site.Vm;
@@ -38,6 +39,9 @@ final class Hypervisor {
 
     /** The last that sent it or received it, or 0. */
     long attempt;
+
+    /** The copies of its disk that that attempt carried, if any. */
+    @Nullable Transfer disks;
 
     /** It was that attempt which stopped it. */
     boolean held;
@@ -102,6 +106,7 @@ final class Hypervisor {
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
                       .addAddresses(entry.getValue().mac)
+                      .addAllDisks(halls.images.of(entry.getKey(), host.name()))
                       .setObstacle(
                           scene.has(UNMIGRATABLE, entry.getKey()) ? UNMIGRATABLE.words : "")
                       .build())
@@ -139,7 +144,9 @@ final class Hypervisor {
   }
 
   void beginSending(Attempt attempt) {
-    requireNonNull(copies.get(attempt.getVm())).attempt = attempt.getId();
+    Copy copy = requireNonNull(copies.get(attempt.getVm()));
+    copy.attempt = attempt.getId();
+    copy.disks = attempt.hasDisks() ? attempt.getDisks() : null;
   }
 
   /** Returns the state in which the attempt's copy stopped, or null if it was not running. */
@@ -187,6 +194,9 @@ final class Hypervisor {
     if (copy != null && copy.condition == GuestState.PAUSED) {
       copy.state = new State(copy.state.run() + 1, copy.state.checksum());
       halls.schedule.end(vm, !copy.ranHere);
+      if (copy.disks != null) {
+        halls.images.runs(copy.disks, host.name());
+      }
       if (!copy.ranHere) {
         halls.switched.add(vm);
       }
@@ -201,6 +211,7 @@ final class Hypervisor {
     String vm = attempt.getVm();
     var copy = new Copy(vm, memoryBytes, attempt.getVcpus());
     copy.attempt = attempt.getId();
+    copy.disks = attempt.hasDisks() ? attempt.getDisks() : null;
     if (copies.putIfAbsent(vm, copy) != null) {
       return false;
     }

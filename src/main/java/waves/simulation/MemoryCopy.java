@@ -85,6 +85,10 @@ final class MemoryCopy {
     stopped = true;
   }
 
+  void resume() {
+    stopped = false;
+  }
+
   boolean stopped() {
     return stopped;
   }

@@ -18,6 +18,7 @@ import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
+import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -47,6 +48,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   final List<Line> lines = new ArrayList<>();
 
   private final SimulatedSwitch virtualSwitch;
+  private final SimulatedTransfers transfers;
   private final Halls halls;
   private final Scene scene;
   private final List<Stream> outgoing = new ArrayList<>();
@@ -64,6 +66,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     cores = new Cores(this, host.migrationCores());
     node = new Node(host.name(), host.hall(), scene, this);
     virtualSwitch = new SimulatedSwitch(halls, node);
+    transfers = new SimulatedTransfers(halls, this);
   }
 
   @Override
@@ -114,6 +117,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void killed() {
     agent = null;
     incoming.clear();
+    transfers.killed();
     halls.streams.forEach(Stream::checkAdmission);
     // Lanes are set to reset, so the kernel drops what it held for them.
     List.copyOf(outgoing).forEach(Stream::close);
@@ -127,7 +131,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   boolean admits(Attempt attempt) {
-    return incoming.contains(attempt.getId());
+    return incoming.contains(attempt.getId()) || transfers.admits(attempt.getId());
   }
 
   void arrived(Attempt attempt) {
@@ -216,7 +220,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void list() {
     query(agent -> {
       virtualSwitch.deliverDrawn(agent);
-      agent.listed(hypervisor.list(), node.nowS());
+      agent.listed(hypervisor.list(), halls.images.facts(listed), node.nowS());
     });
   }
 
@@ -275,6 +279,10 @@ final class SimulatedHost implements HostEffects, Node.Program {
     command(() -> {
       if (scene.has(UNMIGRATABLE, attempt.getVm())) {
         fail(attempt, UNMIGRATABLE.words);
+      } else if (attempt.hasDisks()
+          && transfers.failure(attempt.getDisks()) instanceof String why) {
+        transfers.failed(attempt.getDisks(), why);
+        fail(attempt, why);
       } else if (hypervisor.condition(attempt.getVm()) == GuestState.RUNNING
           && streamOf(attempt.getVm()) == null) {
         hypervisor.beginSending(attempt);
@@ -413,7 +421,15 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
+  public TransferEffects transfers() {
+    return transfers;
+  }
+
+  @Override
   public void settle(Attempt attempt, Outcome outcome) {
+    if (outcome == Outcome.LANDED && attempt.getSource().equals(node.name)) {
+      halls.images.setAside(attempt.getDisks(), attempt.getId());
+    }
     carriedOut(attempt, Answer.DONE);
   }
 
@@ -451,7 +467,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     return null;
   }
 
-  private @Nullable Stream streamOf(String vm) {
+  @Nullable Stream streamOf(String vm) {
     for (Stream stream : outgoing) {
       if (stream.copying() && stream.attempt.getVm().equals(vm)) {
         return stream;

@@ -5,6 +5,7 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceFiles;
@@ -112,6 +113,17 @@ public final class Simulation {
     script = new ScriptPlayer(scene.world, commands, new ScriptEffects(this), notes);
     scene.evidence.forEach(script::saw);
     scene.listener = script::saw;
+  }
+
+  /** Has the disks seeded for so long, with the world as it is at time 0. */
+  public void prepare(double spanS, DoubleConsumer passedS) {
+    operator.ask(
+        Command.newBuilder().setSurvey(Inventories.encode(scene.world.site())),
+        _ -> operator.ask(Command.newBuilder().setSetPreparing(true), _ -> {}));
+    for (double doneS = 0; doneS < spanS; doneS++) {
+      pass(Math.min(1, spanS - doneS));
+      passedS.accept(doneS);
+    }
   }
 
   /** Evacuates the hall, and returns the evidence as one witness's record. */
@@ -252,6 +264,9 @@ public final class Simulation {
 
   /** Does what an operator would who follows the hypervisors' logs. */
   private void watch() {
+    if (halls.streams.stream().anyMatch(Stream::isOnItsFirstPass)) {
+      switchedAtS = scene.nowS();
+    }
     if (!halls.switched.isEmpty()) {
       switchedAtS = scene.nowS();
       operator.read(List.copyOf(halls.switched), _ -> {});

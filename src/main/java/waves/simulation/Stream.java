@@ -13,6 +13,7 @@ import waves.control.proto.Lane;
 import waves.control.proto.Progress;
 import waves.world.Fault;
 import waves.world.GuestMemory;
+import waves.world.Steps;
 
 /** One attempt's stream: its lanes, the copy that flows through them, and the confirmation. */
 final class Stream {
@@ -29,6 +30,9 @@ final class Stream {
 
   private static final double NEVER_HEARD_S = -1e6;
 
+  /** The most of its rate that a running guest's disk takes from its memory. */
+  private static final double DISK_SHARE = 0.5;
+
   final Attempt attempt;
   final long id;
   final SimulatedHost source;
@@ -44,6 +48,17 @@ final class Stream {
   private double closedLanesCarriedBytes;
   private Phase phase = Phase.STANDBY;
   private @Nullable MemoryCopy copy;
+
+  /** The disk that it carries, beside memory or alone. Null once it is closed. */
+  private @Nullable DiskCopyFlow disk;
+
+  private final double openedS;
+  private double diskSentBytes;
+  private double diskWireBytes;
+
+  /** The part of its rate that the disk may have, in bytes of the disk. */
+  private double diskBytesPerS;
+
   private Hypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
   private double memoryBytesPerS;
@@ -69,8 +84,16 @@ final class Stream {
     scene = halls.scene;
     destination = halls.host(attempt.getDestination());
     alarm = new Alarm(scene.agenda, this::refresh);
-    compressor = new Compressor(scene.world.memory(attempt.getVm()));
     id = attempt.getId();
+    openedS = scene.nowS();
+    passedS = openedS;
+    disk = attempt.hasDisks() ? halls.diskCopy(attempt.getDisks()) : null;
+    Steps<GuestMemory> cargo = scene.world.memory(attempt.getVm());
+    if (disk != null && isSeeding()) {
+      phase = Phase.COPYING;
+      cargo = Steps.constant(new GuestMemory(disk.packed(), cargo.initial().coreBytesPerS()));
+    }
+    compressor = new Compressor(cargo);
     halls.streams.add(this);
     source.brake.add(this);
     destination.brake.add(this);
@@ -80,6 +103,16 @@ final class Stream {
   /** Notes whether the destination's agent takes it. */
   void checkAdmission() {
     admitted = destination.admits(attempt);
+  }
+
+  /** Whether it is a transfer's own stream, which carries no memory. */
+  private boolean isSeeding() {
+    return attempt.getDisks().getId() == id;
+  }
+
+  /** Whether it is sending data of a disk that has never been sent. */
+  boolean isOnItsFirstPass() {
+    return disk != null && !disk.isSeeded() && diskBytesPerS > 0;
   }
 
   boolean copying() {
@@ -181,6 +214,9 @@ final class Stream {
     lastState = source.hypervisor.stop(attempt);
     if (lastState != null) {
       copy.stop();
+      if (disk != null) {
+        disk.setStopped(true);
+      }
       refresh();
     }
     return lastState != null;
@@ -189,7 +225,9 @@ final class Stream {
   Progress progress() {
     pass();
     // Every other cause of a change refreshes the stream when it happens.
-    if (copy != null && (copy.stopped() || copy.use(memoryBytesPerS) != use)) {
+    if (copy != null && (copy.stopped() || useNow() != use)) {
+      refresh();
+    } else if (isSeeding() && useNow() != use) {
       refresh();
     }
     var progress = halls.progress.clear().setPeerSilentS(scene.nowS() - heardAtS + roundTripS());
@@ -199,6 +237,9 @@ final class Stream {
           .setRemainingBytes(copy.remainingBytes())
           .setRound(copy.round)
           .setDirtyBytesPerS(copy.dirtyBytesPerS);
+    }
+    if (disk != null && phase != Phase.STANDBY) {
+      disk.addTo(progress, diskSentBytes);
     }
     double leasedBytes = closedLanesLeasedBytes;
     double carriedBytes = closedLanesCarriedBytes;
@@ -231,6 +272,13 @@ final class Stream {
         halls.schedule.end(vm, false);
       }
     }
+    if (disk != null && diskWireBytes > 0) {
+      disk.setStopped(false);
+      scene.record(
+          new Event.DiskSent(
+              scene.nowS(), openedS, source.node.name, destination.node.name, diskWireBytes));
+    }
+    disk = null;
     copy = null;
     phase = Phase.CLOSED;
     turnCompressor(false);
@@ -243,7 +291,11 @@ final class Stream {
     pass();
     double nowS = scene.nowS();
     compressor.follow(scene.nightS());
-    if (copy != null && phase == Phase.COPYING && copy.stopped() && copy.remainingBytes() < 1) {
+    if (copy != null
+        && phase == Phase.COPYING
+        && copy.stopped()
+        && copy.remainingBytes() < 1
+        && (disk == null || disk.remainingBytes() < 1)) {
       phase = Phase.SENT;
       source.node.after(Delays.COMMAND_S, () -> source.sentAll(this));
       destination.node.after(Delays.FULL_STATE_CHECK_S + roundTripS() / 2, this::check);
@@ -358,11 +410,43 @@ final class Stream {
       show(lane);
     }
     memoryBytesPerS = payloadBytesPerS / compressor.packed();
-    use = copy == null ? 0 : copy.use(memoryBytesPerS);
+    diskBytesPerS = diskShare() * payloadBytesPerS / diskPacked();
+    use = useNow();
     boolean pathClear = halls.network.passes(source.node, destination.node);
     for (SimulatedLane lane : lanes) {
       lane.flow(scene.nowS(), use, pathClear);
     }
+  }
+
+  /** A stopped guest's disk goes first. */
+  private double diskShare() {
+    if (disk == null || phase != Phase.COPYING) {
+      return 0;
+    }
+    return copy == null ? 1 : !copy.stopped() ? DISK_SHARE : disk.remainingBytes() < 1 ? 0 : 1;
+  }
+
+  private double diskPacked() {
+    return disk != null && compressor.isOn() ? disk.packed() : 1;
+  }
+
+  private double useNow() {
+    double byDisk = disk == null ? 0 : diskShare() * disk.use(diskBytesPerS);
+    return copy == null ? byDisk : byDisk + (1 - byDisk) * copy.use((1 - byDisk) * memoryBytesPerS);
+  }
+
+  /** Plays the disk's part of a span, and returns the share of the rate that it left. */
+  private double passDisk(double spanS) {
+    if (disk == null || diskBytesPerS == 0) {
+      return 1;
+    }
+    double bytes = disk.advance(passedS - spanS, passedS, diskBytesPerS);
+    diskSentBytes += bytes;
+    diskWireBytes += bytes * diskPacked();
+    compressor.sent(isSeeding() ? bytes : 0);
+    halls.images.reached(
+        attempt.getDisks(), disk.isSeeded() ? Event.ImageState.SEEDED : Event.ImageState.PARTIAL);
+    return Math.max(0, 1 - diskShare() * bytes / (diskBytesPerS * spanS));
   }
 
   private double nextChangeS() {
@@ -370,7 +454,9 @@ final class Stream {
     for (SimulatedLane lane : lanes) {
       nextS = Math.min(nextS, lane.nextChangeS(scene.nowS()));
     }
-    if (copy != null && copy.stopped() && memoryBytesPerS > 0) {
+    if (disk != null && guestStopped() && diskBytesPerS > 0) {
+      nextS = Math.min(nextS, scene.nowS() + disk.remainingBytes() / diskBytesPerS + 1e-6);
+    } else if (copy != null && copy.stopped() && memoryBytesPerS > 0) {
       nextS = Math.min(nextS, scene.nowS() + copy.remainingBytes() / memoryBytesPerS + 1e-6);
     }
     return Math.min(nextS, scene.whenNightIs(compressor.nextChangeS(scene.nightS())));
@@ -378,6 +464,9 @@ final class Stream {
 
   private void check() {
     if (lastState != null && destination.admits(attempt)) {
+      if (attempt.hasDisks()) {
+        halls.images.reached(attempt.getDisks(), Event.ImageState.FLUSHED);
+      }
       destination.hypervisor.fill(attempt.getVm(), lastState);
       destination.arrived(attempt);
       halls.reached(Fault.Step.RECEIVED, attempt);
@@ -396,9 +485,10 @@ final class Stream {
       for (SimulatedLane lane : lanes) {
         lane.pass(spanS);
       }
+      double leftShare = passDisk(spanS);
       if (copy != null) {
         double beforeBytes = copy.sentBytes;
-        copy.advance(scene.nightS(), memoryBytesPerS);
+        copy.advance(scene.nightS(), leftShare * memoryBytesPerS);
         compressor.sent(copy.sentBytes - beforeBytes);
       }
     }

@@ -56,6 +56,27 @@ public record Host(
         name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, offered, disks);
   }
 
+  /** The same host, with no more than this space for guests' disks. */
+  public Host withDiskSpace(double mostBytes) {
+    return mostBytes >= disks.spaceBytes()
+        ? this
+        : withDisks(new HostDisks((long) Math.max(0, mostBytes), disks.bytesPerS()));
+  }
+
+  /**
+   * What is left of the host beside these VMs. It keeps a trifle, so that shares of it are sound.
+   */
+  public Host beside(List<Vm> vms, Limits limits) {
+    long bytes = Math.max(1, memoryBytes - vms.stream().mapToLong(Vm::memoryBytes).sum());
+    double left =
+        Math.max(1e-6, cores - vms.stream().mapToDouble(Vm::vcpus).sum() / limits.vcpusPerCore());
+    return new Host(
+            name, hall, rack, bytes, left, migrationBytesPerS, migrationCores, labels, disks)
+        .withDiskSpace(
+            disks.spaceBytes()
+                - vms.stream().mapToDouble(vm -> (double) vm.disks().localBytes()).sum());
+  }
+
   public Host withDisks(HostDisks own) {
     return new Host(
         name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, labels, own);

@@ -34,6 +34,8 @@ public record Defects(Map<Defect, Double> mendedAtS) {
     NO_START("the guest's disk cannot be opened"),
     /** A host that refuses to resume any guest, which shows only once that guest has stopped. */
     NO_RESUME("the guest's disk cannot be written"),
+    /** A host on which no disk image can be copied, as when its disk is full or failing. */
+    BAD_DISK("the disk image cannot be written: no space left on device"),
     /** A host whose virtual switch gives no flow samples. */
     NO_FLOW_SAMPLES("");
 

@@ -32,7 +32,10 @@ record Shrink(int factor, long nowMs) {
         world.defects().shrink(factor),
         Map.copyOf(
             Maps.transformValues(world.memories(), steps -> steps.shrink(factor, same -> same))),
-        world.script().shrink(factor));
+        world.script().shrink(factor),
+        Map.copyOf(
+            Maps.transformValues(
+                world.disks(), disk -> new DiskLoad(of(disk.writes()), disk.packed()))));
   }
 
   private Site of(Site site) {

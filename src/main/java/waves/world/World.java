@@ -23,6 +23,7 @@ import waves.site.Vm;
  * @param faults put in time order
  * @param counterRefreshS by link, how often its switch refreshes its counters; the others are live
  * @param memories by VM, how its memory compresses; that of one that is left out does not
+ * @param disks by VM; one that is left out writes its disks as its operator guesses
  */
 public record World(
     Site site,
@@ -33,7 +34,8 @@ public record World(
     Map<String, Double> counterRefreshS,
     Defects defects,
     Map<String, Steps<GuestMemory>> memories,
-    Script script) {
+    Script script,
+    Map<String, DiskLoad> disks) {
   private static final Steps<GuestLoad> IDLE = Steps.constant(new GuestLoad(0, 0));
   private static final Steps<GuestMemory> INCOMPRESSIBLE =
       Steps.constant(GuestMemory.INCOMPRESSIBLE);
@@ -47,7 +49,16 @@ public record World(
       List<Fault> faults,
       Map<String, Double> counterRefreshS) {
     this(
-        site, guests, links, traffic, faults, counterRefreshS, Defects.NONE, Map.of(), Script.NONE);
+        site,
+        guests,
+        links,
+        traffic,
+        faults,
+        counterRefreshS,
+        Defects.NONE,
+        Map.of(),
+        Script.NONE,
+        Map.of());
   }
 
   public World {
@@ -101,27 +112,39 @@ public record World(
 
   public World withSite(Site other) {
     return new World(
-        other, guests, links, traffic, faults, counterRefreshS, defects, memories, script);
+        other, guests, links, traffic, faults, counterRefreshS, defects, memories, script, disks);
   }
 
   public World withFaults(List<Fault> others) {
     return new World(
-        site, guests, links, traffic, others, counterRefreshS, defects, memories, script);
+        site, guests, links, traffic, others, counterRefreshS, defects, memories, script, disks);
   }
 
   public World withDefects(Defects others) {
     return new World(
-        site, guests, links, traffic, faults, counterRefreshS, others, memories, script);
+        site, guests, links, traffic, faults, counterRefreshS, others, memories, script, disks);
   }
 
   public World withMemories(Map<String, Steps<GuestMemory>> others) {
     return new World(
-        site, guests, links, traffic, faults, counterRefreshS, defects, others, script);
+        site, guests, links, traffic, faults, counterRefreshS, defects, others, script, disks);
+  }
+
+  public World withDisks(Map<String, DiskLoad> others) {
+    return new World(
+        site, guests, links, traffic, faults, counterRefreshS, defects, memories, script, others);
+  }
+
+  public DiskLoad disk(String name) {
+    return disks.get(name) instanceof DiskLoad given
+        ? given
+        : DiskLoad.guessed(
+            site.vms().stream().filter(vm -> vm.name().equals(name)).findAny().orElseThrow());
   }
 
   public World withScript(Script other) {
     return new World(
-        site, guests, links, traffic, faults, counterRefreshS, defects, memories, other);
+        site, guests, links, traffic, faults, counterRefreshS, defects, memories, other, disks);
   }
 
   /** The links that some path between two halls has. Nothing crosses any other. */

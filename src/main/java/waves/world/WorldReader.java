@@ -31,6 +31,8 @@ public final class WorldReader {
   static final Table GUESTS =
       new Table(List.of("vm", "at_s", "dirty_mb_s"), List.of("hot_gib", "tail_mb_s"));
   static final Table MEMORY = new Table(List.of("vm", "packed", "core_mb_s"), List.of("at_s"));
+  static final Table DISKS =
+      new Table(List.of("vm", "write_mb_s", "hot_gib"), List.of("tail_mb_s", "packed"));
   static final Table LINKS = new Table(List.of("link", "at_s", "gbps", "tenant_gbps"), List.of());
   static final Table COUNTERS = new Table(List.of("link", "refresh_s"), List.of());
 
@@ -76,6 +78,7 @@ public final class WorldReader {
             Maps.uniqueIndex(site.links(), Link::name),
             link -> new LinkLoad(link.bytesPerS(), 0),
             (row, _) -> linkLoad(row));
+    Map<String, DiskLoad> disks = disks(lab.resolve("disks.csv"), site);
     Path trafficFile = lab.resolve("traffic.csv");
     List<Flow> traffic =
         Files.exists(trafficFile)
@@ -90,7 +93,30 @@ public final class WorldReader {
         Files.exists(defectFile) ? Defects.read(defectFile, site, problems) : Defects.NONE;
     Script script = Script.read(lab, site, problems);
     problems.throwIfAny();
-    return new World(site, guests, links, traffic, faults, refreshS, defects, memories, script);
+    return new World(
+        site, guests, links, traffic, faults, refreshS, defects, memories, script, disks);
+  }
+
+  private Map<String, DiskLoad> disks(Path file, Site site) throws IOException {
+    Map<String, DiskLoad> disks = new HashMap<>();
+    steps(DISKS, file, Maps.uniqueIndex(site.vms(), Vm::name), DiskLoad::guessed, this::diskLoad)
+        .forEach((vm, rows) -> rows.changes().forEach(row -> disks.put(vm, row.value())));
+    return disks;
+  }
+
+  private DiskLoad diskLoad(Row row, Vm vm) {
+    long hotBytes = Math.min(Math.round(amount(row, "hot_gib") * GIB), vm.disks().bytes());
+    double tail = row.text("tail_mb_s").isEmpty() ? 0 : amount(row, "tail_mb_s");
+    return new DiskLoad(
+        new GuestLoad(amount(row, "write_mb_s") * MB, hotBytes, tail * MB),
+        packed(row, row.number("packed", 1)));
+  }
+
+  private double packed(Row row, double packed) {
+    if (packed < LEAST_PACKED || packed > 1) {
+      problems.add(row.place(), "packed must be from 0.001 to 1");
+    }
+    return packed;
   }
 
   private Map<String, Double> counters(Path file, Set<String> links) throws IOException {
@@ -158,11 +184,8 @@ public final class WorldReader {
   }
 
   private GuestMemory guestMemory(Row row) {
-    double packed = row.number("packed");
+    double packed = packed(row, row.number("packed"));
     double coreMbS = row.number("core_mb_s");
-    if (packed < LEAST_PACKED || packed > 1) {
-      problems.add(row.place(), "packed must be from 0.001 to 1");
-    }
     if (coreMbS < 1 || coreMbS > 1e6) {
       problems.add(row.place(), "core_mb_s must be from 1 to 1000000");
     }

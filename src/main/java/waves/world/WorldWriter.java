@@ -53,6 +53,23 @@ public final class WorldWriter {
           memories,
           memory -> List.of(memory.packed(), memory.coreBytesPerS() / MB));
     }
+    var disks = new TreeMap<>(Maps.filterKeys(world.disks(), listed::contains));
+    if (disks.isEmpty()) {
+      Files.deleteIfExists(lab.resolve("disks.csv"));
+    } else {
+      WorldReader.DISKS.write(
+          lab.resolve("disks.csv"),
+          disks.entrySet(),
+          row -> {
+            GuestLoad writes = row.getValue().writes();
+            return List.of(
+                row.getKey(),
+                writes.dirtyBytesPerS() / MB,
+                writes.hotBytes() / GIB,
+                writes.tailBytesPerS() / MB,
+                row.getValue().packed());
+          });
+    }
     if (world.traffic().equals(world.site().traffic())) {
       Files.deleteIfExists(lab.resolve("traffic.csv"));
     } else {

@@ -30,6 +30,8 @@ import java.util.List;
   @Type(Event.Sending.class),
   @Type(Event.Sent.class),
   @Type(Event.Compared.class),
+  @Type(Event.Image.class),
+  @Type(Event.DiskSent.class),
   @Type(Event.Arrived.class),
   @Type(Event.Flowing.class),
   @Type(Event.Relayed.class),
@@ -112,6 +114,19 @@ public sealed interface Event {
 
   /** That attempt's copy ended, complete or not, after this much memory. */
   record Sent(double atS, String vm, String host, double bytes) implements Event {}
+
+  /**
+   * A disk image has been made, or has come to this state.
+   *
+   * @param store empty for the host's local disks
+   * @param transfer the one that made it, or 0 for the image that the guest began with
+   */
+  record Image(double atS, String vm, String host, String store, long transfer, ImageState state)
+      implements Event {}
+
+  /** A stream has closed, after so many bytes of a disk, as compression left them. */
+  record DiskSent(double atS, double openedS, String from, String to, double wireBytes)
+      implements Event {}
 
   /**
    * A real guest's move from this host has landed, and was compared.
@@ -274,6 +289,10 @@ public sealed interface Event {
     LEAVE_OUT,
     /** It puts a VM, the second name, in the declared group of the first. An empty one is none. */
     REGROUP,
+    /** Seed the disks of the evacuation ahead of it. */
+    PREPARE,
+    /** Delete the set-aside disks of the named VMs, or of all. */
+    DELETE_DISKS,
     /** Wait no longer for the named VM, which is said to be deleted. */
     GONE,
     /**
@@ -290,6 +309,17 @@ public sealed interface Event {
     RESUME_DRAIN,
     /** The drain of the first name, or any for an empty one, gives back the host of the second. */
     GIVE_BACK
+  }
+
+  /** What has become of a disk image. */
+  enum ImageState {
+    PARTIAL,
+    /** It lacks only what its guest has written lately. */
+    SEEDED,
+    /** It has all that its guest wrote before it stopped. */
+    FLUSHED,
+    SET_ASIDE,
+    DELETED
   }
 
   /** An unanswered request may or may not have taken effect. */

@@ -211,7 +211,8 @@ final class AgentRegistry {
             .setEra(ledger.era().getNumber())
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
-            .addAllAttempts(ledger.attempts().awaiting(session.host));
+            .addAllAttempts(ledger.attempts().awaiting(session.host))
+            .addAllTransfers(ledger.transfers().awaiting(session.host));
     if (ledger.hasInventory()) {
       welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));
       ledger.fleet().all().stream()

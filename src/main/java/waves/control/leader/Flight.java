@@ -53,6 +53,9 @@ final class Flight implements Move {
   /** So had the VM's last attempt, which may have failed because that was not foreseen. */
   boolean followsThrottled;
 
+  /** It is a {@link SeedLease}, whose destination has nothing to report. */
+  boolean seeding;
+
   /** The operator has paused it. */
   boolean held;
 
@@ -119,7 +122,7 @@ final class Flight implements Move {
         !sender.connected
             || !receiver.connected
             || sender.silentS(nowS) > SOURCE_QUIET_S
-            || receiver.silentS(nowS) > DESTINATION_QUIET_S;
+            || (!seeding && receiver.silentS(nowS) > DESTINATION_QUIET_S);
   }
 
   boolean undecided() {

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -65,7 +66,12 @@ final class Flights {
       Set<Session> toGrant,
       SchedulerEffects effects) {
     gate = new StopGate(undecided, speed);
-    rightOfWay = new RightOfWay(undecided, toGrant, gate, leases.tuning().sharedCores());
+    rightOfWay =
+        new RightOfWay(
+            Collections2.filter(leases.flights(), Flight::undecided),
+            toGrant,
+            gate,
+            leases.tuning().sharedCores());
     this.toGrant = toGrant;
     this.term = term;
     this.ledger = ledger;

@@ -80,6 +80,7 @@ public final class Leader {
   private final AgentRegistry registry;
   private final RackCheck rackCheck;
   private final Flights flights;
+  private final Seeder seeder;
   private final Prover prover;
   private final LossWatch losses;
   private final LoweredBudgets budgets;
@@ -125,6 +126,7 @@ public final class Leader {
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     losses = new LossWatch(ledger, registry, prover, disks);
+    seeder = Seeder.of(term, ledger, outbox, registry, leases, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, budgets, effects);
     gate = flights.gate();
@@ -156,6 +158,8 @@ public final class Leader {
     connected.forEach(registry::connected);
     followRevision();
     ledger.attempts().all().forEach(attempt -> flights.follow(attempt, nowS));
+    seeder.seeds().follow(ledger.transfers().all(), nowS);
+    seeder.scheduler().takeOver(nowS);
     roundSoon(Urgency.STEER);
   }
 
@@ -168,6 +172,7 @@ public final class Leader {
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
     followRevision();
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
+    seeder.seeds().follow(ledger.transfers().changed(), nowS);
     if (entry.hasJoined() || entry.getCommand().hasResolveHostOff()) {
       String host =
           entry.hasJoined() ? entry.getJoined().getHost() : entry.getCommand().getResolveHostOff();
@@ -213,7 +218,7 @@ public final class Leader {
 
   private ClusterView newEstate() {
     return new LiveClusterView(
-        ledger, registry, flights, leases, effects, planner, this::planArrived);
+        ledger, registry, flights, leases, seeder, effects, planner, this::planArrived);
   }
 
   private void planArrived() {
@@ -297,6 +302,7 @@ public final class Leader {
       prover.ask(session);
       budgets.obeyed(session, report.getTerm() == term ? report.getGrantSeq() : 0);
       roundSoon(flights.hear(session, report, nowS));
+      roundSoon(seeder.seeds().hear(session.host, report, nowS));
       if (!session.sending.isEmpty() && session.leaseLeftS(nowS) < Timing.LEASE_S / 2) {
         prover.hurry(nowS);
       }
@@ -496,6 +502,7 @@ public final class Leader {
     wallClock.tick(nowS);
     budgets.review(nowS);
     flights.remind(nowS);
+    seeder.seeds().tick(nowS);
     prover.tick(nowS);
   }
 
@@ -511,17 +518,20 @@ public final class Leader {
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {
       steering.follow(directives, nowS);
+      seeder.scheduler().steer(flights.undecided(), epochMs, nowS);
     } else {
       // Nobody knows the links' room now, so only final copies go on.
       flights.undecided().stream()
           .filter(flight -> !flight.isSwitching())
           .forEach(flight -> flight.pace = Pace.PARKED);
+      seeder.scheduler().park();
     }
     leases.route(nowS);
     steerDue |= directives != null && leases.outgrown();
     if (tick) {
       planner.tell(dispatcher -> usage.tick(dispatcher, effects.epochMs(), nowS));
       if (!gate.isDecisionAwaited(nowS)) {
+        seeder.placer().tick(planner, epochMs, nowS);
         planner.tell(dispatcher -> announcer.tick(dispatcher, effects.epochMs(), nowS));
       }
     }

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.SeedRoom;
 import waves.control.ledger.VmState;
 import waves.control.ledger.WayBack;
 import waves.control.proto.CountedLoad;
@@ -25,6 +27,7 @@ import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
 import waves.planner.SampledTraffic;
+import waves.planner.SeedWait;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Host;
@@ -37,6 +40,7 @@ final class LiveClusterView implements ClusterView {
   private final AgentRegistry registry;
   private final Flights flights;
   private final Leases leases;
+  private final Seeder seeder;
   private final SchedulerEffects effects;
   private final Supervisor planner;
   private final Runnable onBackgroundDone;
@@ -46,6 +50,7 @@ final class LiveClusterView implements ClusterView {
       AgentRegistry registry,
       Flights flights,
       Leases leases,
+      Seeder seeder,
       SchedulerEffects effects,
       Supervisor planner,
       Runnable onBackgroundDone) {
@@ -53,6 +58,7 @@ final class LiveClusterView implements ClusterView {
     this.registry = registry;
     this.flights = flights;
     this.leases = leases;
+    this.seeder = seeder;
     this.effects = effects;
     this.planner = planner;
     this.onBackgroundDone = onBackgroundDone;
@@ -74,7 +80,8 @@ final class LiveClusterView implements ClusterView {
     Impediments known = registry.impediments.current();
     Map<String, Double> slow = slowHosts();
     Map<HallPair, Double> roundTripsS = leases.accounts().roundTripsS();
-    return () -> work.get().with(known).slowedTo(slow).apart(roundTripsS);
+    UnaryOperator<Backlog> seeded = seeder.seeds().measured();
+    return () -> seeded.apply(work.get()).with(known).slowedTo(slow).apart(roundTripsS);
   }
 
   @Override
@@ -159,6 +166,18 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public @Nullable SeedWait seedWait(String vm, double nowS) {
+    return ledger.fleet().find(vm) instanceof VmState known && known.goal() != null
+        ? seeder.placer().waitOf(known, nowS)
+        : null;
+  }
+
+  @Override
+  public boolean isSeeding() {
+    return seeder.scheduler().isCopyingForMoves();
+  }
+
+  @Override
   public boolean isImpeded(String vm) {
     return registry.impediments.current().guests().containsKey(vm);
   }
@@ -177,6 +196,7 @@ final class LiveClusterView implements ClusterView {
         && reachable(host)
         && streamMismatch(tracked.host().name(), host) == null
         && registry.impediments.mayGoTo(vm, host)
+        && SeedRoom.hasDisksOn(ledger, tracked, host)
         && Admissions.fits(ledger, tracked, destination)
         && !registry.sightings.bars(vm, host);
   }

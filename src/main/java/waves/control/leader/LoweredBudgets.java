@@ -13,6 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.ledger.Ledger;
@@ -91,7 +92,7 @@ final class LoweredBudgets {
         }
       }
     }
-    resets.keySet().removeIf(host -> flights.stream().noneMatch(one -> receives(host, one)));
+    resets.keySet().removeIf(host -> all().noneMatch(one -> receives(host, one)));
     for (Waiter waiter : List.copyOf(waiters)) {
       List<String> doubts = doubts(waiter.concerns, Double.NEGATIVE_INFINITY, nowS);
       if (doubts.isEmpty() || nowS >= waiter.untilS) {
@@ -109,8 +110,13 @@ final class LoweredBudgets {
         .build();
   }
 
+  private Stream<Flight> all() {
+    return Stream.concat(
+        flights.stream(), leases.flights().stream().filter(flight -> flight.seeding));
+  }
+
   private void orderResets(LinkAccount link) {
-    for (Flight flight : flights) {
+    for (Flight flight : all().toList()) {
       for (PathAccount path : flight.lease.paths) {
         if (path.links.contains(link) && receives(flight.receiver, flight)) {
           Reset reset = resets.computeIfAbsent(flight.receiver, _ -> new Reset());

@@ -116,6 +116,7 @@ final class Receipts {
     } else if (flight.throughput.hear(
                 progress, flight.measuredAtS(), flight.leasedBytesPerS(), marginBytes)
             instanceof Throughput.Span span
+        && !flight.seeding
         && !flight.outrunsCompression()) {
       slowHosts.measured(flight, span, nowS);
     }

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Transfer;
+import waves.planner.DiskMove;
 import waves.planner.Goal;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -28,6 +30,23 @@ public final class Admissions {
     return tracked.goal() != null && isClear(ledger, tracked, tracked.host().name());
   }
 
+  /** Whether the VM's disks may begin to be copied to the host. */
+  static boolean maySeed(Ledger ledger, VmState vm, Host host) {
+    Transfers transfers = ledger.transfers();
+    String source = vm.host().name();
+    return ledger.diskRules().goal(vm) instanceof Goal goal
+        && goal.halls().contains(host.hall())
+        && !host.name().equals(source)
+        && ledger.diskRules().move(vm) instanceof DiskMove move
+        && move.obstacle() == null
+        && vm.observed().getDisksCount() > 0
+        && transfers.seedOf(vm.name()) == null
+        && !transfers.hasOn(vm.name(), source)
+        && !transfers.hasOn(vm.name(), host.name())
+        && isClear(ledger, vm, source)
+        && fits(ledger, vm, host);
+  }
+
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
   public static boolean fits(Ledger ledger, VmState tracked, Host host) {
     return !ledger.controls().cordoned().contains(host.name())
@@ -35,6 +54,7 @@ public final class Admissions {
         && Inbound.mayEnter(ledger, tracked, host)
         && joinsItsGroup(ledger, tracked, host)
         && hasRoom(ledger, tracked, host)
+        && SeedRoom.hasSpace(ledger, tracked, host)
         && broken(ledger, tracked, host) == null;
   }
 
@@ -67,6 +87,9 @@ public final class Admissions {
             fleet.absentFrom(host.name()).stream().filter(VmState::keepsPlace))
         .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
         .forEach(away -> others.add(away.vm()));
+    SeedRoom.ahead(ledger, tracked, host.name())
+        .filter(seeded -> !coming.contains(seeded.name()))
+        .forEach(seeded -> others.add(seeded.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
     others.addFirst(tracked.vm());
     return holds(host.withMemory(ledger.memoryBytes(host)), fleet.site().limits(), others);
@@ -114,6 +137,9 @@ public final class Admissions {
     if (vm.present() || vm.keepsPlace()) {
       hosts.add(vm.host().name());
       hosts.add(ledger.fleet().groups().isAway(vm) ? vm.leftHost() : "");
+    }
+    if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed) {
+      hosts.add(seed.getDestination());
     }
     for (Attempt attempt : ledger.attempts().ofVm(vm.name())) {
       Stream.of(attempt.getSource(), attempt.getDestination())
@@ -168,6 +194,7 @@ public final class Admissions {
             || Inbound.mayEnter(ledger, tracked, destination))
         && !ledger.controls().cordoned().contains(destination.name())
         && broken(ledger, tracked, destination) == null
+        && SeedRoom.hasDisksOn(ledger, tracked, destination.name())
         && (!staged
             || tracked.staysInHall()
             || ledger.fleet().isSplit(tracked.group())

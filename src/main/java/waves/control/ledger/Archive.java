@@ -33,7 +33,11 @@ public final class Archive {
   /** Keeps the ledger's present evacuation, with the commands that were given during it. */
   void close(Ledger ledger, long epochMs) {
     Snapshot.Builder record =
-        Snapshots.take(ledger).toBuilder().clearPast().clearEvents().clearActions();
+        Snapshots.take(ledger).toBuilder()
+            .clearPast()
+            .clearDiskTable()
+            .clearEvents()
+            .clearActions();
     record
         .getDeclaredBuilder()
         .getInventoryBuilder()

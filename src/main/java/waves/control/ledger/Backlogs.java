@@ -2,6 +2,8 @@ package waves.control.ledger;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.proto.Scope;
 import waves.control.proto.SplitState;
+import waves.control.proto.Transfer;
 import waves.planner.Backlog;
 import waves.planner.Controls;
+import waves.planner.DiskMove;
 import waves.planner.Goal;
 import waves.site.Site;
 import waves.site.Vm;
@@ -21,10 +25,13 @@ final class Backlogs {
   private Backlogs() {}
 
   /** Copies what it needs now, and leaves the rest to any thread. */
-  static Supplier<Backlog> of(Ledger ledger, long epochMs) {
+  static Supplier<Backlog> of(Ledger ledger, boolean withPrepared, long epochMs) {
+    DiskRules rules = ledger.diskRules();
+    Map<String, Transfer> seeds = ledger.transfers().copyOfSeeds();
     List<VmState> all = ledger.fleet().copyOfAll();
-    Site site = asAgentsHaveIt(ledger);
+    Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger));
     Controls controls = ledger.controls();
+    SiteIndex files = ledger.fleet().files();
     Set<String> retreating =
         ledger.fleet().splits().stream()
             .filter(SplitState::getRetreating)
@@ -37,11 +44,27 @@ final class Backlogs {
       Set<String> named = Set.copyOf(emptying.getWholeHall() ? List.of() : emptying.getHostsList());
       List<Vm> vms = new ArrayList<>();
       Map<String, Goal> goals = new LinkedHashMap<>();
+      Map<String, DiskMove> disks = new LinkedHashMap<>();
+      List<Vm> reserved = new ArrayList<>();
       for (VmState vm : all) {
         if (vm.present() || vm.keepsPlace()) {
           vms.add(toPlace(vm, retreating));
         }
-        if (vm.goal() instanceof Goal goal) {
+        Transfer seed = seeds.get(vm.name());
+        Goal goal = withPrepared ? rules.goal(vm) : vm.goal();
+        if (goal != null && rules.move(vm) instanceof DiskMove move) {
+          boolean seeded = seed != null && seed.getSeededEpochMs() != 0;
+          disks.put(
+              vm.name(),
+              seed != null
+                      && goal.halls().stream()
+                          .anyMatch(hall -> files.hasHostIn(hall, seed.getDestination()))
+                  ? move.seedingOn(seed.getDestination(), seeded, seeded ? 0 : move.leftBytes(), 1)
+                  : move);
+        } else if (seed != null && !seed.getMayHaveRun()) {
+          reserved.add(vm.vm().on(seed.getDestination()));
+        }
+        if (goal != null) {
           boolean ofEvacuation =
               vm.goalHall().equals(site.evacuation().to())
                   && (named.isEmpty()
@@ -51,8 +74,21 @@ final class Backlogs {
           goals.put(vm.name(), asItIs ? goal : goal.forRequest(Goal.MOVES));
         }
       }
-      return new Backlog(site.withVms(vms), goals, inFlight, controls, epochMs);
+      return new Backlog(without(reserved, site).withVms(vms), goals, inFlight, controls, epochMs)
+          .withDisks(disks);
     };
+  }
+
+  /** The site without the room that seeds hold for VMs which the plan does not move. */
+  private static Site without(List<Vm> reserved, Site site) {
+    if (reserved.isEmpty()) {
+      return site;
+    }
+    ListMultimap<String, Vm> byHost = Multimaps.index(reserved, Vm::host);
+    return site.withHosts(
+        site.hosts().stream()
+            .map(host -> host.beside(byHost.get(host.name()), site.limits()))
+            .toList());
   }
 
   private static Vm toPlace(VmState vm, Set<String> retreating) {

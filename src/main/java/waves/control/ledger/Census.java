@@ -70,6 +70,7 @@ public final class Census {
         record.addDisksBuilder().setVm(guest.getVm()).addAllDiskServers(guest.getDiskServersList());
       }
     }
+    DiskCensus.compare(ledger, host, listing, record);
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
     if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
       record.setExcessBytes(excessBytes);

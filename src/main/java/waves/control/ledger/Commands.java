@@ -174,6 +174,12 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           FailedChecks.accept(ledger, FailedChecks.EVACUATION);
         }
       }
+      case SET_PREPARING -> {
+        return new TransferRecords(ledger, epochMs).prepare(command.getSetPreparing());
+      }
+      case DELETE_SET_ASIDE -> {
+        return new TransferRecords(ledger, epochMs).delete(command.getDeleteSetAside());
+      }
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());
       case ALLOW_STAGING -> allowStaging(command.getAllowStaging());

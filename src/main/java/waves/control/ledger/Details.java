@@ -65,6 +65,11 @@ final class Details {
       case EVACUATE -> evacuate(command.getEvacuate());
       case MOVE -> move(command.getMove());
       case DRAIN -> drain(command.getDrain());
+      case SET_PREPARING -> "prepare" + only(!command.getSetPreparing(), " --end");
+      case DELETE_SET_ASIDE ->
+          "disks"
+              + only(command.getDeleteSetAside().getEverything(), " --delete-all")
+              + each(" --delete ", command.getDeleteSetAside().getVmsList());
       case STEER_DRAIN -> steer(command.getSteerDrain());
       case CANCEL ->
           "cancel"

@@ -123,6 +123,11 @@ public final class Fleet {
     return Stream.concat(get(residents(host)).stream(), absentFrom(host).stream()).toList();
   }
 
+  /** The VMs with disks that some move might have to take along. */
+  public Set<String> withDisks() {
+    return Collections.unmodifiableSet(index.withDisks);
+  }
+
   public List<String> members(String group) {
     return Collections.unmodifiableList(index.members.get(group));
   }

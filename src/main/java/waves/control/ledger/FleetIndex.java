@@ -40,6 +40,7 @@ final class FleetIndex {
 
   final Set<String> missing = new TreeSet<>();
   final Set<String> unwell = new TreeSet<>();
+  final Set<String> withDisks = new TreeSet<>();
   final Set<String> owingPrograms = new TreeSet<>();
 
   /** Those that were asked into the hall that is being emptied, and are not there. */
@@ -83,6 +84,7 @@ final class FleetIndex {
     bytesLeft += dueBytes(next) - dueBytes(old);
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
     list(undoing, name, next != null && next.request().hasUndo());
+    list(withDisks, name, next != null && next.vm().disks().mayMove());
     list(offRow, name, next != null && isOffRow(next));
   }
 

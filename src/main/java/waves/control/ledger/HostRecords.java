@@ -93,6 +93,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     AgentState before = ledger.agent(host);
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
+    ledger.transfers().awaiting(host).stream()
+        .filter(transfer -> transfer.getSource().equals(host))
+        .forEach(transfer -> ledger.attempts().freeAllowances(transfer.getId()));
     for (Attempt attempt : ledger.attempts().awaiting(host)) {
       if (attempt.getSource().equals(host)) {
         ledger.attempts().freeAllowances(attempt.getId());
@@ -143,6 +146,10 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
         presences.found(guest, host);
         takeIn(List.of(guest.getVm()));
       }
+    }
+    DiskCensus.apply(ledger, record);
+    if (record.getImagesCount() > 0) {
+      moves.abortUnwanted("its disks have changed");
     }
     if (record.hasExcessBytes()) {
       ledger.setExcessBytes(host.name(), record.getExcessBytes());

@@ -103,6 +103,7 @@ final class InventoryChange {
     }
     ledger.history().clearUsage();
     fleet.drains().paused = "";
+    ledger.transfers().setPreparingSince(0);
     fleet.drains().stopEmptying();
     ledger.changeSettings(settings -> settings.setStagingAll(settings.getStagingAhead()));
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));

@@ -36,6 +36,7 @@ public final class Ledger {
   public static final int FORMAT_VERSION = 4;
 
   private Attempts attempts = new Attempts();
+  private Transfers transfers = new Transfers();
   private History history = new History();
   private Archive archive = new Archive();
   private EventHistory events = new EventHistory();
@@ -50,6 +51,7 @@ public final class Ledger {
   private Era era = Era.getDefaultInstance();
   private Controls controls = Controls.NONE;
   private @Nullable Scope emptying;
+  private @Nullable DiskRules diskRules;
   private long revision;
   private long workRevision;
   private int assumingMtu;
@@ -112,6 +114,7 @@ public final class Ledger {
   /** Takes over all that a snapshot holds. */
   private void become(Ledger other) {
     attempts = other.attempts;
+    transfers = other.transfers;
     history = other.history;
     archive = other.archive;
     events = other.events;
@@ -134,6 +137,8 @@ public final class Ledger {
     var presences = new Presences(this, told, epochMs);
     var moves = new MoveRecords(this, epochMs, changed, told);
     var hosts = new HostRecords(this, moves, presences);
+    var copies = new TransferRecords(this, epochMs);
+    transfers.forgetChanges();
     presences.expire();
     Reply reply = null;
     switch (entry.getBodyCase()) {
@@ -149,6 +154,7 @@ public final class Ledger {
       case SETTLE -> moves.settle(entry.getSettle());
       case REVERT -> moves.revert(entry.getRevert());
       case DISKS -> Eras.apply(this, entry.getDisks(), moves, entry.getEpochMs());
+      case SEEDING -> copies.apply(entry.getSeeding(), moves);
       case RULING -> moves.rule(entry.getRuling());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
@@ -162,6 +168,7 @@ public final class Ledger {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");
     }
+    changed.forEach(copies::follow);
     fleet.drains().dropUnused();
     if (entry.hasCommand() || entry.hasReconcile() || workRevision != workBefore) {
       told.review();
@@ -188,6 +195,17 @@ public final class Ledger {
 
   public Attempts attempts() {
     return attempts;
+  }
+
+  public Transfers transfers() {
+    return transfers;
+  }
+
+  public DiskRules diskRules() {
+    if (diskRules == null) {
+      diskRules = DiskRules.of(this);
+    }
+    return diskRules;
   }
 
   public History history() {
@@ -248,7 +266,12 @@ public final class Ledger {
 
   /** The work that is left now. Another thread may gather it, at any later time. */
   public Supplier<Backlog> backlog(long epochMs) {
-    return Backlogs.of(this, epochMs);
+    return Backlogs.of(this, false, epochMs);
+  }
+
+  /** The same, with the moves that a preparation expects. */
+  public Supplier<Backlog> preparedBacklog(long epochMs) {
+    return Backlogs.of(this, true, epochMs);
   }
 
   /** The memory that the host has for the VMs that the ledger counts there. */
@@ -360,6 +383,7 @@ public final class Ledger {
   void revise() {
     revision++;
     workRevision++;
+    diskRules = null;
     emptying = null;
   }
 }

@@ -28,6 +28,7 @@ import waves.control.proto.RequestedVm;
 import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
+import waves.control.proto.Transfer;
 import waves.site.Host;
 
 /** Applies the records of an attempt's life. One that no longer fits the state does nothing. */
@@ -57,7 +58,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       return;
     }
     Attempt.Builder attempt =
-        Attempt.newBuilder()
+        withSeed(tracked)
             .setId(id)
             .setVm(tracked.name())
             .setMemoryBytes(tracked.vm().memoryBytes())
@@ -116,7 +117,17 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         .equals(fleet.host(attempt.getDestination()).hall());
   }
 
+  private Attempt.Builder withSeed(VmState vm) {
+    return ledger.transfers().seedOf(vm.name()) instanceof Transfer seed
+        ? Attempt.newBuilder().setDisks(seed)
+        : Attempt.newBuilder();
+  }
+
   void allow(Allowance allowance) {
+    if (ledger.transfers().find(allowance.getAttempt()) instanceof Transfer transfer
+        && !transfer.getSourceSettled()) {
+      ledger.attempts().allow(allowance);
+    }
     Attempt attempt = ledger.attempts().find(allowance.getAttempt());
     if (attempt != null
         && !attempt.getSourceSettled()

@@ -55,6 +55,7 @@ public final class Snapshots {
         .setDeclared(declared)
         .setObserved(observed)
         .setRequested(requested)
+        .setDiskTable(ledger.transfers().save())
         .addAllAttempts(ledger.attempts().all())
         .setLastAttempt(ledger.attempts().lastId())
         .addAllAllowances(ledger.attempts().allAllowances())
@@ -96,6 +97,7 @@ public final class Snapshots {
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
+    ledger.transfers().restore(in.getDiskTable());
     in.getPastList().forEach(ledger.archive()::add);
     return ledger;
   }

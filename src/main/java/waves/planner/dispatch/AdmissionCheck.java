@@ -9,6 +9,7 @@ import waves.planner.Destinations;
 import waves.planner.Feasibility;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Obstacle;
+import waves.planner.SeedWait;
 import waves.planner.WireRate;
 import waves.site.HallPair;
 import waves.site.Host;
@@ -65,6 +66,9 @@ final class AdmissionCheck {
     if (windows.holds(entry, false, nowS)) {
       return null;
     }
+    if (awaitsDisks(entry, nowS)) {
+      return null;
+    }
     for (String leader : entry.unit.follows()) {
       if (isOnItsWay(leader)) {
         String reason = "it waits for %s, which could not cross under their chatter";
@@ -100,6 +104,24 @@ final class AdmissionCheck {
     }
     entry.homelessSinceS = obstacle == null ? Double.NaN : entry.homelessSinceS;
     return judge(entry, members, split || splits.isStaging(entry.unit.name()), book, nowS);
+  }
+
+  /** Sets the unit aside if some member's disks have yet to be seeded. */
+  private boolean awaitsDisks(QueueEntry entry, double nowS) {
+    SeedWait longest = null;
+    for (Vm vm : entry.unit.vms()) {
+      if (cluster.seedWait(vm.name(), nowS) instanceof SeedWait wait
+          && (longest == null
+              || wait.blocked()
+              || (!longest.blocked() && wait.leastS() > longest.leastS()))) {
+        longest = wait;
+      }
+    }
+    if (longest != null) {
+      entry.blocked = longest.blocked() ? longest.obstacle() : null;
+      queue.setAside(entry, longest.obstacle().words(), nowS + longest.leastS());
+    }
+    return longest != null;
   }
 
   /** Whether the VM has yet to cross, and nothing is known to keep it from that. */

@@ -269,6 +269,7 @@ public final class WaveDispatcher implements Dispatcher {
       }
       splits.steer(directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
+          && !cluster.isSeeding()
           && (queue.hasHomeless() || !queue.aside().isEmpty())
           && groups.underWay() == 0
           && (queue.lines().isEmpty()

@@ -199,7 +199,8 @@ public record WhatIf(
           all.epochMs(),
           new Impediments(stuck, inForce(copy.hosts())),
           compressions,
-          roundTripsS(site));
+          roundTripsS(site),
+          Maps.filterKeys(all.disks(), goals::containsKey));
     }
 
     private Map<String, Impediment> stuckGuests() {

@@ -1,0 +1,164 @@
+package waves.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeMap;
+import waves.audit.GuestHistory.Pause;
+import waves.audit.evidence.Event;
+import waves.site.Vm;
+
+/**
+ * Judges the images of guests' disks. A guest leaves its local disk only for a copy that was whole
+ * and flushed after it stopped. No image that a guest has run on is deleted without a command, nor
+ * the one that it runs on. No copy overdraws a host's space.
+ */
+final class DisksCheck {
+  private final Night night;
+  private final ListMultimap<String, Event.Image> byVm;
+
+  DisksCheck(Night night) {
+    this.night = night;
+    byVm = Multimaps.index(night.images, Event.Image::vm);
+  }
+
+  /** Adds the writes that were lost. */
+  Findings keepsWrites(Findings findings) {
+    for (GuestHistory guest : night.guests()) {
+      if (guest.vm().disks().bytes() > 0) {
+        check(guest, findings);
+      }
+    }
+    return findings;
+  }
+
+  private void check(GuestHistory guest, Findings findings) {
+    String vm = guest.vm().name();
+    NavigableMap<Double, Long> usedSince = new TreeMap<>(Map.of(Double.NEGATIVE_INFINITY, 0L));
+    String diskHost = guest.vm().host();
+    for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
+      Optional<Event.Image> copy =
+          byVm.get(vm).stream()
+              .filter(image ->
+                  image.state() == Event.ImageState.FLUSHED && image.host().equals(move.to()))
+              .filter(image -> image.atS() >= move.stopS() && image.atS() <= move.resumeS())
+              .findAny();
+      if (copy.isPresent()) {
+        usedSince.put(copy.get().atS(), copy.get().transfer());
+        diskHost = move.to();
+      } else if (guest.vm().disks().localBytes() > 0 && move.from().equals(diskHost)) {
+        findings.lack(
+            "at %.3f s %s ran on %s without a whole copy of its disk",
+            night.since(move.resumeS()), vm, move.to());
+      }
+    }
+    for (Event.Image image : byVm.get(vm)) {
+      boolean deleted = image.state() == Event.ImageState.DELETED;
+      boolean inUse =
+          requireNonNull(usedSince.floorEntry(image.atS())).getValue() == image.transfer();
+      if (inUse
+          && (deleted || image.state() == Event.ImageState.SET_ASIDE)
+          && !guest.wasDead(night.startS, image.atS())) {
+        findings.breach(
+            "at %.3f s %s took away the disk that %s runs on",
+            night.since(image.atS()), image.host(), vm);
+      } else if (deleted && usedSince.containsValue(image.transfer()) && !wasAskedToDelete(image)) {
+        findings.lack(
+            "at %.3f s %s deleted a disk of %s unasked",
+            night.since(image.atS()), image.host(), vm);
+      }
+    }
+  }
+
+  private boolean wasAskedToDelete(Event.Image image) {
+    return night.requests.stream()
+        .anyMatch(request ->
+            request.action() == Event.Action.DELETE_DISKS
+                && request.outcome() != Event.Outcome.REFUSED
+                && request.sentS() <= image.atS()
+                && (request.names().isEmpty() || request.names().contains(image.vm())));
+  }
+
+  /** Adds the copies that were made on a host without space for them. */
+  Findings keepsSpace(Findings findings) {
+    Map<String, Long> bytesByVm = new HashMap<>();
+    Map<String, Long> usedBytes = new HashMap<>();
+    for (Vm vm : night.site.vms()) {
+      bytesByVm.put(vm.name(), vm.disks().bytes());
+      usedBytes.merge(vm.host(), vm.disks().localBytes(), Long::sum);
+    }
+    Set<Long> made = new HashSet<>(Set.of(0L));
+    for (Event.Image image : night.images) {
+      long bytes = image.store().isEmpty() ? bytesByVm.getOrDefault(image.vm(), 0L) : 0;
+      if (image.state() == Event.ImageState.DELETED) {
+        usedBytes.merge(image.host(), -bytes, Long::sum);
+      } else if (made.add(image.transfer())
+          && bytes > 0
+          && usedBytes.merge(image.host(), bytes, Long::sum)
+              > night.host(image.host()).disks().spaceBytes()) {
+        findings.lack(
+            "at %.3f s %s got a copy of the disk of %s, and had no space for it",
+            night.since(image.atS()), image.host(), image.vm());
+      }
+    }
+    return findings;
+  }
+
+  private OptionalDouble preparedFromS() {
+    return night.requests.stream()
+        .filter(request ->
+            request.action() == Event.Action.PREPARE
+                && request.outcome() == Event.Outcome.ACKNOWLEDGED
+                && request.atS() < night.startS)
+        .mapToDouble(Event::atS)
+        .findFirst();
+  }
+
+  /** Until the last disk was seeded, or else until the night began. 0 with no preparation. */
+  double prepareS() {
+    double fromS = preparedFromS().orElse(night.startS);
+    double untilS = fromS;
+    for (List<Event.Image> images : Multimaps.asMap(byVm).values()) {
+      untilS =
+          Math.max(
+              untilS,
+              images.stream()
+                  .filter(image -> image.state() == Event.ImageState.SEEDED)
+                  .mapToDouble(Event::atS)
+                  .findFirst()
+                  .orElse(night.startS));
+    }
+    return Math.min(untilS, night.startS) - fromS;
+  }
+
+  /** All that the links carried from the start of the preparation until the night. */
+  double prepareBytes() {
+    double fromS = preparedFromS().orElse(night.startS);
+    return night.links.stream()
+        .mapToDouble(link ->
+            link.forth().bytes(fromS, night.startS) + link.back().bytes(fromS, night.startS))
+        .sum();
+  }
+
+  /** The bytes of disks on the links in the night. A stream is taken to have sent evenly. */
+  double nightBytes() {
+    return night.diskStreams.stream()
+        .filter(sent ->
+            sent.atS() > night.startS && !night.hall(sent.from()).equals(night.hall(sent.to())))
+        .mapToDouble(sent ->
+            sent.wireBytes()
+                * (sent.openedS() >= night.startS
+                    ? 1
+                    : night.since(sent.atS()) / (sent.atS() - sent.openedS())))
+        .sum();
+  }
+}

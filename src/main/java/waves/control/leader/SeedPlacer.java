@@ -1,0 +1,266 @@
+package waves.control.leader;
+
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Admissions;
+import waves.control.ledger.DiskRules;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.SeedRoom;
+import waves.control.ledger.VmState;
+import waves.control.proto.Entry;
+import waves.control.proto.Listing;
+import waves.control.proto.Seeding;
+import waves.control.proto.Transfer;
+import waves.planner.Backlog;
+import waves.planner.DiskMove;
+import waves.planner.Dispatcher;
+import waves.planner.Goal;
+import waves.planner.Obstacle;
+import waves.planner.SeedPlan;
+import waves.planner.SeedWait;
+import waves.planner.Writes;
+import waves.site.Host;
+
+/**
+ * Opens a transfer for each VM whose disks must move, and ends those that are no longer of use. The
+ * places come from a plan of all that is due or being prepared for, so that the seeds leave room
+ * for the VMs that have none.
+ */
+final class SeedPlacer {
+  private static final int MOST_CHECKS_A_TICK = 500;
+  private static final int MOST_OPENS_A_RECORD = 250;
+  private static final double CHECK_ALL_EVERY_S = 300;
+
+  /** VMs that found no place are planned for again this often, and in a large hall less often. */
+  private static final double REPLAN_S = 10;
+
+  private static final double REPLAN_S_PER_VM = 0.03;
+
+  /** How long a VM that is due waits for a destination that holds none of its data. */
+  private static final double DUE_PATIENCE_S = 30;
+
+  private static final double PREPARING_PATIENCE_S = 3600;
+
+  private static final double LEAST_WAIT_S = 0.1;
+  private static final double LONGEST_WAIT_S = 30;
+
+  private final Ledger ledger;
+  private final Outbox outbox;
+  private final AgentRegistry registry;
+  private final Seeds seeds;
+  private final SequencedSet<String> toCheck = new LinkedHashSet<>();
+
+  /** The VMs that need a place, or a better one than their seed has. */
+  private final Set<String> unplaced = new LinkedHashSet<>();
+
+  /** By VM and in turn, the hosts of the latest plan on which no transfer has been opened yet. */
+  private final SequencedMap<String, String> placed = new LinkedHashMap<>();
+
+  private Map<String, Obstacle> homeless = Map.of();
+  private Seeding.Builder record = Seeding.newBuilder();
+  private boolean logging;
+  private boolean planning;
+  private long revision = -1;
+  private long plannedRevision = -1;
+  private double checkAllAtS;
+  private double replanAtS = Session.LONG_AGO;
+
+  SeedPlacer(Ledger ledger, Outbox outbox, AgentRegistry registry, Seeds seeds) {
+    this.ledger = ledger;
+    this.outbox = outbox;
+    this.registry = registry;
+    this.seeds = seeds;
+  }
+
+  void tick(Supervisor planner, long epochMs, double nowS) {
+    if (logging) {
+      return;
+    }
+    if (toCheck.isEmpty() && (revision != ledger.revision() || nowS >= checkAllAtS)) {
+      revision = ledger.revision();
+      checkAllAtS = nowS + Math.min(CHECK_ALL_EVERY_S, replanEveryS());
+      toCheck.addAll(ledger.fleet().withDisks());
+      seeds.all().forEach(seed -> toCheck.add(seed.transfer.getVm()));
+      toCheck.addAll(unplaced);
+    }
+    for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
+      check(toCheck.removeFirst(), epochMs, nowS);
+    }
+    openPlaced();
+    if (record.getOpensCount() + record.getEndsCount() > 0) {
+      logging = true;
+      outbox.submit(Entry.newBuilder().setSeeding(record), (_, _) -> logging = false);
+      record = Seeding.newBuilder();
+    } else if (toCheck.isEmpty()
+        && !placed.keySet().containsAll(unplaced)
+        && !registry.isCallingRoll()
+        && ((!planning && plannedRevision != revision) || nowS >= replanAtS)) {
+      planner.tell(dispatcher -> plan(planner, dispatcher, epochMs, nowS));
+    }
+  }
+
+  private double replanEveryS() {
+    return REPLAN_S + REPLAN_S_PER_VM * ledger.fleet().all().size();
+  }
+
+  private void check(String name, long epochMs, double nowS) {
+    VmState vm = ledger.fleet().find(name);
+    Seed seed = seeds.of(name);
+    if (seed != null && whyUseless(seed.transfer, vm) instanceof String reason) {
+      end(seed, reason);
+    }
+    boolean needsPlace =
+        vm != null
+            && ledger.diskRules().move(vm) instanceof DiskMove move
+            && move.obstacle() == null
+            && (seed == null || isOutOfPatience(seed, vm, epochMs, nowS));
+    if (needsPlace) {
+      unplaced.add(name);
+    } else if (unplaced.remove(name)) {
+      placed.remove(name);
+    }
+  }
+
+  private void end(Seed seed, String reason) {
+    if (!seed.transfer.getMayHaveRun()) {
+      record.addEndsBuilder().setTransfer(seed.transfer.getId()).setReason(reason);
+    }
+  }
+
+  private @Nullable String whyUseless(Transfer seed, @Nullable VmState vm) {
+    DiskRules rules = ledger.diskRules();
+    if (vm == null || isDeleted(vm)) {
+      return "its VM is gone";
+    } else if (!vm.host().name().equals(seed.getSource())) {
+      return "its VM runs on another host";
+    } else if (!(ledger.fleet().findHost(seed.getDestination()) instanceof Host host)
+        || ledger.agent(host.name()).getOff()) {
+      return "its destination is gone";
+    } else if (!rules.isExpectedToMove(vm)) {
+      return "its move was called off";
+    } else if (rules.goal(vm) instanceof Goal goal && !goal.halls().contains(host.hall())) {
+      return "its VM is to go to another hall";
+    }
+    return rules.goal(vm) != null && !SeedRoom.matches(ledger, seed, vm)
+        ? "other disks must go with its VM"
+        : null;
+  }
+
+  /** A guest that is only shut off may be started again, and keeps its seed. */
+  private boolean isDeleted(VmState vm) {
+    String host = vm.host().name();
+    return !vm.present()
+        && !vm.keepsPlace()
+        && (ledger.fleet().findHost(host) == null
+            || ledger.agent(host).getOff()
+            || (registry.currentListing(host) instanceof Listing listing
+                && !listing.getShutOffList().contains(vm.name())));
+  }
+
+  /**
+   * Whether the destination has been unable to take the guest for so long that another is worth a
+   * new seed. The more has been copied, the longer that is.
+   */
+  private boolean isOutOfPatience(Seed seed, VmState vm, long epochMs, double nowS) {
+    String host = seed.transfer.getDestination();
+    boolean allowed =
+        !ledger.attempts().ofVm(vm.name()).isEmpty()
+            || (ledger.fleet().findHost(host) instanceof Host known
+                && Admissions.fits(ledger, vm, known));
+    if (allowed
+        && registry.reachable(host)
+        && registry.impediments.mayGoTo(vm.name(), host)
+        && !registry.sightings.bars(vm.name(), host)) {
+      seed.misplacedSinceS = Flight.NEVER;
+      return false;
+    }
+    seed.misplacedSinceS = Math.min(seed.misplacedSinceS, nowS);
+    double copiedS =
+        Math.max(0, (double) seed.transfer.getDataBytes() - seed.leftBytes())
+            / ledger.fleet().site().limits().streamBytesPerS();
+    boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
+    return (due && !allowed)
+        || nowS - seed.misplacedSinceS > (due ? DUE_PATIENCE_S : PREPARING_PATIENCE_S) + copiedS;
+  }
+
+  private void plan(Supervisor planner, Dispatcher dispatcher, long epochMs, double nowS) {
+    planning = true;
+    plannedRevision = revision;
+    replanAtS = nowS + replanEveryS();
+    Supplier<Backlog> backlog = SeedBacklog.of(ledger, registry, Set.copyOf(unplaced), epochMs);
+    Supplier<Map<String, Writes>> writes = dispatcher.measured();
+    planner.background(
+        () -> SeedPlan.of(backlog.get(), writes.get()),
+        plan -> {
+          planning = false;
+          homeless = plan.blocked();
+          placed.clear();
+          placed.putAll(Maps.filterKeys(plan.hosts(), unplaced::contains));
+        },
+        () -> {});
+  }
+
+  /** A VM that has a seed elsewhere gets its new one once its source has cleared that away. */
+  private void openPlaced() {
+    var entries = placed.entrySet().iterator();
+    while (entries.hasNext() && record.getOpensCount() < MOST_OPENS_A_RECORD) {
+      Map.Entry<String, String> entry = entries.next();
+      String vm = entry.getKey();
+      if (seeds.of(vm) instanceof Seed seed) {
+        if (seed.transfer.getDestination().equals(entry.getValue())
+            || seed.transfer.getMayHaveRun()) {
+          entries.remove();
+        } else {
+          end(seed, "%s cannot take its VM".formatted(seed.transfer.getDestination()));
+        }
+      } else if (!(ledger.fleet().find(vm) instanceof VmState known
+          && ledger.transfers().hasOn(vm, known.host().name()))) {
+        record.addOpensBuilder().setVm(vm).setDestination(entry.getValue());
+        entries.remove();
+      }
+    }
+  }
+
+  /** Why the VM's disks cannot be seeded as things stand, if they cannot. */
+  @Nullable Obstacle obstacle(VmState vm, DiskMove move, double nowS) {
+    if (move.obstacle() != null) {
+      return move.obstacle();
+    } else if (seeds.of(vm.name()) instanceof Seed seed && !seed.failure(nowS).isEmpty()) {
+      return new Obstacle(
+          "its disks cannot be copied to %s: %s; mend that, and the copy goes on"
+              .formatted(seed.transfer.getDestination(), seed.failure(nowS)),
+          null);
+    }
+    return unplaced.contains(vm.name()) ? homeless.get(vm.name()) : null;
+  }
+
+  /** What the VM's disks keep it waiting for, or null if it may begin its move. */
+  @Nullable SeedWait waitOf(VmState vm, double nowS) {
+    if (!(ledger.diskRules().move(vm) instanceof DiskMove move)) {
+      return null;
+    } else if (obstacle(vm, move, nowS) instanceof Obstacle obstacle) {
+      return new SeedWait(obstacle, true, 1);
+    }
+    Seed seed = seeds.of(vm.name());
+    if (seed != null && seed.isReady(vm.vm().memoryBytes(), nowS)) {
+      toCheck.add(vm.name());
+      return null;
+    }
+    double leftBytes = seed == null ? move.leftBytes() : seed.leftBytes();
+    double leastS = leftBytes / ledger.fleet().site().limits().streamBytesPerS();
+    String reason =
+        seed == null
+            ? "a place is being found for the disks of " + vm.name()
+            : "the disks of %s have yet to be copied to %s"
+                .formatted(vm.name(), seed.transfer.getDestination());
+    return new SeedWait(
+        new Obstacle(reason, null), false, Math.clamp(leastS / 2, LEAST_WAIT_S, LONGEST_WAIT_S));
+  }
+}

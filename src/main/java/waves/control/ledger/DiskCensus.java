@@ -1,0 +1,112 @@
+package waves.control.ledger;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import waves.control.proto.DiskFolder;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.GuestState;
+import waves.control.proto.HostSetAside;
+import waves.control.proto.Listing;
+import waves.control.proto.Reconcile;
+import waves.control.proto.SetAside;
+
+/** The part of a {@link Census} that is about disk images. */
+final class DiskCensus {
+  /** A disk's data is logged again once it has changed by this share. */
+  private static final double DRIFT = 0.05;
+
+  private DiskCensus() {}
+
+  /** Adds to the record where the listing differs from the ledger. */
+  static void compare(Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
+    // An agent that is started without one of its folders does not make the images there vanish.
+    Set<String> folders =
+        listing.getDiskFoldersList().stream().map(DiskFolder::getStore).collect(toSet());
+    for (Guest guest : listing.getGuestsList()) {
+      if (ledger.fleet().residents(host).contains(guest.getVm())
+          && (guest.getState() == GuestState.RUNNING || guest.getDisksCount() > 0)) {
+        List<GuestDisk> known = ledger.fleet().get(guest.getVm()).observed().getDisksList();
+        List<GuestDisk> disks = merged(known, guest, folders);
+        if (disks.size() != known.size()
+            || Streams.zip(known.stream(), disks.stream(), DiskCensus::isAlike)
+                .anyMatch(alike -> !alike)) {
+          record.addImagesBuilder().setVm(guest.getVm()).addAllDisks(disks);
+        }
+      }
+    }
+    List<SetAside> known = ledger.transfers().setAsideOn(host).getImagesList();
+    List<SetAside> images =
+        Stream.concat(
+                listing.getSetAsideList().stream(),
+                known.stream().filter(image -> !folders.contains(image.getStore())))
+            .distinct()
+            .sorted(Comparator.comparing(SetAside::getPath))
+            .toList();
+    if (!images.equals(known)) {
+      record.getSetAsideBuilder().addAllImages(images);
+    }
+  }
+
+  private static List<GuestDisk> merged(List<GuestDisk> known, Guest guest, Set<String> folders) {
+    Map<String, GuestDisk> byName = new TreeMap<>();
+    known.stream()
+        .filter(disk -> !folders.contains(disk.getStore()))
+        .forEach(disk -> byName.put(disk.getName(), disk));
+    guest
+        .getDisksList()
+        .forEach(
+            disk -> byName.put(disk.getName(), disk.toBuilder().clearPath().clearFormat().build()));
+    return List.copyOf(byName.values());
+  }
+
+  private static boolean isAlike(GuestDisk known, GuestDisk listed) {
+    return Math.abs(listed.getDataBytes() - known.getDataBytes()) <= DRIFT * known.getDataBytes()
+        && known.equals(listed.toBuilder().setDataBytes(known.getDataBytes()).build());
+  }
+
+  /** Applies those parts of a current record, after the guests that it has found. */
+  static void apply(Ledger ledger, Reconcile record) {
+    Fleet fleet = ledger.fleet();
+    String host = record.getHost();
+    for (Guest guest :
+        Iterables.concat(
+            record.getImagesList(),
+            Iterables.filter(record.getFoundList(), found -> found.getDisksCount() > 0))) {
+      if (fleet.residents(host).contains(guest.getVm())) {
+        fleet.observe(
+            guest.getVm(), row -> row.clearDisks().addAllDisks(merged(List.of(), guest, Set.of())));
+        ledger.revise();
+      }
+    }
+    if (record.hasSetAside()) {
+      HostSetAside before = ledger.transfers().setAsideOn(host);
+      List<SetAside> images = record.getSetAside().getImagesList();
+      List<Long> deleting =
+          images.stream()
+              .map(SetAside::getAttempt)
+              .filter(before.getDeletingList()::contains)
+              .distinct()
+              .toList();
+      ledger
+          .transfers()
+          .put(
+              HostSetAside.newBuilder()
+                  .setHost(host)
+                  .addAllImages(images)
+                  .addAllDeleting(deleting)
+                  .build());
+      if (images.size() < before.getImagesCount()) {
+        ledger.revise();
+      }
+    }
+  }
+}

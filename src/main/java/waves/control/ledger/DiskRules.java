@@ -1,0 +1,199 @@
+package waves.control.ledger;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.AskDrain;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.Scope;
+import waves.planner.DiskMove;
+import waves.planner.Goal;
+import waves.planner.Obstacle;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Store;
+import waves.site.Vm;
+import waves.site.VmDisks;
+
+/**
+ * Which disks go with their VMs: the local ones, and those on a store that stands in what is being
+ * emptied. It never changes, so any thread may read it.
+ *
+ * @param evacuated the stores that stand in what the evacuation empties
+ * @param drained the same for each drain of hosts, by its id
+ */
+public record DiskRules(
+    Evacuation evacuation,
+    boolean preparing,
+    Map<String, Store> stores,
+    Set<String> evacuated,
+    SetMultimap<Long, String> drained) {
+
+  static DiskRules of(Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    Set<String> evacuated = new HashSet<>();
+    SetMultimap<Long, String> drained = HashMultimap.create();
+    for (Store store : fleet.site().stores()) {
+      Scope scope = ledger.emptying();
+      if ((scope.getWholeHall() && store.hall().equals(scope.getHall()))
+          || scope.getHostsList().stream()
+              .anyMatch(name ->
+                  fleet.findHost(name) instanceof Host host
+                      && store.standsIn(host.hall(), host.rack()))) {
+        evacuated.add(store.name());
+      }
+      fleet.hostDrains().open().stream()
+          .filter(drain -> takesDown(drain.getAsked(), store))
+          .forEach(drain -> drained.put(drain.getId(), store.name()));
+    }
+    return new DiskRules(
+        fleet.site().evacuation(),
+        ledger.transfers().isPreparing(),
+        Maps.uniqueIndex(fleet.site().stores(), Store::name),
+        evacuated,
+        drained);
+  }
+
+  /** A rolling drain, or one of single hosts, leaves every rack its power. */
+  private static boolean takesDown(AskDrain drain, Store store) {
+    return HostDrains.emptiesAll(drain, store.hall())
+        || (drain.getAtOnce() == 0
+            && drain.getHall().equals(store.hall())
+            && !Collections.disjoint(drain.getRacksList(), store.racks()));
+  }
+
+  /** Where the VM is due, or else where a preparation expects it to be. */
+  public @Nullable Goal goal(VmState vm) {
+    return vm.goal() == null && vm.present() && !vm.excluded() && isPreparedFor(vm)
+        ? new Goal(evacuation.targets(), vm.home(), 0, null, Goal.EVACUATION)
+        : vm.goal();
+  }
+
+  /** Whether a request or a preparation stands for the VM, though it may rest for now. */
+  public boolean isExpectedToMove(VmState vm) {
+    return vm.goal() != null
+        || (vm.pending() && !vm.excluded())
+        || !vm.drains().isEmpty()
+        || isPreparedFor(vm);
+  }
+
+  private boolean isPreparedFor(VmState vm) {
+    return preparing
+        && vm.host().hall().equals(evacuation.from())
+        && !vm.askedHall().equals(evacuation.from());
+  }
+
+  /** The copies that a move to the VM's {@link #goal} needs. */
+  public List<DiskCopy> copies(VmState vm) {
+    if (vm.observed().getDisksCount() == 0) {
+      return List.of();
+    }
+    Set<String> leaving = leaving(vm);
+    return vm.observed().getDisksList().stream()
+        .filter(disk -> disk.getStore().isEmpty() || leaving.contains(disk.getStore()))
+        .map(disk ->
+            DiskCopy.newBuilder()
+                .setName(disk.getName())
+                .setSizeBytes(disk.getSizeBytes())
+                .setFromStore(disk.getStore())
+                .setStore(stores.get(disk.getStore()) instanceof Store store ? store.movesTo() : "")
+                .build())
+        .toList();
+  }
+
+  /** The disks that go with the VM to its {@link #goal}, or null if none does. */
+  public @Nullable DiskMove move(VmState vm) {
+    VmDisks disks = vm.vm().disks();
+    if (!disks.mayMove() || goal(vm) == null) {
+      return null;
+    }
+    Set<String> leaving = leaving(vm);
+    boolean listed = vm.observed().getDisksCount() > 0;
+    DiskMove sum = null;
+    for (GuestDisk disk : listed ? vm.observed().getDisksList() : List.of(asFilesHaveIt(vm))) {
+      Store store = leaving.contains(disk.getStore()) ? stores.get(disk.getStore()) : null;
+      if (store == null && !disk.getStore().isEmpty()) {
+        continue;
+      }
+      sum = sum == null ? new DiskMove(0, "", "", null) : sum;
+      Obstacle obstacle =
+          sum.obstacle() == null && store != null
+              ? DiskMove.stranded(store, leaving)
+              : sum.obstacle();
+      if (obstacle == null && !disk.getObstacle().isEmpty()) {
+        obstacle =
+            new Obstacle(
+                "its disk %s cannot be copied: %s".formatted(disk.getName(), disk.getObstacle()),
+                null);
+      }
+      sum =
+          new DiskMove(
+              sum.bytes() + disk.getDataBytes(),
+              store == null ? sum.fromStore() : store.name(),
+              store == null ? sum.toStore() : store.movesTo(),
+              obstacle);
+    }
+    return sum;
+  }
+
+  /** Files stand for a listing that has yet to come. One that lacks the disks blocks their VM. */
+  private static GuestDisk asFilesHaveIt(VmState vm) {
+    VmDisks disks = vm.vm().disks();
+    String unlisted =
+        "the agent of %s lists none; start that agent with %s, or correct vms.csv"
+            .formatted(vm.host().name(), folderOption(disks.store()));
+    return GuestDisk.newBuilder()
+        .setName("of vms.csv")
+        .setStore(disks.store())
+        .setDataBytes(disks.bytes())
+        .setObstacle(vm.seen() ? unlisted : "")
+        .build();
+  }
+
+  /** How an agent is told of its folder for the store, or for local disks. */
+  public static String folderOption(String store) {
+    return store.isEmpty() ? "disks=DIR" : "store=%s:DIR".formatted(store);
+  }
+
+  /** The stores that lose power behind the VM. */
+  private Set<String> leaving(VmState vm) {
+    Set<String> leaving = new HashSet<>();
+    vm.drains().forEach(drain -> leaving.addAll(drained.get(drain)));
+    String hall = evacuation.from();
+    if (goal(vm) instanceof Goal goal
+        && vm.host().hall().equals(hall)
+        && !goal.halls().contains(hall)) {
+      leaving.addAll(evacuated);
+      // A preparation alone blocks no move that was asked for.
+      stores.values().stream()
+          .filter(store -> preparing && store.hall().equals(hall))
+          .filter(store -> vm.goal() == null || !store.movesTo().isEmpty())
+          .forEach(store -> leaving.add(store.name()));
+    }
+    return leaving;
+  }
+
+  /** What a hypervisor has listed outranks the files. */
+  static Vm inForce(Vm vm, List<GuestDisk> listed) {
+    if (listed.isEmpty()) {
+      return vm;
+    }
+    long bytes = 0;
+    long localBytes = 0;
+    String store = vm.store();
+    for (GuestDisk disk : listed) {
+      bytes += disk.getDataBytes();
+      localBytes += disk.getStore().isEmpty() ? disk.getDataBytes() : 0;
+      store = disk.getStore().isEmpty() ? store : disk.getStore();
+    }
+    return vm.withDisks(
+        new VmDisks(store, Math.max(1, bytes), localBytes, vm.disks().writeBytesPerS()));
+  }
+}
