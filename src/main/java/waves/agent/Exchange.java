@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Letter;
-import waves.control.proto.ToScheduler;
 import waves.net.Connection;
 
 /**
@@ -83,7 +82,6 @@ final class Exchange {
   }
 
   private void send(Letter.Builder letter) {
-    schedulers.broadcast(
-        ToScheduler.newBuilder().setLetter(letter.setHost(peer).setAttempt(attempt)).build());
+    schedulers.post(peer, attempt, letter);
   }
 }

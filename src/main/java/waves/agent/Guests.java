@@ -6,8 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Compatibility;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Hypervisor;
@@ -29,6 +29,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.site.Addresses;
@@ -36,13 +37,13 @@ import waves.site.Addresses;
 /** The effects that look at guests or carry out an outcome, and so need no stream. */
 final class Guests {
   private static final Logger LOG = LoggerFactory.getLogger(Guests.class);
-  private static final int AGAIN_S = 2;
 
   private final Machinery machinery;
   private final Hypervisor hypervisor;
   private final @Nullable Recovery recovery;
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
+  private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
@@ -72,8 +73,10 @@ final class Guests {
   void list() {
     commands.aside(
         () -> {
-          List<Guest> seen = hypervisor.guests().stream().map(this::withAddresses).toList();
+          List<Guest> seen =
+              hypervisor.guests().stream().map(this::withAddresses).map(this::withDisks).toList();
           List<Guest> guests = diskServers == null ? seen : diskServers.addTo(seen);
+          movableDisks.keySet().retainAll(seen.stream().map(Guest::getVm).toList());
           Listing facts = hostFacts();
           loop.post((core, nowS) -> core.listed(guests, facts, nowS));
         },
@@ -86,7 +89,7 @@ final class Guests {
   /** QEMU announces no new disk, so each guest that is not moving is asked now and then. */
   void watchDisks() {
     if (diskServers instanceof DiskServers servers) {
-      later(() -> loop.post((core, _) -> compareDisks(servers, core.moving())));
+      machinery.later(() -> loop.post((core, _) -> compareDisks(servers, core.moving())));
     }
   }
 
@@ -107,7 +110,23 @@ final class Guests {
     if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
       facts.addAllServesAt(volumes.ownAddresses()).addAllShutOff(new TreeSet<>(storage.shutOff()));
     }
+    hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));
     return facts.build();
+  }
+
+  /** A stopped guest may be in a switchover, so it is listed with the disks that it last had. */
+  private Guest withDisks(Guest guest) {
+    try {
+      if (guest.getState() == GuestState.RUNNING
+          && hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves) {
+        movableDisks.put(guest.getVm(), moves.movableDisks(guest.getVm()));
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot list the movable disks vm={}", guest.getVm(), e);
+    }
+    return guest.toBuilder()
+        .addAllDisks(movableDisks.getOrDefault(guest.getVm(), List.of()))
+        .build();
   }
 
   /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
@@ -148,13 +167,14 @@ final class Guests {
           attempt.getVm(),
           () -> checks.before(attempt),
           failure ->
-              LOG.warn("cannot check {} cause=\"{}\"", Transfer.id(attempt), failure.toString()));
+              LOG.warn(
+                  "cannot check {} cause=\"{}\"", AttemptStream.id(attempt), failure.toString()));
     }
     if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
       commands.inOrder(
           attempt.getVm(),
           () -> check.expectSending(attempt.getVm(), attempt.getId()),
-          failure -> LOG.debug("cannot note the disks {}", Transfer.id(attempt), failure));
+          failure -> LOG.debug("cannot note the disks {}", AttemptStream.id(attempt), failure));
     }
   }
 
@@ -239,7 +259,8 @@ final class Guests {
     carryOut(attempt, "dropped", () -> hypervisor.destroy(attempt.getVm(), attempt.getId()));
   }
 
-  void settle(Attempt attempt, Ending ending) {
+  /** {@code mayHaveRun} is said of a guest that has turned back from here. */
+  void settle(Attempt attempt, Ending ending, boolean mayHaveRun) {
     machinery.pauses().forget(attempt.getId());
     carryOut(
         attempt,
@@ -249,6 +270,9 @@ final class Guests {
             lateEdits.forward(attempt);
           }
           settle(attempt.getVm(), attempt.getId(), ending);
+          if (attempt.hasDisks()) {
+            machinery.diskMoves().settleDisks(attempt, ending, mayHaveRun);
+          }
           if (ending == Ending.LEFT && attempt.hasCheck()) {
             String failure = checks.after(attempt);
             loop.post((core, _) -> core.checked(attempt.getId(), failure));
@@ -271,7 +295,7 @@ final class Guests {
         () -> settle(vm, attempt, Ending.ARRIVED),
         failure -> {
           LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
-          later(() -> settleArrival(vm, attempt));
+          machinery.later(() -> settleArrival(vm, attempt));
         });
   }
 
@@ -287,7 +311,7 @@ final class Guests {
               }));
           adoptOwedAutostarts();
         },
-        _ -> later(this::settleEarlierArrivals));
+        _ -> machinery.later(this::settleEarlierArrivals));
   }
 
   /** A new cluster knows nothing of a switchover that was under way. */
@@ -302,19 +326,14 @@ final class Guests {
                 }
               }));
         },
-        _ -> later(this::adoptOwedAutostarts));
+        _ -> machinery.later(this::adoptOwedAutostarts));
   }
 
   private void withholdAutostart(String vm, long attempt) {
     commands.inOrder(
         vm,
         () -> autostarts.withhold(vm, attempt),
-        _ -> later(() -> withholdAutostart(vm, attempt)));
-  }
-
-  private void later(Runnable onLoop) {
-    CompletableFuture.delayedExecutor(AGAIN_S, TimeUnit.SECONDS, Thread::startVirtualThread)
-        .execute(() -> loop.post((_, _) -> onLoop.run()));
+        _ -> machinery.later(() -> withholdAutostart(vm, attempt)));
   }
 
   private void carryOut(Attempt attempt, String done, Command command) {
@@ -323,11 +342,11 @@ final class Guests {
         () -> {
           command.run();
           loop.post((core, nowS) -> core.carriedOut(attempt.getId(), Answer.DONE, nowS));
-          LOG.info("{} {}", done, Transfer.id(attempt));
+          LOG.info("{} {}", done, AttemptStream.id(attempt));
         },
         failure -> {
           loop.post((core, nowS) -> core.carriedOut(attempt.getId(), answer(failure), nowS));
-          LOG.warn("not {} {} cause=\"{}\"", done, Transfer.id(attempt), failure.toString());
+          LOG.warn("not {} {} cause=\"{}\"", done, AttemptStream.id(attempt), failure.toString());
         });
   }
 

@@ -72,14 +72,16 @@ public final class HealthChecks {
     targets.removeAll(silent(targets));
     passedBefore.put(attempt.getId(), targets);
     if (targets.isEmpty() && probes.stream().noneMatch(HealthProbe.Program.class::isInstance)) {
-      LOG.warn("moves unchecked, since no address in its ips answers {}", Transfer.id(attempt));
+      LOG.warn(
+          "moves unchecked, since no address in its ips answers {}", AttemptStream.id(attempt));
     }
   }
 
   /** Waits for the guest that has left, and returns why it is unwell, or an empty string. */
   String after(Attempt attempt) {
     if (!passedBefore.containsKey(attempt.getId())) {
-      LOG.warn("not probed, since this agent restarted during the move {}", Transfer.id(attempt));
+      LOG.warn(
+          "not probed, since this agent restarted during the move {}", AttemptStream.id(attempt));
     }
     long endNs = System.nanoTime() + limit.toNanos();
     List<Target> silent = silent(passedBefore.getOrDefault(attempt.getId(), List.of()));

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.stream.Route;
@@ -21,6 +22,7 @@ import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
+import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
 import waves.control.proto.CpuAnswer;
@@ -60,11 +62,12 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final Machinery machinery;
   private final StreamSettings settings;
   private final StreamServer streams;
-  private final Map<Long, Transfer> transfers = new HashMap<>();
+  private final Map<Long, AttemptStream> attempts = new HashMap<>();
   private final Set<Long> neverResumed = new HashSet<>();
   private final Collector collector;
   private final PageSampler pageSampler;
   private final HostAgent core;
+  private final Seeds seeds;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
   private final List<Thread> watches = new ArrayList<>();
@@ -102,6 +105,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
         addresses.values().stream()
             .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
     core = new HostAgent(host, new SecureRandom().nextLong(), addresses, real, this);
+    seeds = new Seeds(host, machinery, settings, streams, core::hasAttemptOf);
     this.schedulers = schedulers;
   }
 
@@ -135,7 +139,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   private boolean isSwitching() {
-    return core.holdsStoppedGuest() || transfers.values().stream().anyMatch(Transfer::isHurried);
+    return core.holdsStoppedGuest()
+        || attempts.values().stream().anyMatch(AttemptStream::isHurried);
   }
 
   void startOver(String reason) {
@@ -166,7 +171,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void close() {
     schedulers.close();
-    transfers.values().forEach(Transfer::close);
+    attempts.values().forEach(AttemptStream::close);
+    seeds.close();
     SecureSocket.closeQuietly(machinery.hypervisor());
     watches.forEach(Thread::interrupt);
   }
@@ -191,11 +197,13 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     if (letter.hasLateEdit()) {
       lateEdits.received(letter);
       return;
+    } else if (seeds.received(letter)) {
+      return;
     }
     Attempt outgoing = core.sending(letter.getAttempt());
-    Transfer transfer = outgoing != null ? sending(outgoing) : transfers.get(letter.getAttempt());
-    if (transfer != null) {
-      transfer.received(letter);
+    AttemptStream stream = outgoing != null ? sending(outgoing) : attempts.get(letter.getAttempt());
+    if (stream != null) {
+      stream.received(letter);
     }
   }
 
@@ -281,6 +289,15 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void assigned(Attempt attempt) {
     guests.expectSending(attempt);
+    if (attempt.hasDisks() && attempt.getOutcome() == Outcome.UNDECIDED) {
+      seeds.closeStream(attempt.getDisks().getId());
+      var _ = sending(attempt); // The destination waits for its offer.
+    }
+  }
+
+  @Override
+  public @Nullable TransferEffects transfers() {
+    return machinery.hypervisor().capability(DiskMoves.class).isPresent() ? seeds : null;
   }
 
   @Override
@@ -320,18 +337,18 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public double carriedBytes(Attempt attempt) {
-    return transfers.get(attempt.getId()) instanceof Sending sending ? sending.carriedBytes() : 0;
+    return attempts.get(attempt.getId()) instanceof Sending sending ? sending.carriedBytes() : 0;
   }
 
   @Override
   public double closeStream(Attempt attempt) {
     neverResumed.remove(attempt.getId());
-    Transfer transfer = transfers.remove(attempt.getId());
-    if (transfer != null) {
-      transfer.close();
+    AttemptStream stream = attempts.remove(attempt.getId());
+    if (stream != null) {
+      stream.close();
       collector.littered(clock.nowS());
     }
-    return transfer instanceof Sending sending ? sending.owedUntilS() : NOTHING_OWED;
+    return stream instanceof Sending sending ? sending.owedUntilS() : NOTHING_OWED;
   }
 
   @Override
@@ -341,8 +358,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void receive(Attempt attempt) {
+    seeds.closeStream(attempt.getDisks().getId());
     var receiving = new Receiving(attempt, machinery, streams);
-    transfers.put(attempt.getId(), receiving);
+    attempts.put(attempt.getId(), receiving);
     neverResumed.add(attempt.getId());
     receiving.start();
   }
@@ -371,7 +389,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void settle(Attempt attempt, Outcome outcome) {
     Ending atSource = outcome == Outcome.LANDED ? Ending.LEFT : Ending.STAYED;
-    guests.settle(attempt, attempt.getSource().equals(host) ? atSource : Ending.TURNED_BACK);
+    guests.settle(
+        attempt,
+        attempt.getSource().equals(host) ? atSource : Ending.TURNED_BACK,
+        outcome == Outcome.REVERTED && core.mayHaveRun(attempt.getId()));
   }
 
   @Override
@@ -393,6 +414,6 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   private Sending sending(Attempt attempt) {
     return (Sending)
-        transfers.computeIfAbsent(attempt.getId(), _ -> new Sending(attempt, machinery, settings));
+        attempts.computeIfAbsent(attempt.getId(), _ -> new Sending(attempt, machinery, settings));
   }
 }

@@ -47,7 +47,7 @@ final class LateEditRelay {
         edits.forwardEdit(attempt.getVm(), attempt.getId(), edit -> deliver(attempt, edit));
       }
     } catch (IOException e) {
-      LOG.warn("a late edit stays here {} cause=\"{}\"", Transfer.id(attempt), e.getMessage());
+      LOG.warn("a late edit stays here {} cause=\"{}\"", AttemptStream.id(attempt), e.getMessage());
     }
   }
 
@@ -97,7 +97,7 @@ final class LateEditRelay {
               failure ->
                   LOG.warn(
                       "refused a late edit {} cause=\"{}\"",
-                      Transfer.id(attempt),
+                      AttemptStream.id(attempt),
                       failure.getMessage()));
     }
   }

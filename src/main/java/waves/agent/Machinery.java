@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
 
@@ -15,6 +18,19 @@ record Machinery(
     Loop loop,
     Uplink schedulers,
     PauseTimes pauses) {
+  private static final int AGAIN_S = 2;
+
+  /** Only a host that has listed disk folders is given disks to move. */
+  DiskMoves diskMoves() {
+    return hypervisor.capability(DiskMoves.class).orElseThrow();
+  }
+
+  /** For what has failed, and is to be tried again. */
+  void later(Runnable onLoop) {
+    CompletableFuture.delayedExecutor(AGAIN_S, TimeUnit.SECONDS, Thread::startVirtualThread)
+        .execute(() -> loop.post((_, _) -> onLoop.run()));
+  }
+
   @Nullable Monitoring monitoring() {
     return hypervisor.capability(Monitoring.class).orElse(null);
   }

@@ -7,23 +7,39 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Codecs;
+import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.stream.IncomingStream;
 import waves.agent.stream.StreamServer;
 import waves.control.proto.Attempt;
+import waves.control.proto.Letter;
 
 /** The destination's end of an attempt. It confirms the full state to the source by itself. */
-final class Receiving extends Transfer {
+final class Receiving extends AttemptStream {
   private static final Logger LOG = LoggerFactory.getLogger(Receiving.class);
 
   private final Attempt attempt;
   private final StreamServer streams;
+  private final @Nullable DiskReceiving disks;
   private volatile @Nullable IncomingStream stream;
 
   Receiving(Attempt attempt, Machinery host, StreamServer streams) {
     super(attempt, host, attempt.getSource());
     this.attempt = attempt;
     this.streams = streams;
+    disks =
+        attempt.hasDisks()
+            ? new DiskReceiving(host, attempt.getDisks(), attempt.getId(), attempt.getId())
+            : null;
+  }
+
+  @Override
+  void received(Letter letter) {
+    if (!letter.hasDisks()) {
+      super.received(letter);
+    } else if (disks != null) {
+      disks.received(letter);
+    }
   }
 
   void start() {
@@ -43,9 +59,13 @@ final class Receiving extends Transfer {
     if (open != null) {
       open.close();
     }
+    if (disks != null) {
+      disks.close();
+    }
   }
 
   private void prepare() throws IOException {
+    Inflow copies = disks == null ? null : disks.open();
     Optional<Handshake> handshake = host.hypervisor().capability(Handshake.class);
     if (handshake.isPresent()) {
       exchange.offer(handshake.get().prepare(id.vm(), id.attempt(), exchange.await()));
@@ -53,6 +73,10 @@ final class Receiving extends Transfer {
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
     WritableByteChannel channel =
         host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);
+    if (copies != null) {
+      copies.carry(channel);
+      channel = copies;
+    }
     IncomingStream open =
         streams.expect(
             id, attempt.getSource(), channel, Codecs.of(host.hypervisor(), id.vm()), this::failed);
@@ -66,6 +90,9 @@ final class Receiving extends Transfer {
         .aside(
             () -> {
               host.hypervisor().awaitFullState(id.vm());
+              if (copies != null) {
+                copies.awaitWhole();
+              }
               double arrivedAtS = host.loop().clock().nowS();
               open.confirm();
               host.loop().post((core, _) -> core.arrived(id.attempt(), arrivedAtS));

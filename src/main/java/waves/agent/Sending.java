@@ -3,12 +3,13 @@ package waves.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.ChangeCheck;
@@ -16,24 +17,17 @@ import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.StopRefusedException;
-import waves.agent.stream.Lease;
 import waves.agent.stream.OutgoingStream;
-import waves.agent.stream.Route;
 import waves.agent.stream.StreamSettings;
 import waves.agent.stream.StreamStatus;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
-import waves.control.proto.LaneUse;
 import waves.control.proto.Letter;
 import waves.control.proto.Progress;
-import waves.net.Address;
 
 /** The source's end of an attempt. Its lanes may open before round one begins. */
-final class Sending extends Transfer implements OutgoingStream.Listener {
+final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Sending.class);
-
-  /** Stands for a destination that was never heard, since the wire's figures are finite. */
-  private static final double LONGEST_SILENCE_S = 1e6;
 
   /** A stream closes while its guest is stopped, and its figures can wait. */
   private static final long LOG_AFTER_MS = 300;
@@ -41,6 +35,7 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   private final OutgoingStream stream;
   private final int scale;
   private final String destination;
+  private final @Nullable DiskSending disks;
   private boolean described;
   private boolean started;
   private volatile boolean stopping;
@@ -52,25 +47,19 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     stream = new OutgoingStream(settings, id, destination, this);
     // Until the first poll, which a quarter of a small guest could be sent before.
     stream.expect(attempt.getMemoryBytes());
+    disks =
+        attempt.hasDisks()
+            ? new DiskSending(host, attempt.getDisks(), attempt.getId(), () -> {}, this::failed)
+            : null;
   }
 
   void lease(List<Lane> lanes, double untilS) {
-    Map<Route, Lease> leases = new LinkedHashMap<>();
     try {
-      for (Lane lane : lanes) {
-        if (lane.getAddress().isEmpty()) {
-          throw new IllegalArgumentException(
-              "its agent must --advertise an address of its own for link " + lane.getLink());
-        }
-        leases.put(
-            Route.of(lane.getLink(), Address.parse(lane.getAddress()), lane.getMtu(), scale),
-            new Lease(lane.getBytesPerS(), lane.getAllowanceBytes(), untilS));
-      }
-    } catch (IllegalArgumentException e) {
-      leases.clear();
-      failed(new IOException("cannot dial " + destination + ": " + e.getMessage(), e));
+      stream.lease(Lanes.leases(lanes, untilS, scale, destination));
+    } catch (IOException e) {
+      failed(e);
+      stream.lease(Map.of());
     }
-    stream.lease(leases);
   }
 
   double carriedBytes() {
@@ -83,7 +72,11 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
 
   @Override
   void received(Letter letter) {
-    if (exchange.received(letter) && !described) {
+    if (letter.hasDisks()) {
+      if (disks != null) {
+        disks.received(letter);
+      }
+    } else if (exchange.received(letter) && !described) {
       described = true;
       inOrder(() -> {
         Handshake handshake =
@@ -104,7 +97,11 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
       } else if (handshake.isPresent()) {
         handshake.get().accept(id.vm(), exchange.await());
       }
-      stream.start(hypervisor.startSending(id.vm(), id.attempt()), Codecs.of(hypervisor, id.vm()));
+      ReadableByteChannel memory = hypervisor.startSending(id.vm(), id.attempt());
+      if (disks != null) {
+        disks.outflow.carry(memory);
+      }
+      stream.start(disks == null ? memory : disks.outflow, Codecs.of(hypervisor, id.vm()));
       LOG.info("sending {} destination={}", id, destination);
     });
   }
@@ -124,7 +121,9 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     }
     inOrder(() -> {
       var copied = host.hypervisor().progress(id.vm());
-      stream.expect(copied.remainingBytes());
+      stream.expect(
+          copied.remainingBytes()
+              + (disks == null ? 0 : Lanes.expectedBytes(disks.outflow.backlog())));
       progressed(
           Progress.newBuilder()
               .setSentBytes(copied.sentBytes())
@@ -144,11 +143,14 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void stop() {
     stopping = true;
     stream.hurry();
+    if (disks != null) {
+      disks.outflow.hurry();
+    }
     host.commands().inOrder(id.vm(), this::stopGuest, this::failed);
   }
 
   private void stopGuest() throws IOException {
-    if (isClosed()) {
+    if (!disksRest() || isClosed()) {
       retractPause();
       return;
     }
@@ -160,6 +162,18 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
     } catch (StopRefusedException e) {
       retractPause();
       throw e;
+    }
+  }
+
+  private boolean disksRest() {
+    try {
+      if (disks != null) {
+        disks.outflow.awaitRest();
+      }
+      return true;
+    } catch (IOException e) {
+      failed(e);
+      return false;
     }
   }
 
@@ -206,6 +220,9 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
   void close() {
     super.close();
     stream.close();
+    if (disks != null) {
+      disks.close();
+    }
     if (started) {
       CompletableFuture.delayedExecutor(LOG_AFTER_MS, MILLISECONDS, Thread::startVirtualThread)
           .execute(this::logUse);
@@ -227,32 +244,12 @@ final class Sending extends Transfer implements OutgoingStream.Listener {
         Math.round(status.compressed().outBytes()));
   }
 
-  /** The lanes are read on the loop, so that no lease comes between them and the answer. */
-  private void progressed(Progress.Builder progress) {
+  private void progressed(Progress.Builder memory) {
+    Progress.Builder progress =
+        disks == null ? memory : Lanes.withDisks(memory, disks.outflow.backlog());
     host.loop()
         .post((core, nowS) -> {
-          StreamStatus status = stream.status();
-          progress
-              .setPeerSilentS(Math.min(status.silentS(), LONGEST_SILENCE_S))
-              .setDeliveredBytes(status.deliveredBytes())
-              .setLeasedBytes(status.leasedBytes())
-              .setCarriedBytes(status.carriedBytes())
-              .setStalledBytes(status.stalledBytes())
-              .setBackedUp(status.backedUp())
-              .setShortOfCores(status.shortOfCores())
-              .setCompressorInBytes(status.compressed().inBytes())
-              .setCompressorOutBytes(status.compressed().outBytes())
-              .setCoreS(status.compressed().coreS());
-          for (StreamStatus.LaneStatus lane : status.lanes()) {
-            progress.addLanes(
-                LaneUse.newBuilder()
-                    .setLink(lane.link())
-                    .setHeldBytes((long) Math.ceil(lane.heldBytes()))
-                    .setCarriedBytes(lane.carriedBytes())
-                    .setStalledS(lane.stalledS())
-                    .setRoundTripS(lane.roundTripS()));
-          }
-          core.progressed(id.attempt(), progress.build(), nowS);
+          core.progressed(id.attempt(), Lanes.withFigures(progress, stream.status()), nowS);
         });
   }
 }

@@ -23,6 +23,11 @@ interface Uplink extends AutoCloseable {
 
   void broadcast(ToScheduler message);
 
+  /** Writes to another agent, by way of every scheduler, about an attempt or a transfer. */
+  default void post(String host, long subject, Letter.Builder letter) {
+    broadcast(ToScheduler.newBuilder().setLetter(letter.setHost(host).setAttempt(subject)).build());
+  }
+
   /** Sets how much this host needs to hear from a scheduler. */
   default void setNeed(Need need) {}
 

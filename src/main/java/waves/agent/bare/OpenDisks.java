@@ -1,6 +1,7 @@
 package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -14,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
@@ -29,31 +32,32 @@ import waves.agent.storage.Volumes;
  * destination compares its own with its source's before the copy.
  */
 record OpenDisks(List<Drive> drives) {
-  /** The firmware and its variables travel in the stream. */
-  private static final String FLASH = ".*(system|virt)\\.flash\\d+";
-
   private static final Pattern VHOST =
       Pattern.compile("child<(vhost-(user-(blk|scsi|fs)|scsi)).*>");
 
   /**
    * One of the guest's devices that has a medium.
    *
+   * @param path the name of its top image
    * @param images from its top image down
    */
-  record Drive(String name, List<Volume> images) {}
+  record Drive(String name, String path, List<Volume> images) {}
 
-  static OpenDisks read(QemuCommands qmp, Volumes volumes) throws IOException {
+  /** {@code copied} says which top images move with the guest. Their drives get no volumes. */
+  static OpenDisks read(QemuCommands qmp, Volumes volumes, Predicate<String> copied)
+      throws IOException {
     Path process = process(qmp);
     List<Drive> drives = new ArrayList<>();
     for (var drive : images(qmp, process).entrySet()) {
       List<Volume> images = new ArrayList<>();
-      for (Disk image : drive.getValue()) {
+      String path = drive.getValue().stream().map(Disk::name).findFirst().orElse("");
+      for (Disk image : copied.test(path) ? List.<Disk>of() : drive.getValue()) {
         images.add(
             hasOtherOpen(process, image)
                 ? Volume.unknown(image, "not the file that QEMU has open under that name")
                 : volumes.identify(image));
       }
-      drives.add(new Drive(drive.getKey(), images));
+      drives.add(new Drive(drive.getKey(), path, images));
     }
     return new OpenDisks(drives);
   }
@@ -63,7 +67,8 @@ record OpenDisks(List<Drive> drives) {
   }
 
   /** Drives are paired by their names, or in order if the start program has given them others. */
-  void requireSameAs(OpenDisks source, String vm, Volumes volumes) throws IOException {
+  void requireSameAs(OpenDisks source, List<MovedDisk> copies, String vm, Volumes volumes)
+      throws IOException {
     if (drives.size() != source.drives.size()) {
       throw refusal(
           vm,
@@ -73,10 +78,17 @@ record OpenDisks(List<Drive> drives) {
     Map<String, Drive> byName = new HashMap<>();
     drives.forEach(drive -> byName.put(drive.name, drive));
     boolean named = source.drives.stream().allMatch(drive -> byName.containsKey(drive.name));
+    Map<String, MovedDisk> unpaired = new HashMap<>(Maps.uniqueIndex(copies, MovedDisk::from));
     for (int i = 0; i < drives.size(); i++) {
       Drive theirs = source.drives.get(i);
       Drive ours = named ? byName.getOrDefault(theirs.name, theirs) : drives.get(i);
-      if (ours.images.size() != theirs.images.size()) {
+      if (unpaired.remove(theirs.path) instanceof MovedDisk copy) {
+        if (ours.images.size() != 1 || !Path.of(ours.path).normalize().equals(copy.to())) {
+          throw refusal(
+              vm, "its disk %s must be %s, with no backing image".formatted(ours.name, copy.to()));
+        }
+        continue;
+      } else if (ours.images.size() != theirs.images.size()) {
         throw refusal(vm, "its disk %s has another chain of images".formatted(ours.name));
       }
       for (int j = 0; j < ours.images.size(); j++) {
@@ -85,6 +97,9 @@ record OpenDisks(List<Drive> drives) {
           throw refusal(vm, objection.get());
         }
       }
+    }
+    if (!unpaired.isEmpty()) {
+      throw refusal(vm, "its disks were changed as its move began");
     }
   }
 
@@ -98,7 +113,7 @@ record OpenDisks(List<Drive> drives) {
         qmp.call("query-block")
             .valueStream()
             .filter(drive -> drive.has("inserted") && drive.has("qdev"))
-            .filter(drive -> !drive.path("qdev").asText().matches(FLASH))
+            .filter(drive -> !drive.path("qdev").asText().matches(BlockGraph.FLASH))
             .toList();
     if (drives.isEmpty()) {
       return images;

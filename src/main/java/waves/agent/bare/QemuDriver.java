@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import waves.agent.disk.Folders;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.qemu.HostUri;
@@ -13,7 +14,8 @@ import waves.agent.storage.Volumes;
 import waves.site.BadInput;
 
 /**
- * Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM[&same=NAME]...[&only=TEXT]}.
+ * Reaches the QEMUs of one host, as {@code qemu:FOLDER?start=PROGRAM} and the options of a {@link
+ * HostUri}.
  */
 public final class QemuDriver implements HypervisorDriver {
   private static final HostUri.Form FORM = new HostUri.Form("qemu", "FOLDER", "start", "PROGRAM");
@@ -46,6 +48,12 @@ public final class QemuDriver implements HypervisorDriver {
     }
     var undriven =
         new UndrivenGuests(given.only(), "has no monitor for the agent in " + folder.path());
-    return QemuHost.attach(folder, given.option(), new Volumes(given.same()), undriven, onLost);
+    return QemuHost.attach(
+        folder,
+        given.option(),
+        new Volumes(given.same()),
+        new Folders(given.diskFolders(), host),
+        undriven,
+        onLost);
   }
 }

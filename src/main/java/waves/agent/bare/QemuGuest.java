@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
+import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -31,6 +32,7 @@ import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
@@ -56,6 +58,7 @@ final class QemuGuest implements DrivenGuest {
   private final String vm;
   private final QemuFolder folder;
   private final Volumes volumes;
+  private final QemuDiskMoves diskMoves;
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
@@ -86,7 +89,8 @@ final class QemuGuest implements DrivenGuest {
   /** What the source of the next arrival has said of its disks. */
   private volatile OpenDisks expectedDisks = new OpenDisks(List.of());
 
-  QemuGuest(String vm, QemuFolder folder, Volumes volumes, Claim claim) {
+  QemuGuest(String vm, QemuFolder folder, Volumes volumes, QemuDiskMoves diskMoves, Claim claim) {
+    this.diskMoves = diskMoves;
     this.volumes = volumes;
     this.vm = vm;
     this.folder = folder;
@@ -229,12 +233,16 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
+  Optional<QemuCommands> monitor() throws IOException {
+    return ask(qmp -> qmp);
+  }
+
   List<Disk> disks() throws IOException {
     return OpenDisks.images(monitor.require());
   }
 
   OpenDisks openDisks() throws IOException {
-    return OpenDisks.read(requireRunning(), volumes);
+    return OpenDisks.read(requireRunning(), volumes, path -> diskMoves.isBeingCopied(vm, path));
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */
@@ -378,7 +386,9 @@ final class QemuGuest implements DrivenGuest {
       custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
-      OpenDisks.read(qmp, volumes).requireSameAs(expectedDisks, vm, volumes);
+      diskMoves.requireOpened(attempt, qmp);
+      OpenDisks.read(qmp, volumes, _ -> false)
+          .requireSameAs(expectedDisks, diskMoves.arriving(attempt), vm, volumes);
       var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());

@@ -15,6 +15,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import waves.agent.bare.QemuGuest.Sighting;
+import waves.agent.disk.Folders;
+import waves.agent.disk.QemuDiskMoves;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
@@ -23,6 +26,7 @@ import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
@@ -31,7 +35,7 @@ import waves.agent.storage.Volumes;
 import waves.site.Json;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
-final class QemuHost extends DrivenHost implements Handshake, Storage {
+final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskMoves.Qemus {
   /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
   private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
 
@@ -42,24 +46,38 @@ final class QemuHost extends DrivenHost implements Handshake, Storage {
   private final Volumes volumes;
   private final UndrivenGuests undriven;
   private final Claim claim;
+  private final QemuDiskMoves diskMoves;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
 
   /** By VM, a thread of the last QEMU that was listed for it. */
   private final Map<String, Path> threads = new ConcurrentHashMap<>();
 
   private QemuHost(
-      QemuFolder folder, Path start, Volumes volumes, UndrivenGuests undriven, Claim claim) {
+      QemuFolder folder,
+      Path start,
+      Volumes volumes,
+      Folders diskFolders,
+      UndrivenGuests undriven,
+      Claim claim) {
     this.volumes = volumes;
     this.undriven = undriven;
     this.folder = folder;
     this.start = start;
     this.claim = claim;
+    diskMoves = new QemuDiskMoves(diskFolders, this);
   }
 
   static QemuHost attach(
-      QemuFolder folder, Path start, Volumes volumes, UndrivenGuests undriven, Runnable onLost)
+      QemuFolder folder,
+      Path start,
+      Volumes volumes,
+      Folders diskFolders,
+      UndrivenGuests undriven,
+      Runnable onLost)
       throws IOException {
-    var host = new QemuHost(folder, start, volumes, undriven, new Claim(folder.path(), onLost));
+    var host =
+        new QemuHost(
+            folder, start, volumes, diskFolders, undriven, new Claim(folder.path(), onLost));
     try {
       var _ = host.sightings(ATTACH_LIMIT);
       return host;
@@ -231,6 +249,21 @@ final class QemuHost extends DrivenHost implements Handshake, Storage {
   }
 
   @Override
+  protected DiskMoves diskMoves() {
+    return diskMoves;
+  }
+
+  @Override
+  public Optional<QemuCommands> monitor(String vm) throws IOException {
+    return of(vm).monitor();
+  }
+
+  @Override
+  public Path diskSocket(String vm) {
+    return folder.file(vm, "disks");
+  }
+
+  @Override
   public void close() {
     claim.release();
     guests.values().forEach(QemuGuest::detach);
@@ -238,6 +271,6 @@ final class QemuHost extends DrivenHost implements Handshake, Storage {
 
   @Override
   protected QemuGuest of(String vm) {
-    return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, volumes, claim));
+    return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, volumes, diskMoves, claim));
   }
 }

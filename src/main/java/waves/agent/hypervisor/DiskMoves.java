@@ -44,6 +44,9 @@ public interface DiskMoves extends Capability {
     /** The guest is about to stop. It does not block. */
     void hurry();
 
+    /** Follows {@link #hurry}, and returns when the guest may be stopped, or this is closed. */
+    default void awaitRest() throws IOException {}
+
     /** It does not block. */
     Backlog backlog();
 

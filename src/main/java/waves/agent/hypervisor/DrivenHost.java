@@ -5,11 +5,19 @@ import java.nio.channels.ReadableByteChannel;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A hypervisor that keeps an object for each VM, and passes that VM's calls on to it. */
 public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, ChangeCheck {
   /** There is one even for a VM that has no copy here. */
   protected abstract DrivenGuest of(String vm);
+
+  protected abstract DiskMoves diskMoves();
+
+  @Override
+  public final <T extends Capability> Optional<T> capability(Class<T> kind) {
+    return Stream.of(this, diskMoves()).filter(kind::isInstance).map(kind::cast).findFirst();
+  }
 
   @Override
   public final List<String> addresses(String vm) throws IOException {

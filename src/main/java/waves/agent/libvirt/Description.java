@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition null from an agent that is too old to keep a second copy from starting
  * @param needs those that only the source knows, or null from an agent that is too old to say
+ * @param chains its disks, or null from an agent that is too old to move any
  */
 record Description(
-    Phases.Begun begun, Cpu cpu, @Nullable Definition definition, @Nullable List<Need> needs) {
+    Phases.Begun begun,
+    Cpu cpu,
+    @Nullable Definition definition,
+    @Nullable List<Need> needs,
+    @Nullable List<Relocation.Chain> chains) {
   /**
    * What the destination says once its QEMU listens.
    *

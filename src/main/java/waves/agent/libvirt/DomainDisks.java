@@ -19,10 +19,16 @@ final class DomainDisks {
 
   /** Each disk's own image, its data file and its backing chain. An empty drive has none. */
   static List<Disk> of(Element domain) {
+    return elements(domain).stream().flatMap(disk -> imagesOf(disk).stream()).toList();
+  }
+
+  static List<Element> elements(Element domain) {
+    return children(child(domain, "devices"), "disk");
+  }
+
+  static List<Disk> imagesOf(Element disk) {
     List<Disk> images = new ArrayList<>();
-    for (Element disk : children(child(domain, "devices"), "disk")) {
-      add(disk, child(disk, "readonly") != null, images);
-    }
+    add(disk, child(disk, "readonly") != null, images);
     return images;
   }
 

@@ -15,9 +15,14 @@ record Landing(long attempt, Domain domain, String digest) {
   }
 
   /** The edit is checked and fitted like any definition that comes from another host. */
-  Landing edited(Definition edit, Libvirt libvirt, DefinitionCheck check, List<Need> needs)
+  Landing edited(
+      Definition edit,
+      Libvirt libvirt,
+      DefinitionCheck check,
+      List<Need> needs,
+      Relocation relocation)
       throws IOException {
-    Element xml = check.admit(Mark.strip(edit.xml()));
+    Element xml = relocation.admit(Mark.strip(edit.xml()), check);
     if (!Xml.uuid(xml).equals(domain.uuid())) {
       throw new IOException("it is the definition of another guest");
     } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {

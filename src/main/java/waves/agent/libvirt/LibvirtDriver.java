@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import waves.agent.disk.Folders;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.qemu.HostUri;
@@ -11,8 +12,8 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Volumes;
 
 /**
- * Reaches one host's libvirt daemon, as {@code
- * libvirt:SOCKET?folder=FOLDER[&same=NAME]...[&only=TEXT]}.
+ * Reaches one host's libvirt daemon, as {@code libvirt:SOCKET?folder=FOLDER} and the options of a
+ * {@link HostUri}.
  */
 public final class LibvirtDriver implements HypervisorDriver {
   private static final HostUri.Form FORM =
@@ -41,6 +42,7 @@ public final class LibvirtDriver implements HypervisorDriver {
     }
     return LibvirtHost.attach(
         new Attachment(given.path(), given.option(), new Volumes(given.same()), onLost),
+        new Folders(given.diskFolders(), host),
         new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
   }
 }

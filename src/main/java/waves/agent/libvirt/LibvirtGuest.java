@@ -9,11 +9,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -50,6 +52,7 @@ final class LibvirtGuest implements DrivenGuest {
   private final DiskRisks risks = new DiskRisks(true);
   private final String vm;
   private final Attachment attachment;
+  private final QemuDiskMoves diskMoves;
   private final Notes notes;
   private final PowerButton button;
 
@@ -64,10 +67,12 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile @Nullable Arrival arrival;
   private volatile @Nullable Landing landing;
   private volatile List<Need> arrivedNeeds = List.of();
+  private volatile Relocation relocation = Relocation.NONE;
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
 
-  LibvirtGuest(String vm, Attachment attachment) {
+  LibvirtGuest(String vm, Attachment attachment, QemuDiskMoves diskMoves) {
+    this.diskMoves = diskMoves;
     this.vm = vm;
     this.attachment = attachment;
     notes = attachment.notes;
@@ -189,7 +194,7 @@ final class LibvirtGuest implements DrivenGuest {
       } else if (client().hasJob(domain)) {
         return "libvirt is busy with another job on it";
       }
-      var _ = new Phases(client()).dryRun(domain);
+      var _ = new Phases(client()).dryRun(domain, hasMovableDisks(domain));
       QemuCommands qmp = client().monitor(domain);
       Optional<String> standing = RunState.obstacle(qmp);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
@@ -247,11 +252,27 @@ final class LibvirtGuest implements DrivenGuest {
     risks.forget();
     requireNone(risks.obstacle(client().monitor(domain)));
     requireNone(button.obstacle(domain));
+    List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
+    Set<Disk> leftBehind =
+        Relocation.onlyIn(chains, chain -> diskMoves.isBeingCopied(vm, chain.path()));
     return new Description(
-        new Phases(client()).dryRun(domain),
+        new Phases(client()).dryRun(domain, hasMovableDisks(domain)),
         Cpu.of(client(), domain),
         new Definitions(client()).read(domain),
-        new Needs(attachment.host(client()), domain).knownToTheSource());
+        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind),
+        chains);
+  }
+
+  private boolean hasMovableDisks(Domain domain) throws IOException {
+    return !diskMoves.folders.byStore().isEmpty()
+        && Relocation.Chain.all(domain, client()).stream()
+            .anyMatch(chain -> chain.isIn(diskMoves.folders));
+  }
+
+  Optional<QemuCommands> monitor() throws IOException {
+    return active() instanceof Domain domain
+        ? Optional.of(client().monitor(domain))
+        : Optional.empty();
   }
 
   void accept(Description.Answer given) {
@@ -271,7 +292,7 @@ final class LibvirtGuest implements DrivenGuest {
       Libvirt libvirt = client();
       custody().depart(domain, attempt);
       try {
-        String live = new Phases(libvirt).begin(domain).xml();
+        String live = new Phases(libvirt).begin(domain, hasMovableDisks(domain)).xml();
         if (!Description.liveDigest(live).equals(given.digest())) {
           throw new IOException(vm + " was changed while its destination started");
         }
@@ -342,7 +363,9 @@ final class LibvirtGuest implements DrivenGuest {
     }
     requireFit(libvirt.objection());
     arrival = null;
-    var reception = new Reception(vm, attempt, description, libvirt, attachment);
+    var reception =
+        new Reception(vm, attempt, description, diskMoves.arriving(attempt), libvirt, attachment);
+    relocation = reception.relocation;
     arrivedNeeds = reception.needs;
     Path socket = attachment.streamSocket();
     preparing = true;
@@ -418,7 +441,8 @@ final class LibvirtGuest implements DrivenGuest {
             edit,
             client(),
             new DefinitionCheck(vm, attachment.host(client()).places(), client()::pool),
-            arrivedNeeds);
+            arrivedNeeds,
+            relocation);
   }
 
   @Override
@@ -475,7 +499,7 @@ final class LibvirtGuest implements DrivenGuest {
       }
       endArrival(attempt);
       if (domain != null) {
-        new Phases(client()).discard(domain);
+        new Phases(client()).discard(domain, diskMoves.leaving(vm, attempt));
       }
       pacing.expectThrottle(false);
     } finally {

@@ -3,6 +3,7 @@ package waves.agent.libvirt;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,8 +18,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.Folders;
+import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.Compatibility;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
@@ -30,6 +34,7 @@ import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Disk;
@@ -37,21 +42,24 @@ import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
 final class LibvirtHost extends DrivenHost
-    implements Compatibility, Storage, Handshake, Autostarts, LateEdits {
+    implements Compatibility, Storage, Handshake, Autostarts, LateEdits, QemuDiskMoves.Qemus {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
   private final UndrivenGuests undriven;
+  private final QemuDiskMoves diskMoves;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
   private volatile Set<Domain> started = Set.of();
 
-  private LibvirtHost(Attachment attachment, UndrivenGuests undriven) {
+  private LibvirtHost(Attachment attachment, Folders diskFolders, UndrivenGuests undriven) {
     this.attachment = attachment;
     this.undriven = undriven;
+    diskMoves = new QemuDiskMoves(diskFolders, this);
   }
 
-  static LibvirtHost attach(Attachment attachment, UndrivenGuests undriven) throws IOException {
-    var host = new LibvirtHost(attachment, undriven);
+  static LibvirtHost attach(Attachment attachment, Folders diskFolders, UndrivenGuests undriven)
+      throws IOException {
+    var host = new LibvirtHost(attachment, diskFolders, undriven);
     try {
       attachment.notes.inherit(attachment.daemon);
       attachment.daemon.subscribe(
@@ -137,7 +145,7 @@ final class LibvirtHost extends DrivenHost
               || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0) {
             continue; // libvirt would hold back its definition.
           }
-          for (Need need : new Needs(host, domain).forSurvey()) {
+          for (Need need : new Needs(host, domain).forSurvey(diskMoves.folders)) {
             var requirement = new Requirement(Json.MAPPER.writeValueAsString(need), need.words());
             found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
           }
@@ -300,12 +308,27 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  protected DiskMoves diskMoves() {
+    return diskMoves;
+  }
+
+  @Override
+  public Optional<QemuCommands> monitor(String vm) throws IOException {
+    return of(vm).monitor();
+  }
+
+  @Override
+  public Path diskSocket(String vm) {
+    return attachment.streamSocket().resolveSibling(Description.digest(vm).substring(0, 16));
+  }
+
+  @Override
   public void close() {
     attachment.close();
   }
 
   @Override
   protected LibvirtGuest of(String vm) {
-    return guests.computeIfAbsent(vm, _ -> new LibvirtGuest(vm, attachment));
+    return guests.computeIfAbsent(vm, _ -> new LibvirtGuest(vm, attachment, diskMoves));
   }
 }

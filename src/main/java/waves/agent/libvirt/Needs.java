@@ -4,25 +4,35 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.w3c.dom.Element;
+import waves.agent.disk.Folders;
 import waves.agent.storage.Disk;
 
 /** Finds all that a running guest needs of a destination. */
 record Needs(Need.Host source, Domain domain) {
   /** What a destination cannot read from the definitions, since only the source knows it. */
-  List<Need> knownToTheSource() throws IOException {
-    return known(definitions(), false);
+  List<Need> knownToTheSource(Set<Disk> leftBehind) throws IOException {
+    return known(definitions(), false, leftBehind);
   }
 
   /**
    * What a survey asks every destination. A file in a shared folder is asked about by that folder,
-   * or there would be a question for every guest.
+   * or there would be a question for every guest. A disk that can be copied is not asked about.
    */
-  Set<Need> forSurvey() throws IOException {
+  Set<Need> forSurvey(Folders diskFolders) throws IOException {
     List<Element> definitions = definitions();
+    Set<Disk> movable =
+        Relocation.onlyIn(
+            Relocation.Chain.all(domain, source.libvirt()), chain -> chain.isIn(diskFolders));
+    for (Element definition : definitions) {
+      DomainDisks.elements(definition).stream()
+          .filter(disk -> !Collections.disjoint(DomainDisks.imagesOf(disk), movable))
+          .forEach(disk -> disk.getParentNode().removeChild(disk));
+    }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
     var check =
         new DefinitionCheck(
@@ -31,16 +41,19 @@ record Needs(Need.Host source, Domain domain) {
       var _ = check.admit(Xml.print(definition));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
-    needs.addAll(known(definitions, true));
+    needs.addAll(known(definitions, true, movable));
     return needs;
   }
 
-  private List<Need> known(List<Element> definitions, boolean byFolder) throws IOException {
+  private List<Need> known(List<Element> definitions, boolean byFolder, Set<Disk> skipped)
+      throws IOException {
     Set<Need> needs = new LinkedHashSet<>();
     // Only this form of the definition has the backing files that libvirt found for itself.
     List<Disk> open = DomainDisks.of(Xml.parse(source.libvirt().xml(domain, 0)));
     for (Disk disk :
-        Sets.newLinkedHashSet(Iterables.concat(open, DomainDisks.of(definitions.getLast())))) {
+        Sets.difference(
+            Sets.newLinkedHashSet(Iterables.concat(open, DomainDisks.of(definitions.getLast()))),
+            skipped)) {
       SameVolume need = SameVolume.of(byFolder ? widened(disk) : disk, source);
       // A disk that only the next boot would open need not exist yet.
       if (open.contains(disk) || !need.volume().ids().isEmpty()) {

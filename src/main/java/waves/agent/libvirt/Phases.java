@@ -5,6 +5,7 @@ import static waves.agent.libvirt.Libvirt.on;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.w3c.dom.Element;
@@ -18,6 +19,7 @@ record Phases(Libvirt libvirt) {
   private static final int PERSIST_DESTINATION = 1 << 3;
   private static final int PAUSED = 1 << 5;
   private static final int CHANGE_PROTECTION = 1 << 8;
+  private static final int UNSAFE = 1 << 9;
   private static final int OFFLINE = 1 << 10;
   private static final int AUTO_CONVERGE = 1 << 13;
   private static final int JOB = LIVE | CHANGE_PROTECTION;
@@ -30,14 +32,18 @@ record Phases(Libvirt libvirt) {
   @SuppressWarnings("ArrayRecordComponent")
   record Begun(byte[] cookie, String xml) {}
 
-  /** Makes every check that a source can, and changes nothing. */
-  Begun dryRun(Domain domain) throws IOException {
-    return begin(domain, LIVE);
+  /**
+   * Makes every check that a source can, and changes nothing.
+   *
+   * @param unshared the guest has disks that the agent can copy, for which libvirt would refuse it
+   */
+  Begun dryRun(Domain domain, boolean unshared) throws IOException {
+    return begin(domain, LIVE | (unshared ? UNSAFE : 0));
   }
 
   /** Opens the job, which keeps others from changing the domain until its client hangs up. */
-  Begun begin(Domain domain) throws IOException {
-    return begin(domain, JOB);
+  Begun begin(Domain domain, boolean unshared) throws IOException {
+    return begin(domain, JOB | (unshared ? UNSAFE : 0));
   }
 
   private Begun begin(Domain domain, int flags) throws IOException {
@@ -144,9 +150,17 @@ record Phases(Libvirt libvirt) {
    * to their first owner and label, and so cut off the other copy. A migration does not, so one is
    * begun and confirmed. That is for guests with files alone: their locks keep the copy stopped if
    * a daemon should find this job cancelled.
+   *
+   * @param copied the images that the other copy does not use, and so has not locked
    */
-  void discard(Domain domain) throws IOException {
-    if (writesFiles(Xml.parse(libvirt.xml(domain, 0)))) {
+  void discard(Domain domain, List<String> copied) throws IOException {
+    Element xml = Xml.parse(libvirt.xml(domain, 0));
+    for (Element disk : DomainDisks.elements(xml)) {
+      if (copied.contains(Relocation.Chain.of(disk, libvirt).path())) {
+        disk.getParentNode().removeChild(disk);
+      }
+    }
+    if (writesFiles(xml)) {
       var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {

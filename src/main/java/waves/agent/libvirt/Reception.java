@@ -1,11 +1,14 @@
 package waves.agent.libvirt;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.w3c.dom.Element;
+import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.storage.Disk;
@@ -19,6 +22,8 @@ final class Reception {
 
   /** Those that only the source knows. */
   final List<Need> needs;
+
+  final Relocation relocation;
 
   private final String vm;
   private final long attempt;
@@ -34,7 +39,12 @@ final class Reception {
 
   /** Throws if this host will not take the guest. It changes nothing. */
   Reception(
-      String vm, long attempt, Description description, Libvirt libvirt, Attachment attachment)
+      String vm,
+      long attempt,
+      Description description,
+      List<MovedDisk> copies,
+      Libvirt libvirt,
+      Attachment attachment)
       throws IOException {
     this.vm = vm;
     this.attempt = attempt;
@@ -51,7 +61,8 @@ final class Reception {
     }
     described = definition;
     needs = known;
-    Element live = check.admit(description.begun().xml());
+    relocation = Relocation.of(requireNonNullElse(description.chains(), List.of()), copies);
+    Element live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
     var _ = admit(definition.xml());
     requireAllThatItNeeds(live, host);
@@ -123,8 +134,9 @@ final class Reception {
       }
     }
     for (Disk disk : DomainDisks.of(live)) {
-      if (needs.stream()
-          .noneMatch(need -> need instanceof SameVolume same && same.disk().equals(disk))) {
+      if (!relocation.isCopy(disk)
+          && needs.stream()
+              .noneMatch(need -> need instanceof SameVolume same && same.disk().equals(disk))) {
         throw GuestRefusedException.because(
             vm, "its source has not said what " + disk.words() + " is");
       }
@@ -149,7 +161,8 @@ final class Reception {
 
   /** Returns it as it fits this host. Empty stands for the live domain. */
   private Element admit(String text) throws IOException {
-    Element xml = check.admit(Mark.strip(text.isEmpty() ? description.begun().xml() : text));
+    Element xml =
+        relocation.admit(Mark.strip(text.isEmpty() ? description.begun().xml() : text), check);
     if (!Xml.uuid(xml).equals(expected.uuid())) {
       throw new IOException("the definition that came with %s is another guest's".formatted(vm));
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How a QEMU's block nodes rest on each other. It can be read even after one has been dropped. */
 public final class BlockGraph {
+  /** The devices of the firmware and its variables, which travel in the stream. */
+  public static final String FLASH = ".*(system|virt)\\.flash\\d+";
+
   public final List<String> nodes = new ArrayList<>();
 
   private final Map<String, Map<String, String>> children = new HashMap<>();
@@ -33,7 +36,7 @@ public final class BlockGraph {
     }
   }
 
-  @Nullable String child(String parent, String role) {
+  public @Nullable String child(String parent, String role) {
     return children.getOrDefault(parent, Map.of()).get(role);
   }
 

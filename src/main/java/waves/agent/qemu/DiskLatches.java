@@ -21,6 +21,9 @@ import java.util.Set;
  * @param graph as it was before the latches
  */
 public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph) {
+  /** How the names begin of the empty nodes that hold the bitmaps of a last round of disks. */
+  public static final String BITMAP_HOLDER = "waves-marks-";
+
   private static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
 
@@ -87,12 +90,12 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
     }
   }
 
-  /** Returns the block nodes that are neither a latch nor the file of one. */
+  /** Returns the block nodes that are not the agent's own. */
   public static Set<String> otherNodes(QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
     Set<String> others = new HashSet<>(graph.nodes);
     for (String node : graph.nodes) {
-      if (isLatch(node)) {
+      if (isLatch(node) || node.startsWith(BITMAP_HOLDER)) {
         others.remove(node);
         others.removeAll(graph.filesOf(node).values());
       }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * @param layers by place, the qcow2 images and the filters that can be made again
  */
 public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers) {
-  private static final Set<String> FILTERS = Set.of("throttle", "copy-on-read", "compress");
+  public static final Set<String> FILTERS = Set.of("throttle", "copy-on-read", "compress");
   private static final String GROUP = "throttle-group";
 
   /** How a throttle filter's file name begins. QEMU cuts it short, so it may not be whole JSON. */

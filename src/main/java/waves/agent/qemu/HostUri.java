@@ -1,25 +1,37 @@
 package waves.agent.qemu;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import waves.site.BadInput;
 
 /**
- * The parts of {@code SCHEME:PATH?NAME=OPTION[&same=NAME]...[&only=TEXT]}.
+ * The parts of {@code
+ * SCHEME:PATH?NAME=OPTION[&same=NAME]...[&disks=FOLDER][&store=NAME:FOLDER]...[&only=TEXT]}.
  *
  * @param same the beginnings of disks' names that the operator says lead to the same volumes here
  *     as on other hosts
+ * @param diskFolders by store, with the empty name for the local disks
  * @param only see {@link UndrivenGuests}
  */
-public record HostUri(Path path, Path option, List<String> same, String only) {
+public record HostUri(
+    Path path, Path option, List<String> same, Map<String, Path> diskFolders, String only) {
   private static final String SAME = "&same=";
   private static final String ONLY = "&only=";
 
+  private static final Pattern BETWEEN_OPTIONS = Pattern.compile("(?=&(same|disks|store)=)");
+  private static final Pattern FOLDER = Pattern.compile("&(?:disks=|store=([^:]+):)(/.*)");
+
   public HostUri(Path path, Path option, String only) {
-    this(path, option, List.of(), only);
+    this(path, option, List.of(), Map.of(), only);
   }
 
   /** One driver's words for the parts. */
@@ -50,14 +62,30 @@ public record HostUri(Path path, Path option, List<String> same, String only) {
                 .formatted(uri, scheme, pathLabel, optionName, optionLabel));
       }
       String[] values = query.substring(optionName.length() + 1).split(ONLY, 2);
-      List<String> names = Splitter.on(SAME).splitToList(values[0]);
-      if (names.contains("")) {
-        throw new BadInput(uri + " should have the beginning of a disk's name after " + SAME);
+      List<String> options = Splitter.on(BETWEEN_OPTIONS).splitToList(values[0]);
+      List<String> same = new ArrayList<>();
+      Map<String, Path> folders = new TreeMap<>();
+      for (String given : options.subList(1, options.size())) {
+        Matcher folder = FOLDER.matcher(given);
+        if (given.equals(SAME)) {
+          throw new BadInput(uri + " should have the beginning of a disk's name after " + SAME);
+        } else if (given.startsWith(SAME)) {
+          same.add(given.substring(SAME.length()));
+        } else if (!folder.matches()) {
+          throw new BadInput(
+              given + " should be &disks=FOLDER or &store=NAME:FOLDER, with an absolute path");
+        } else if (folders.containsValue(Path.of(folder.group(2)).normalize())
+            || folders.put(
+                    Strings.nullToEmpty(folder.group(1)), Path.of(folder.group(2)).normalize())
+                != null) {
+          throw new BadInput(given + " repeats a folder, or gives the same disks a second one");
+        }
       }
       return new HostUri(
           Path.of(uri.getPath()),
-          Path.of(names.getFirst()),
-          names.subList(1, names.size()),
+          Path.of(options.getFirst()),
+          same,
+          folders,
           values.length > 1 ? values[1] : "");
     }
   }

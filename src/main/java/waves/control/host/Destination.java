@@ -55,6 +55,10 @@ final class Destination extends Side {
     return arrivedAtS < NEVER && outcome == Outcome.UNDECIDED;
   }
 
+  boolean mayHaveRun() {
+    return mayHaveRun;
+  }
+
   boolean keepsGuest() {
     return outcome == Outcome.COMMITTED || outcome == Outcome.LANDED;
   }

@@ -103,6 +103,17 @@ public final class HostAgent {
     return sides.get(attempt) != null;
   }
 
+  public boolean hasAttemptOf(String vm) {
+    return sides.hasAttemptOf(vm);
+  }
+
+  /**
+   * Whether this host, as the attempt's destination, has no proof that the guest never ran here.
+   */
+  public boolean mayHaveRun(long attempt) {
+    return sides.get(attempt) instanceof Destination destination && destination.mayHaveRun();
+  }
+
   /** Asks the leader that was heard last, if any. See {@link HostEffects#answered}. */
   public void ask(Belongs question) {
     if (member != null) {

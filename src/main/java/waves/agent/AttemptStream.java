@@ -12,8 +12,8 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Letter;
 
 /** One end of an attempt's stream, joined to the hypervisor. */
-abstract sealed class Transfer permits Sending, Receiving {
-  private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
+abstract sealed class AttemptStream permits Sending, Receiving {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptStream.class);
 
   final StreamId id;
   final Machinery host;
@@ -22,7 +22,7 @@ abstract sealed class Transfer permits Sending, Receiving {
   private final AtomicBoolean failed = new AtomicBoolean();
   private volatile boolean closed;
 
-  Transfer(Attempt attempt, Machinery host, String peer) {
+  AttemptStream(Attempt attempt, Machinery host, String peer) {
     this.id = id(attempt);
     this.host = host;
     exchange = new Exchange(host.schedulers(), attempt.getId(), peer);

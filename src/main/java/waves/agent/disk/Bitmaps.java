@@ -1,0 +1,199 @@
+package waves.agent.disk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.QemuCommands;
+
+/**
+ * The dirty bitmaps that track a guest's writes for one stream. Every disk has the same ones, and
+ * all change in one transaction. None is stored in an image: QEMU crashes if a stored one is
+ * exported during a final copy.
+ */
+final class Bitmaps {
+  private static final int GRANULARITY_BYTES = 4096;
+  private static final String OWN = "waves-(seed|round)-.*";
+
+  private final QemuCommands qmp;
+  private final List<Drive> drives;
+  private final Set<String> names = new HashSet<>();
+
+  /** The round that is being recorded. */
+  private long next = Checkpoint.newId();
+
+  private Bitmaps(QemuCommands qmp, List<Drive> drives) {
+    this.qmp = qmp;
+    this.drives = drives;
+  }
+
+  /** Drops whatever tracking the guest has, and begins anew. */
+  static Bitmaps begin(QemuCommands qmp, List<Drive> drives) throws IOException {
+    removeAllBut(qmp, Set.of());
+    var bitmaps = new Bitmaps(qmp, drives);
+    bitmaps.add(name(bitmaps.next), null, false);
+    return bitmaps;
+  }
+
+  /** Goes on from a checkpoint. The next round has all that was written since. */
+  static Bitmaps resume(QemuCommands qmp, List<Drive> drives, Checkpoint from) throws IOException {
+    var bitmaps = new Bitmaps(qmp, drives);
+    bitmaps.names.addAll(namesOf(from));
+    removeAllBut(qmp, bitmaps.names);
+    bitmaps.add(name(bitmaps.next), from.name(), false);
+    return bitmaps;
+  }
+
+  /** A transfer's checkpoints that every disk still tracks, each with the bytes written since. */
+  static Map<Checkpoint, Long> checkpoints(QemuCommands qmp, List<Drive> drives, long transfer)
+      throws IOException {
+    Map<String, JsonNode> nodes = Drive.nodes(qmp);
+    ListMultimap<String, JsonNode> byName = ArrayListMultimap.create();
+    for (Drive drive : drives) {
+      if (nodes.get(drive.node()) instanceof JsonNode node) {
+        node.path("dirty-bitmaps").forEach(each -> byName.put(each.path("name").asText(), each));
+      }
+    }
+    Map<Checkpoint, Long> found = new HashMap<>();
+    for (String name : byName.keySet()) {
+      List<JsonNode> bitmaps = byName.get(name);
+      if (Checkpoint.parse(name).orElse(null) instanceof Checkpoint point
+          && point.transfer() == transfer
+          && bitmaps.stream().allMatch(each -> each.path("recording").asBoolean())
+          && namesOf(point).stream().allMatch(own -> byName.get(own).size() == drives.size())) {
+        found.put(point, bitmaps.stream().mapToLong(each -> each.path("count").asLong()).sum());
+      }
+    }
+    return found;
+  }
+
+  /** A later transfer of the guest has dropped this one's tracking already, and keeps its own. */
+  static void removeAllOf(QemuCommands qmp, long transfer) throws IOException {
+    if (Drive.nodes(qmp).values().stream()
+        .flatMap(node -> node.path("dirty-bitmaps").findValuesAsText("name").stream())
+        .flatMap(name -> Checkpoint.parse(name).stream())
+        .noneMatch(point -> point.transfer() > transfer)) {
+      removeAllBut(qmp, Set.of());
+    }
+  }
+
+  /** It looks at every node, since a snapshot leaves bitmaps behind on the old image. */
+  private static void removeAllBut(QemuCommands qmp, Set<String> kept) throws IOException {
+    for (var node : Drive.nodes(qmp).entrySet()) {
+      for (String name : node.getValue().path("dirty-bitmaps").findValuesAsText("name")) {
+        if (name.matches(OWN) && !kept.contains(name)) {
+          qmp.call("block-dirty-bitmap-remove", Map.of("node", node.getKey(), "name", name));
+        }
+      }
+    }
+  }
+
+  static void copy(QemuCommands qmp, long round, String from, String to) throws IOException {
+    String name = name(round);
+    var added =
+        Map.of("node", to, "name", name, "granularity", GRANULARITY_BYTES, "disabled", true);
+    var merged =
+        Map.of("node", to, "target", name, "bitmaps", List.of(Map.of("node", from, "name", name)));
+    qmp.call(
+        "transaction", Map.of("actions", List.of(action("add", added), action("merge", merged))));
+  }
+
+  static String name(long round) {
+    return "waves-round-" + round;
+  }
+
+  private static List<String> namesOf(Checkpoint point) {
+    return point.round() == Checkpoint.ALL || point.position() == Checkpoint.DONE
+        ? List.of(point.name())
+        : List.of(point.name(), name(point.round()));
+  }
+
+  /** Ends the recording of a round, begins the next, and returns the one that has ended. */
+  long rotate() throws IOException {
+    long ended = next;
+    long following = Checkpoint.newId();
+    add(name(following), null, true);
+    next = following;
+    return ended;
+  }
+
+  /** The checkpoint's bitmap begins with the writes that no round has taken yet. */
+  void add(Checkpoint point) throws IOException {
+    add(point.name(), name(next), false);
+  }
+
+  private void add(String name, @Nullable String copied, boolean endsRound) throws IOException {
+    List<Map<String, ?>> actions = new ArrayList<>();
+    for (Drive drive : drives) {
+      String node = drive.node();
+      actions.add(
+          action("add", Map.of("node", node, "name", name, "granularity", GRANULARITY_BYTES)));
+      if (copied != null) {
+        actions.add(
+            action("merge", Map.of("node", node, "target", name, "bitmaps", List.of(copied))));
+      }
+      if (endsRound) {
+        actions.add(action("disable", Map.of("node", node, "name", name(next))));
+      }
+    }
+    qmp.call("transaction", Map.of("actions", actions));
+    names.add(name);
+  }
+
+  /** Removes all that neither these checkpoints nor the next round need. */
+  void keepOnly(List<Checkpoint> points) throws IOException {
+    Set<String> spent = new HashSet<>(names);
+    spent.remove(name(next));
+    points.forEach(point -> namesOf(point).forEach(spent::remove));
+    List<Map<String, ?>> actions = new ArrayList<>();
+    for (Drive drive : drives) {
+      spent.forEach(
+          name -> actions.add(action("remove", Map.of("node", drive.node(), "name", name))));
+    }
+    if (names.removeAll(spent)) {
+      qmp.call("transaction", Map.of("actions", actions));
+    }
+  }
+
+  private static Map<String, ?> action(String verb, Map<String, ?> data) {
+    return Map.of("type", "block-dirty-bitmap-" + verb, "data", data);
+  }
+
+  /**
+   * What the next round has so far. It throws if a disk has been resized or given another image,
+   * whose writes these bitmaps would miss.
+   */
+  long dirtyBytes() throws IOException {
+    Map<String, JsonNode> nodes = new HashMap<>();
+    for (JsonNode top : qmp.call("query-block").findValues("inserted")) {
+      nodes.put(top.path("node-name").asText(), top);
+    }
+    long bytes = 0;
+    for (Drive drive : drives) {
+      JsonNode top = nodes.get(drive.top());
+      JsonNode node = drive.node().equals(drive.top()) ? top : Drive.nodes(qmp).get(drive.node());
+      if (top == null
+          || node == null
+          || top.at("/image/virtual-size").asLong() != drive.sizeBytes()) {
+        throw new IOException(
+            "its disk %s was changed during its copy".formatted(drive.disk().getName()));
+      }
+      bytes +=
+          node.path("dirty-bitmaps")
+              .valueStream()
+              .filter(bitmap -> bitmap.path("name").asText().equals(name(next)))
+              .findAny()
+              .orElseThrow(() -> new IOException("its writes are no longer tracked"))
+              .path("count")
+              .asLong();
+    }
+    return bytes;
+  }
+}

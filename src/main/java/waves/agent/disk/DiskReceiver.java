@@ -1,0 +1,268 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import waves.agent.disk.Nbd.Extent;
+import waves.agent.hypervisor.DiskMoves.Inflow;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.control.proto.CopyState;
+import waves.control.proto.Transfer;
+import waves.net.SecureSocket;
+
+/**
+ * The destination's end of a stream of disks. The stream's thread writes the copies. Another owns
+ * their servers, and flushes at each checkpoint, so that a slow disk does not hold up memory.
+ */
+final class DiskReceiver implements Inflow {
+  /** Other guests' thin disks may grow on the same file system, so a copy never fills it. */
+  private static final long MOST_SPARE_BYTES = 4L << 30;
+
+  private static final double SPARE_SHARE = 0.02;
+  private static final long LOOK_EVERY_BYTES = 4 << 20;
+
+  /** One disk's copy, which lies from {@code base} to {@code end} among the positions. */
+  private record Copy(
+      ImageServer server, long base, long end, FileStore fileSystem, String label) {}
+
+  /** What the flushing thread is asked for. With no checkpoint it closes the copies. */
+  private record Flush(@Nullable Checkpoint point) {}
+
+  final long transfer;
+  final long attempt;
+
+  /** When the copies were last written, once nothing of this stream can write them. */
+  final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
+
+  private final String vm;
+  private final Consumer<CopyState> onState;
+  private final List<Copy> copies = new CopyOnWriteArrayList<>();
+  private final Demultiplexer records = new Demultiplexer(this::take);
+  private final BlockingQueue<Flush> flushes = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
+  private final CopyState.Builder state = CopyState.newBuilder();
+  private final BitSet differing = new BitSet();
+  private int hashes;
+  private long unlookedBytes = LOOK_EVERY_BYTES;
+  private volatile @Nullable WritableByteChannel memory;
+  private volatile boolean open = true;
+
+  /** {@code labels} name the copies in errors. */
+  DiskReceiver(
+      Transfer transfer,
+      long attempt,
+      Seed seed,
+      Path file,
+      List<String> labels,
+      Consumer<CopyState> onState)
+      throws IOException {
+    this.transfer = transfer.getId();
+    this.attempt = attempt;
+    this.onState = onState;
+    vm = transfer.getVm();
+    var started = new CompletableFuture<Boolean>();
+    Workers.start(
+        "disk-flusher",
+        () -> {
+          try (Closeable _ = () -> closeCopies(seed)) {
+            openCopies(seed, labels);
+            started.complete(true);
+            flushAll(seed, file);
+          }
+          whole.complete(open);
+        },
+        failure ->
+            List.of(started, whole, closedAt).forEach(each -> each.completeExceptionally(failure)));
+    var _ = Workers.await(started);
+    tell(next -> next.setCheckpoint(seed.checkpoint()).setFilledTo(seed.filledTo()));
+  }
+
+  private void openCopies(Seed seed, List<String> labels) throws IOException {
+    long base = 0;
+    for (Seed.Image image : seed.images()) {
+      String label = labels.get(copies.size());
+      FileStore fileSystem = Files.getFileStore(image.path());
+      copies.add(
+          new Copy(
+              new ImageServer(image, label), base, base + image.sizeBytes(), fileSystem, label));
+      base += image.sizeBytes();
+    }
+  }
+
+  private void flushAll(Seed first, Path file) throws IOException {
+    Seed seed = first;
+    while (Uninterruptibles.takeUninterruptibly(flushes).point instanceof Checkpoint point) {
+      for (Copy copy : copies) {
+        copy.server.flusher.flush();
+      }
+      seed = seed.at(point).saved(file);
+      tell(next -> next.setCheckpoint(point.name()));
+    }
+    if (open) {
+      List<CompletableFuture<Boolean>> all =
+          copies.stream()
+              .map(copy ->
+                  Workers.begin(() -> {
+                    copy.server.finish();
+                    return true;
+                  }))
+              .toList();
+      for (CompletableFuture<Boolean> finished : all) {
+        var _ = Workers.await(finished);
+      }
+    }
+  }
+
+  private void closeCopies(Seed seed) throws IOException {
+    copies.forEach(copy -> copy.server.close());
+    closedAt.complete(seed.writtenAt());
+  }
+
+  private synchronized void tell(Consumer<CopyState.Builder> change) {
+    change.accept(state);
+    onState.accept(state.setSeq(state.getSeq() + 1).build());
+  }
+
+  @Override
+  public int write(ByteBuffer from) throws IOException {
+    return records.write(from);
+  }
+
+  private void take(DiskRecord kind, ByteBuffer body) throws IOException {
+    if (kind == DiskRecord.MEMORY && memory instanceof WritableByteChannel channel) {
+      while (body.hasRemaining()) {
+        channel.write(body);
+      }
+      return;
+    }
+    try {
+      if (whole.isDone()) {
+        awaitWhole();
+        throw new ProtocolException("a record came after the end of the disks");
+      }
+      obey(kind, body);
+    } catch (IOException e) {
+      throw GuestRefusedException.because(vm, Workers.words(e));
+    }
+  }
+
+  private void obey(DiskRecord kind, ByteBuffer body) throws IOException {
+    switch (kind) {
+      case MEMORY -> throw new ProtocolException("memory came in a stream that only seeds");
+      case DATA -> write(body.getLong(), body);
+      case ZEROS -> zero(body.getLong(), body.getLong());
+      case HASH -> compare(body.getLong(), body.getLong(), body);
+      case BATCH -> {
+        ByteString bits = ByteString.copyFrom(differing.toByteArray());
+        tell(next -> next.setBatches(next.getBatches() + 1).setDiffering(bits));
+        differing.clear();
+        hashes = 0;
+      }
+      case ROUND, IDLE -> awaitWrites();
+      case CHECKPOINT -> {
+        awaitWrites();
+        flushes.add(new Flush(Checkpoint.parse(UTF_8.decode(body).toString()).orElseThrow()));
+      }
+      case END -> {
+        flushes.add(new Flush(null));
+        awaitWhole();
+      }
+    }
+  }
+
+  private void write(long position, ByteBuffer piece) throws IOException {
+    Copy copy = copyAt(position, piece.remaining());
+    unlookedBytes += piece.remaining();
+    if (unlookedBytes > LOOK_EVERY_BYTES) {
+      unlookedBytes = 0;
+      if (copy.fileSystem.getUsableSpace()
+          < Math.min(MOST_SPARE_BYTES, SPARE_SHARE * copy.fileSystem.getTotalSpace())) {
+        throw new IOException("there is no space left for " + copy.label);
+      }
+    }
+    copy.server.writer.write(position - copy.base, piece);
+  }
+
+  /** Zeros cost a qcow2 image tables, so they are written only over data. */
+  private void zero(long position, long length) throws IOException {
+    Copy copy = copyAt(position, length);
+    long end = position - copy.base + length;
+    for (long at = position - copy.base; at < end; ) {
+      Nbd.Status stretch = copy.server.writer.status(at, end);
+      for (Extent data : stretch.marked()) {
+        copy.server.writer.writeZeroes(data);
+      }
+      at = stretch.end();
+    }
+  }
+
+  private void compare(long position, long length, ByteBuffer hash) throws IOException {
+    Copy copy = copyAt(position, length);
+    copy.server.writer.read(
+        List.of(new Extent(position - copy.base, length)),
+        (_, piece) -> differing.set(hashes, !hash.equals(ByteBuffer.wrap(DiskRecord.hash(piece)))));
+    hashes++;
+  }
+
+  private void awaitWrites() throws IOException {
+    for (Copy copy : copies) {
+      copy.server.writer.awaitWrites();
+    }
+  }
+
+  private Copy copyAt(long position, long length) throws ProtocolException {
+    for (Copy copy : copies) {
+      if (position >= copy.base && length > 0 && length <= copy.end - position) {
+        return copy;
+      }
+    }
+    throw new ProtocolException("the source named a range that is on no disk");
+  }
+
+  @Override
+  public void carry(WritableByteChannel channel) {
+    memory = channel;
+    if (!open) {
+      SecureSocket.closeQuietly(channel);
+    }
+  }
+
+  @Override
+  public void awaitWhole() throws IOException {
+    if (!Workers.await(whole)) {
+      throw new IOException("its stream was closed before its disks were complete");
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    flushes.add(new Flush(null));
+    if (memory instanceof WritableByteChannel channel) {
+      SecureSocket.closeQuietly(channel);
+    }
+  }
+}

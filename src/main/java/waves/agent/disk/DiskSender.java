@@ -1,0 +1,400 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import waves.agent.disk.Nbd.Extent;
+import waves.agent.hypervisor.DiskMoves.Backlog;
+import waves.agent.hypervisor.DiskMoves.Outflow;
+import waves.agent.qemu.QemuCommands;
+import waves.control.proto.CopyState;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport.Stage;
+
+/**
+ * The source's end of a stream of disks. It makes one pass over all data, and then a round for
+ * whatever the guest has written meanwhile, again and again. The last round follows the guest's
+ * memory, when QEMU has given the disks up and nothing can write them any more.
+ *
+ * <p>One thread does all of that, at the pace at which the stream is read. It only reads the disks,
+ * and the guest never waits for it, so it may be dropped at any moment.
+ */
+final class DiskSender implements Outflow {
+  private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
+  private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
+  private static final Duration IDLE_EVERY = Duration.ofMillis(200);
+
+  /** The destination is not left to gather more than this unflushed. */
+  private static final long MOST_UNFLUSHED_BYTES = 512 << 20;
+
+  /** How much is sent between two chances of a checkpoint, and how much is hashed in one batch. */
+  private static final long STEP_BYTES = 2 << 20;
+
+  private static final long BATCH_BYTES = 32 << 20;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
+
+  /** The guest's disks, once no earlier stream uses them. */
+  record Opened(QemuCommands qmp, Path socket, List<Drive> drives, List<OfferedDisk> offered) {}
+
+  final long transfer;
+  private final Duration roundEvery;
+  private final Multiplexer stream = new Multiplexer();
+  private final CompletableFuture<List<OfferedDisk>> offered = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> resting = new CompletableFuture<>();
+  private final Semaphore news = new Semaphore(0);
+  private final BacklogMeter meter;
+  private final Thread thread;
+  private volatile @Nullable CopyState state;
+  private volatile boolean hurried;
+  private volatile boolean carrying;
+  private volatile boolean memoryEnded;
+
+  DiskSender(Transfer transfer, boolean moves, Workers.Call<Opened> opening) {
+    this.transfer = transfer.getId();
+    roundEvery = moves ? MOVE_ROUND_EVERY : SEED_ROUND_EVERY;
+    meter = new BacklogMeter(transfer);
+    thread =
+        Workers.start(
+            "disk-sender",
+            () -> send(opening.run()),
+            failure -> {
+              offered.completeExceptionally(failure);
+              resting.completeExceptionally(failure);
+              stream.fail(failure);
+            });
+  }
+
+  private void send(Opened disks) throws IOException {
+    offered.complete(disks.offered);
+    await(() -> state != null);
+    try (Closeable _ = () -> Exports.close(disks.qmp, disks.socket)) {
+      new Passes(disks, requireNonNull(state)).run();
+    } catch (IOException e) {
+      // The stream has ended well if only the clearing up has failed, as when QEMU has quit.
+      if (!meter.isFinished()) {
+        throw e;
+      }
+    }
+  }
+
+  private void await(BooleanSupplier condition) throws IOException {
+    while (!condition.getAsBoolean()) {
+      rest(IDLE_EVERY);
+    }
+  }
+
+  private void rest(Duration most) throws IOException {
+    stream.requireOpen();
+    if (!Uninterruptibles.tryAcquireUninterruptibly(news, most) && state != null) {
+      stream.put(DiskRecord.IDLE);
+    }
+  }
+
+  /** What the thread knows, once it has heard what the destination holds. */
+  private final class Passes {
+    private final List<Drive> drives;
+    private final Exports exports;
+    private final Bitmaps bitmaps;
+    private final long filledTo;
+    private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
+    private Checkpoint flushed;
+    private Checkpoint announced;
+    private long round;
+    private long position;
+    private long batches;
+    private boolean lookedInMove;
+
+    Passes(Opened disks, CopyState held) throws IOException {
+      drives = disks.drives;
+      exports = Exports.open(disks.qmp, disks.socket);
+      filledTo = held.getFilledTo();
+      Optional<Checkpoint> from =
+          Checkpoint.parse(held.getCheckpoint())
+              .filter(Bitmaps.checkpoints(disks.qmp, drives, transfer)::containsKey);
+      bitmaps =
+          from.isPresent()
+              ? Bitmaps.resume(disks.qmp, drives, from.get())
+              : Bitmaps.begin(disks.qmp, drives);
+      long dataBytes = drives.stream().mapToLong(drive -> drive.disk().getDataBytes()).sum();
+      flushed = from.orElse(new Checkpoint(transfer, 0, Checkpoint.ALL, 0, dataBytes));
+      announced = flushed;
+      round = flushed.round();
+      position = flushed.position();
+      meter.resumed(flushed.leftBytes(), bitmaps.dirtyBytes(), stage());
+    }
+
+    void run() throws IOException {
+      pass();
+      Stopwatch sinceRound = Stopwatch.createUnstarted();
+      while (!hurried) {
+        checkpoint();
+        Duration wait = roundEvery.minus(sinceRound.elapsed());
+        if (sinceRound.isRunning() && wait.isPositive()) {
+          rest(Comparators.min(wait, IDLE_EVERY));
+        } else {
+          sinceRound.reset().start();
+          if (look() > 0 && !hurried) {
+            nextRound();
+          }
+        }
+      }
+      resting.complete(true);
+      await(() -> memoryEnded);
+      // The drivers notice a change of disks only from the start of the guest's copy on.
+      if (!lookedInMove) {
+        var _ = look();
+      }
+      beginRound();
+      sendPass();
+      stream.put(DiskRecord.END);
+      meter.finished();
+    }
+
+    private long look() throws IOException {
+      lookedInMove = carrying;
+      long dirtyBytes = bitmaps.dirtyBytes();
+      meter.looked(dirtyBytes);
+      return dirtyBytes;
+    }
+
+    private void nextRound() throws IOException {
+      beginRound();
+      pass();
+    }
+
+    private void beginRound() throws IOException {
+      round = bitmaps.rotate();
+      position = 0;
+      meter.beganRound();
+      stream.put(DiskRecord.ROUND);
+    }
+
+    private void pass() throws IOException {
+      if (position != Checkpoint.DONE) {
+        sendPass();
+        Exports.removeAll(exports.qmp());
+        bitmaps.keepOnly(List.of(flushed, announced));
+      }
+    }
+
+    private void sendPass() throws IOException {
+      long base = 0;
+      for (int i = 0; i < drives.size(); i++) {
+        long end = base + drives.get(i).sizeBytes();
+        if (position < end) {
+          try (Exports.Served disk = exports.serve(i, drives.get(i), round, memoryEnded)) {
+            while (position < end) {
+              send(disk.data(), base, disk.marks().status(position - base, end - base));
+            }
+          }
+        }
+        base = end;
+      }
+      position = Checkpoint.DONE;
+      meter.endedPass();
+    }
+
+    private void send(Nbd disk, long base, Nbd.Status stretch) throws IOException {
+      boolean checks = round == Checkpoint.ALL && position < filledTo;
+      for (List<Extent> step : steps(stretch.marked(), checks ? BATCH_BYTES : STEP_BYTES)) {
+        long at = position;
+        for (Extent extent : step) {
+          skip(at, base + extent.offset());
+          at = base + extent.end();
+        }
+        disk.read(
+            checks ? differing(disk, base, step) : step,
+            (offset, piece) -> put(base + offset, piece));
+        meter.passed(step.stream().mapToLong(Extent::length).sum());
+        position = at;
+        checkpoint();
+      }
+      skip(position, base + stretch.end());
+      position = base + stretch.end();
+    }
+
+    /** What the first pass skips is a hole, where an earlier stream may have written. */
+    private void skip(long from, long to) throws IOException {
+      if (round == Checkpoint.ALL && from < to) {
+        stream.put(DiskRecord.ZEROS, number(from), number(to - from));
+      }
+    }
+
+    private void put(long at, ByteBuffer piece) throws IOException {
+      int length = piece.remaining();
+      boolean isZero = piece.equals(ZEROS.slice(0, length));
+      stream.put(
+          isZero ? DiskRecord.ZEROS : DiskRecord.DATA, number(at), isZero ? number(length) : piece);
+      meter.sent(isZero ? 0 : length);
+    }
+
+    private List<Extent> differing(Nbd disk, long base, List<Extent> step) throws IOException {
+      List<Extent> hashed = new ArrayList<>();
+      disk.read(
+          step,
+          (offset, piece) -> {
+            hashed.add(new Extent(offset, piece.remaining()));
+            stream.put(
+                DiskRecord.HASH,
+                number(base + offset),
+                number(piece.remaining()),
+                ByteBuffer.wrap(DiskRecord.hash(piece)));
+          });
+      stream.put(DiskRecord.BATCH);
+      batches++;
+      await(() -> requireNonNull(state).getBatches() == batches);
+      BitSet differs = BitSet.valueOf(requireNonNull(state).getDiffering().toByteArray());
+      return differs.stream().mapToObj(hashed::get).toList();
+    }
+
+    /** Takes in the answer to the last checkpoint, and then announces another if one is due. */
+    private void checkpoint() throws IOException {
+      await(() -> hurried || isAnswered() || meter.unflushedBytes() < MOST_UNFLUSHED_BYTES);
+      if (hurried || !isAnswered()) {
+        return;
+      }
+      var here = new Checkpoint(transfer, Checkpoint.newId(), round, position, meter.passBytes());
+      if (!flushed.equals(announced)) {
+        flushed = announced;
+        bitmaps.keepOnly(List.of(flushed, here));
+        meter.flushed(stage());
+      }
+      boolean isOver = position == Checkpoint.DONE;
+      if ((round != flushed.round() || position != flushed.position())
+          && (isOver
+              || meter.unflushedBytes() > MOST_UNFLUSHED_BYTES / 4
+              || sinceCheckpoint.elapsed().compareTo(SEED_ROUND_EVERY) > 0)) {
+        if (!isOver) {
+          var _ = look();
+        }
+        bitmaps.add(here);
+        announced = here;
+        sinceCheckpoint.reset().start();
+        meter.announced();
+        stream.put(DiskRecord.CHECKPOINT, UTF_8.encode(here.name()));
+      }
+    }
+
+    private boolean isAnswered() {
+      return flushed.equals(announced)
+          || requireNonNull(state).getCheckpoint().equals(announced.name());
+    }
+
+    private Stage stage() {
+      return flushed.isSeeded()
+          ? Stage.SEEDED
+          : flushed.position() < filledTo ? Stage.CHECKING : Stage.SEEDING;
+    }
+  }
+
+  /** Cuts extents into lists of at most so many bytes. */
+  private static List<List<Extent>> steps(List<Extent> extents, long stepBytes) {
+    List<List<Extent>> steps = new ArrayList<>();
+    long roomBytes = 0;
+    for (Extent extent : extents) {
+      for (long at = extent.offset(); at < extent.end(); ) {
+        if (roomBytes == 0) {
+          steps.add(new ArrayList<>());
+          roomBytes = stepBytes;
+        }
+        long length = Math.min(roomBytes, extent.end() - at);
+        steps.getLast().add(new Extent(at, length));
+        at += length;
+        roomBytes -= length;
+      }
+    }
+    return steps;
+  }
+
+  private static ByteBuffer number(long value) {
+    return ByteBuffer.wrap(Longs.toByteArray(value));
+  }
+
+  @Override
+  public List<OfferedDisk> offer() throws IOException {
+    return Workers.await(offered);
+  }
+
+  boolean copies(String path) {
+    return isOpen()
+        && offered.state() == Future.State.SUCCESS
+        && offered.resultNow().stream().anyMatch(each -> each.getDisk().getPath().equals(path));
+  }
+
+  @Override
+  public void heard(CopyState latest) {
+    state = latest;
+    news.release();
+  }
+
+  @Override
+  public void carry(ReadableByteChannel memory) {
+    carrying = true;
+    stream.carry(
+        memory,
+        () -> {
+          memoryEnded = true;
+          hurry();
+        });
+  }
+
+  /** A round that is under way could not read its bitmap once QEMU has given the disks up. */
+  @Override
+  public void awaitRest() throws IOException {
+    var _ = Workers.await(resting);
+  }
+
+  @Override
+  public void hurry() {
+    hurried = true;
+    news.release();
+  }
+
+  @Override
+  public Backlog backlog() {
+    return meter.backlog(stream.waitingBytes());
+  }
+
+  @Override
+  public int read(ByteBuffer into) throws IOException {
+    return stream.read(into);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return stream.isOpen();
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+    resting.complete(false);
+    news.release();
+  }
+
+  /** Closes it, and waits until it can do nothing more to QEMU. */
+  void end() {
+    close();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

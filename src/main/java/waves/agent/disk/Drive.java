@@ -1,0 +1,156 @@
+package waves.agent.disk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.QemuCommands;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.Transfer;
+
+/**
+ * A disk that a running guest writes, and whose image is in a disk folder. All of this is QEMU's
+ * own word, so no image is ever opened to find its format.
+ *
+ * @param top the block node that the device is on
+ * @param node the image's own node, beneath any filters
+ */
+record Drive(GuestDisk disk, String top, String node) {
+  static final Set<String> FORMATS = Set.of("raw", "qcow2");
+
+  /**
+   * A figure that grows is listed in this many steps to each doubling, so listings rarely change.
+   */
+  private static final int STEPS = 64;
+
+  static List<Drive> read(QemuCommands qmp, Folders folders) throws IOException {
+    List<JsonNode> devices =
+        qmp.call("query-block")
+            .valueStream()
+            .filter(device -> device.has("qdev") && !device.at("/inserted/ro").asBoolean(true))
+            .filter(device -> !device.path("qdev").asText().matches(BlockGraph.FLASH))
+            .toList();
+    if (devices.isEmpty()) {
+      return List.of();
+    }
+    var graph = new BlockGraph(qmp);
+    Map<String, JsonNode> nodes = nodes(qmp);
+    List<Drive> drives = new ArrayList<>();
+    for (JsonNode device : devices) {
+      String top = device.at("/inserted/node-name").asText();
+      String file = graph.leavesOf(top).getFirst();
+      String node = top;
+      while (graph.child(node, "file") instanceof String below && !below.equals(file)) {
+        node = below;
+      }
+      if (nodes.get(node) instanceof JsonNode image
+          && nodes.get(file) instanceof JsonNode leaf
+          && leaf.path("drv").asText().equals("file")
+          && folders.storeOf(leaf.path("file").asText()).orElse(null) instanceof String store) {
+        String format = node.equals(file) ? "raw" : image.path("drv").asText();
+        long sizeBytes = device.at("/inserted/image/virtual-size").asLong();
+        GuestDisk.Builder disk =
+            GuestDisk.newBuilder()
+                .setName(name(device))
+                .setFormat(format)
+                .setSizeBytes(sizeBytes)
+                .setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)))
+                .setStore(store)
+                .setPath(leaf.path("file").asText())
+                .setObstacle(obstacle(qmp, device, image, format));
+        drives.add(new Drive(disk.build(), top, node));
+      }
+    }
+    return drives;
+  }
+
+  /** Those that a transfer copies, in its order. */
+  static List<Drive> of(Transfer transfer, QemuCommands qmp, Folders folders) throws IOException {
+    Map<String, Drive> byName = Maps.uniqueIndex(read(qmp, folders), drive -> drive.disk.getName());
+    List<Drive> drives = new ArrayList<>();
+    for (DiskCopy copy : transfer.getDisksList()) {
+      Drive drive = byName.get(copy.getName());
+      String obstacle = drive == null ? "it is not in a disk folder" : drive.disk.getObstacle();
+      if (drive == null || !obstacle.isEmpty()) {
+        throw new IOException(
+            "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
+      }
+      drives.add(drive);
+    }
+    return drives;
+  }
+
+  static Map<String, JsonNode> nodes(QemuCommands qmp) throws IOException {
+    return Maps.uniqueIndex(
+        qmp.call("query-named-block-nodes", Map.of("flat", true)),
+        node -> node.path("node-name").asText());
+  }
+
+  private static String name(JsonNode device) {
+    String backend = device.path("device").asText();
+    return backend.isEmpty()
+        ? device.path("qdev").asText().replaceAll("^/machine/[^/]+/|/virtio-backend$", "")
+        : backend;
+  }
+
+  /** An image on a server may not say what it takes, and then counts as full. */
+  private static long dataBytes(JsonNode device, long sizeBytes) {
+    long bytes = 0;
+    for (JsonNode image = device.at("/inserted/image");
+        image.isObject();
+        image = image.path("backing-image")) {
+      bytes += image.path("actual-size").asLong(sizeBytes);
+    }
+    long step = Math.max(1, Long.highestOneBit(bytes) / STEPS);
+    return Math.ceilDiv(bytes, step) * step;
+  }
+
+  /** A copy has what the guest can read, so all else that an image holds is an obstacle. */
+  private static String obstacle(QemuCommands qmp, JsonNode device, JsonNode image, String format)
+      throws IOException {
+    JsonNode top = device.path("inserted");
+    if (top.path("encrypted").asBoolean()
+        || top.findValues("encrypted").stream().anyMatch(JsonNode::asBoolean)) {
+      return "it is encrypted, and its copy would not be";
+    } else if (!FORMATS.contains(format)) {
+      return "its format is %s, and only raw and qcow2 move".formatted(format);
+    } else if (!top.path("node-name").equals(image.path("node-name"))
+        && !isUnderFilters(top.path("image"), image.path("image"))) {
+      return "its image lies within another";
+    } else if (image.path("image").has("snapshots")) {
+      return "its internal snapshots would be left behind; it can move once they are deleted";
+    } else if (image.path("dirty-bitmaps").findValues("persistent").stream()
+        .anyMatch(JsonNode::asBoolean)) {
+      return "its stored bitmaps, as of checkpoints, would be left behind; it can move once they"
+          + " are deleted";
+    }
+    return isShared(qmp, device) ? "other guests may write it too" : "";
+  }
+
+  private static boolean isUnderFilters(JsonNode top, JsonNode image) {
+    return DiskLayout.FILTERS.contains(top.path("format").asText())
+        ? isUnderFilters(top.path("backing-image"), image)
+        : top.path("format").equals(image.path("format"))
+            && top.path("virtual-size").equals(image.path("virtual-size"));
+  }
+
+  private static boolean isShared(QemuCommands qmp, JsonNode device) throws IOException {
+    try {
+      return qmp.call(
+              "qom-get", Map.of("path", device.path("qdev").asText(), "property", "share-rw"))
+          .asBoolean();
+    } catch (QemuCommands.Refusal noSuchProperty) {
+      return false;
+    }
+  }
+
+  long sizeBytes() {
+    return disk.getSizeBytes();
+  }
+}

@@ -1,0 +1,103 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import waves.agent.storage.RealPath;
+import waves.site.Json;
+import waves.site.WholeFile;
+
+/**
+ * The folders whose images may leave this host, and in which images may arrive. Each has a hidden
+ * folder in which this host keeps its seeds and what it has set aside.
+ *
+ * @param byStore with the empty name for the host's local disks
+ */
+public record Folders(Map<String, Path> byStore, String host) {
+  private static final String HIDDEN = ".waves";
+
+  /** The store whose folder holds a file. Of nested folders, the innermost counts. */
+  public Optional<String> storeOf(String file) {
+    Path path = RealPath.parse(file).normalize();
+    return byStore.entrySet().stream()
+        .filter(folder -> path.startsWith(folder.getValue()))
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
+  Path of(String store) throws IOException {
+    Path folder = byStore.get(store);
+    if (folder == null) {
+      throw new IOException(
+          store.isEmpty()
+              ? "it has no folder for local disks: add &disks=FOLDER to its agent's --hypervisor"
+              : "it has no folder for %1$s: add &store=%1$s:FOLDER to its agent's --hypervisor"
+                  .formatted(store));
+    }
+    return folder;
+  }
+
+  /** Where an arriving image belongs. Another host has chosen the name, so it is checked. */
+  Path place(String store, String pathInFolder) throws IOException {
+    Path folder = of(store);
+    Path place = folder.resolve(pathInFolder).normalize();
+    if (!place.startsWith(folder)
+        || place.equals(folder)
+        || place.startsWith(folder.resolve(HIDDEN))) {
+      throw new IOException(pathInFolder + " is no name for an image in " + folder);
+    }
+    return place;
+  }
+
+  Path hidden(String store) throws IOException {
+    return of(store).resolve(HIDDEN).resolve(key(host));
+  }
+
+  /** Makes the hidden folder, but never the disk folder, whose mount may be missing. */
+  Path makeHidden(String store) throws IOException {
+    if (!Files.isDirectory(of(store))) {
+      throw new IOException("there is no folder " + of(store));
+    }
+    return Files.createDirectories(hidden(store));
+  }
+
+  List<Path> hiddenFiles(String store, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(hidden(store), glob)) {
+      return ImmutableList.sortedCopyOf(files);
+    } catch (NoSuchFileException none) {
+      return List.of();
+    }
+  }
+
+  /** A short file name for a host or a VM, which people can still recognise. */
+  static String key(String name) {
+    return Ascii.truncate(name.replaceAll("[^\\w-]", "_"), 40, "")
+        + "-"
+        + Hashing.sha256().hashString(name, UTF_8).toString().substring(0, 12);
+  }
+
+  /** Replaces a file with a value as JSON, so that a power cut leaves the one or the other. */
+  static void save(Path file, Object value) throws IOException {
+    WholeFile.write(
+        file, partial -> sync(Files.write(partial, Json.MAPPER.writeValueAsBytes(value))));
+    sync(requireNonNull(file.getParent()));
+  }
+
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

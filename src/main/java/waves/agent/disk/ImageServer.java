@@ -1,0 +1,118 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import waves.agent.qemu.OwnSession;
+import waves.agent.qemu.Polling;
+
+/**
+ * A {@code qemu-nbd} that writes one copy. Its lock keeps any QEMU from running on that copy. It
+ * ends with the thread that started it, and so with the agent.
+ */
+final class ImageServer implements Closeable {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** For all but flushes. */
+  final Nbd writer;
+
+  /** A flush has a connection of its own, so that the stream goes on meanwhile. */
+  final Nbd flusher;
+
+  private final Process process;
+
+  ImageServer(Seed.Image image, String label) throws IOException {
+    Path folder = Files.createTempDirectory("waves-nbd");
+    Path socket = folder.resolve("socket");
+    try (Closeable _ = () -> MoreFiles.deleteRecursively(folder)) {
+      Process started =
+          start(
+              "setpriv",
+              "--pdeathsig=KILL",
+              "qemu-nbd",
+              "--format=" + image.format(),
+              "--discard=unmap",
+              "--shared=2",
+              "--socket=" + socket,
+              image.file());
+      process = started;
+      var first = new AtomicReference<Nbd>();
+      Polling.await(
+          PATIENCE,
+          "qemu-nbd",
+          "start",
+          () -> {
+            if (!started.isAlive()) {
+              requireSuccess(started);
+            }
+            try {
+              first.set(new Nbd(socket, "", Nbd.ALLOCATION, label));
+              return true;
+            } catch (SocketException notYet) {
+              return false;
+            }
+          });
+      writer = requireNonNull(first.get());
+      flusher = new Nbd(socket, "", Nbd.ALLOCATION, label);
+    }
+  }
+
+  /** Makes an empty image, which only the agent's user and group can open. */
+  static void create(Seed.Image image) throws IOException {
+    Files.createFile(
+        image.path(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
+    requireSuccess(
+        start(
+            "qemu-img",
+            "create",
+            "-q",
+            "-f",
+            image.format(),
+            image.file(),
+            Long.toString(image.sizeBytes())));
+    Folders.sync(image.path());
+    Folders.sync(requireNonNull(image.path().getParent()));
+  }
+
+  private static Process start(String... command) throws IOException {
+    return new ProcessBuilder(
+            Stream.concat(OwnSession.PREFIX.stream(), Stream.of(command)).toList())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  private static void requireSuccess(Process process) throws IOException {
+    String said = String.join("; ", process.inputReader(UTF_8).readAllLines());
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(said.isEmpty() ? "qemu-nbd was killed" : said);
+    }
+  }
+
+  /** Flushes the image, and returns once the server has closed it and given up its lock. */
+  void finish() throws IOException {
+    writer.flush();
+    flusher.disconnect();
+    writer.disconnect();
+    requireSuccess(process);
+  }
+
+  /** What was not flushed may be lost. It returns once nothing more can be written. */
+  @Override
+  public void close() {
+    writer.close();
+    flusher.close();
+    process.destroy();
+    process.onExit().join();
+  }
+}

@@ -1,0 +1,327 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import waves.net.SecureSocket;
+
+/**
+ * A client of one NBD export on a unix socket, for one thread at a time.
+ *
+ * <p>A QEMU that cannot send a reply holds up every drain of that disk, and with it the guest. So
+ * this never asks for more than the socket's buffer holds, and a frozen agent stalls nothing.
+ */
+final class Nbd implements Closeable {
+  /** The most that one request reads or writes. */
+  static final int PIECE_BYTES = 64 << 10;
+
+  static final String ALLOCATION = "base:allocation";
+
+  private static final int ASKED_BYTES = 2 * PIECE_BYTES;
+  private static final int MOST_READS = 12;
+  private static final int MOST_WRITES = 64;
+
+  /** A reply takes 8 bytes for each extent, and an extent is rarely under 4 KiB. */
+  private static final long STATUS_BYTES = 32 << 20;
+
+  private static final long MOST_REQUEST_BYTES = 0xffff0000L;
+  private static final long OPTION_MAGIC = 0x49484156454f5054L;
+  private static final int REQUEST_MAGIC = 0x25609513;
+  private static final int SIMPLE_REPLY_MAGIC = 0x67446698;
+  private static final int FIXED_NEWSTYLE_NO_ZEROES = 3;
+  private static final int OPTION_GO = 7;
+  private static final int OPTION_STRUCTURED_REPLY = 8;
+  private static final int OPTION_SET_META_CONTEXT = 10;
+  private static final int OPTION_ACK = 1;
+  private static final int READ = 0;
+  private static final int WRITE = 1;
+  private static final int DISCONNECT = 2;
+  private static final int FLUSH = 3;
+  private static final int WRITE_ZEROES = 6;
+  private static final int BLOCK_STATUS = 7;
+  private static final int ONE_EXTENT = 8 << Short.SIZE;
+  private static final int CHUNK_DATA = 1;
+  private static final int CHUNK_STATUS = 5;
+  private static final int CHUNK_ERROR = 1 << 15;
+  private static final int STATE_DIRTY = 1;
+  private static final int STATE_ZERO = 2;
+  private static final int ENOSPC = 28;
+
+  /** A range of a disk. */
+  record Extent(long offset, long length) {
+    long end() {
+      return offset + length;
+    }
+  }
+
+  /**
+   * The extents of a stretch that are dirty, or that may hold data.
+   *
+   * @param end where the stretch ends
+   */
+  record Status(List<Extent> marked, long end) {}
+
+  /** Is given each piece that was read. It must not keep the buffer. */
+  interface Reader {
+    void take(long offset, ByteBuffer piece) throws IOException;
+  }
+
+  private interface Chunks {
+    /** Returns how much of the chunk's body it has read. */
+    int take(long cookie, int type, int length) throws IOException;
+  }
+
+  private final SocketChannel socket;
+  private final String label;
+  private final boolean ofAllocation;
+  private final DataInputStream in;
+  private final DataOutputStream out;
+  private final Deque<byte[]> spare = new ArrayDeque<>();
+  private int unanswered;
+
+  /**
+   * Connects.
+   *
+   * @param context {@link #ALLOCATION}, or that of a dirty bitmap
+   * @param label names the disk in errors
+   */
+  Nbd(Path path, String export, String context, String label) throws IOException {
+    this.label = label;
+    ofAllocation = context.equals(ALLOCATION);
+    socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket)));
+    out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(socket)));
+    try {
+      negotiate(export, context);
+    } catch (IOException e) {
+      socket.close();
+      throw e instanceof EOFException ? hungUp() : e;
+    }
+  }
+
+  private void negotiate(String export, String context) throws IOException {
+    in.skipNBytes(2 * Long.BYTES + Short.BYTES);
+    out.writeInt(FIXED_NEWSTYLE_NO_ZEROES);
+    option(OPTION_STRUCTURED_REPLY);
+    option(OPTION_SET_META_CONTEXT, counted(export), Ints.toByteArray(1), counted(context));
+    option(OPTION_GO, counted(export), new byte[Short.BYTES]);
+    out.flush();
+    for (int awaited = 3; awaited > 0; ) {
+      in.skipNBytes(Long.BYTES + Integer.BYTES);
+      int type = in.readInt();
+      byte[] body = in.readNBytes(in.readInt());
+      if (type < 0) {
+        throw new IOException(label + " is not served: " + new String(body, UTF_8));
+      }
+      awaited -= type == OPTION_ACK ? 1 : 0;
+    }
+  }
+
+  private void option(int option, byte[]... parts) throws IOException {
+    byte[] body = Bytes.concat(parts);
+    out.writeLong(OPTION_MAGIC);
+    out.writeInt(option);
+    out.writeInt(body.length);
+    out.write(body);
+  }
+
+  private static byte[] counted(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Bytes.concat(Ints.toByteArray(bytes.length), bytes);
+  }
+
+  /** Describes some of a range, from its start on. A long unmarked stretch takes one request. */
+  Status status(long from, long to) throws IOException {
+    Status first = status(BLOCK_STATUS | ONE_EXTENT, from, Math.min(to, from + MOST_REQUEST_BYTES));
+    long start = first.marked.isEmpty() ? first.end : from;
+    return start == Math.min(to, from + MOST_REQUEST_BYTES)
+        ? first
+        : status(BLOCK_STATUS, start, Math.min(to, start + STATUS_BYTES));
+  }
+
+  private Status status(int command, long from, long to) throws IOException {
+    awaitWrites(0);
+    ask(command, from, to - from);
+    var body = new ByteArrayOutputStream();
+    var _ =
+        awaitReply((_, type, length) -> {
+          body.write(in.readNBytes(type == CHUNK_STATUS ? length : 0));
+          return type == CHUNK_STATUS ? length : 0;
+        });
+    ByteBuffer extents = ByteBuffer.wrap(body.toByteArray()).position(Integer.BYTES);
+    List<Extent> marked = new ArrayList<>();
+    long at = from;
+    while (extents.hasRemaining() && at < to) {
+      long length = Math.min(Integer.toUnsignedLong(extents.getInt()), to - at);
+      int state = extents.getInt();
+      if (ofAllocation ? (state & STATE_ZERO) == 0 : (state & STATE_DIRTY) != 0) {
+        marked.add(new Extent(at, length));
+      }
+      at += length;
+    }
+    return new Status(marked, at);
+  }
+
+  /** Reads extents in pieces, which may be answered out of order. */
+  void read(List<Extent> extents, Reader reader) throws IOException {
+    awaitWrites(0);
+    Map<Long, ByteBuffer> asked = new HashMap<>();
+    int askedBytes = 0;
+    for (Extent extent : extents) {
+      for (long offset = extent.offset; offset < extent.end(); offset += PIECE_BYTES) {
+        int length = (int) Math.min(PIECE_BYTES, extent.end() - offset);
+        while (askedBytes + length > ASKED_BYTES || asked.size() == MOST_READS) {
+          askedBytes -= awaitRead(asked, reader);
+        }
+        byte[] bytes = spare.isEmpty() ? new byte[PIECE_BYTES] : spare.pop();
+        // A hole's chunk brings no bytes.
+        Arrays.fill(bytes, 0, length, (byte) 0);
+        asked.put(offset, ByteBuffer.wrap(bytes, 0, length));
+        askedBytes += length;
+        ask(READ, offset, length);
+      }
+    }
+    while (!asked.isEmpty()) {
+      askedBytes -= awaitRead(asked, reader);
+    }
+  }
+
+  private int awaitRead(Map<Long, ByteBuffer> asked, Reader reader) throws IOException {
+    long offset =
+        awaitReply((cookie, type, length) -> {
+          if (type != CHUNK_DATA) {
+            return 0;
+          }
+          byte[] piece = requireNonNull(asked.get(cookie)).array();
+          in.readFully(piece, (int) (in.readLong() - cookie), length - Long.BYTES);
+          return length;
+        });
+    ByteBuffer piece = requireNonNull(asked.remove(offset));
+    int length = piece.remaining();
+    reader.take(offset, piece);
+    spare.push(piece.array());
+    return length;
+  }
+
+  /** It does not wait for the answer, so a later call may throw its error. */
+  void write(long offset, ByteBuffer piece) throws IOException {
+    ask(WRITE, offset, piece.remaining());
+    out.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+    wrote();
+  }
+
+  void writeZeroes(Extent extent) throws IOException {
+    ask(WRITE_ZEROES, extent.offset, extent.length);
+    wrote();
+  }
+
+  private void wrote() throws IOException {
+    unanswered++;
+    out.flush();
+    awaitWrites(MOST_WRITES);
+  }
+
+  /** The server may carry out unanswered writes in any order, and a flush does not cover them. */
+  void awaitWrites() throws IOException {
+    awaitWrites(0);
+  }
+
+  private void awaitWrites(int left) throws IOException {
+    for (; unanswered > left; unanswered--) {
+      var _ = awaitReply((_, _, _) -> 0);
+    }
+  }
+
+  void flush() throws IOException {
+    awaitWrites(0);
+    ask(FLUSH, 0, 0);
+    unanswered++;
+    awaitWrites(0);
+  }
+
+  /** A request's cookie is its offset. */
+  private void ask(int command, long offset, long length) throws IOException {
+    out.writeInt(REQUEST_MAGIC);
+    out.writeInt(command);
+    out.writeLong(offset);
+    out.writeLong(offset);
+    out.writeInt((int) length);
+  }
+
+  /** Reads until some request has been answered in full, and returns its cookie. */
+  private long awaitReply(Chunks chunks) throws IOException {
+    out.flush();
+    try {
+      while (true) {
+        boolean simple = in.readInt() == SIMPLE_REPLY_MAGIC;
+        int fields = in.readInt();
+        long cookie = in.readLong();
+        if (simple && fields != 0) {
+          throw failure(fields);
+        } else if (simple) {
+          return cookie;
+        }
+        int type = fields & 0xffff;
+        int length = in.readInt();
+        if ((type & CHUNK_ERROR) != 0) {
+          throw failure(in.readInt());
+        }
+        in.skipNBytes(length - chunks.take(cookie, type, length));
+        if ((fields >>> Short.SIZE & 1) != 0) {
+          return cookie;
+        }
+      }
+    } catch (EOFException e) {
+      throw hungUp();
+    }
+  }
+
+  private IOException hungUp() {
+    return new IOException(label + " is no longer served");
+  }
+
+  private IOException failure(int errno) {
+    return new IOException(
+        errno == ENOSPC
+            ? "there is no space left for " + label
+            : "%s gave an I/O error (errno %d)".formatted(label, errno));
+  }
+
+  /** Says goodbye, so that the server logs no error. */
+  void disconnect() {
+    try (socket) {
+      ask(DISCONNECT, 0, 0);
+      out.flush();
+    } catch (IOException closedAlready) {
+      // Nobody is left to hear it.
+    }
+  }
+
+  /** Any thread may call it. */
+  @Override
+  public void close() {
+    SecureSocket.closeQuietly(socket);
+  }
+}

@@ -1,0 +1,404 @@
+package waves.agent.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Striped;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.DiskMoves.Backlog;
+import waves.agent.hypervisor.DiskMoves.Inflow;
+import waves.agent.hypervisor.DiskMoves.Outflow;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuCommands;
+import waves.control.proto.Attempt;
+import waves.control.proto.CopyState;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.DiskFolder;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.Listing;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport.Stage;
+
+/** Moves the disks of one host's QEMUs, whichever driver reaches them. */
+public final class QemuDiskMoves implements DiskMoves {
+  private static final Logger LOG = LoggerFactory.getLogger(QemuDiskMoves.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration LISTING_PATIENCE = Duration.ofSeconds(1);
+
+  /** Free space is listed in such parts of the whole, so that listings rarely change. */
+  private static final int FREE_STEPS = 1024;
+
+  /** What a driver provides. */
+  public interface Qemus {
+    /** Empty if the VM has no QEMU here. The monitor stays the driver's, and is not closed. */
+    Optional<QemuCommands> monitor(String vm) throws IOException;
+
+    /** Where the VM's QEMU may listen for the agent. It is the same for every agent of the host. */
+    Path diskSocket(String vm) throws IOException;
+  }
+
+  public final Folders folders;
+  private final Qemus qemus;
+  private final Shelf shelf;
+  private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
+  private final Map<String, DiskSender> senders = new ConcurrentHashMap<>();
+  private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
+  private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
+
+  public QemuDiskMoves(Folders folders, Qemus qemus) {
+    this.folders = folders;
+    this.qemus = qemus;
+    shelf = new Shelf(folders);
+  }
+
+  /** The copies that an attempt's guest must open here, in place of its source's images. */
+  public List<MovedDisk> arriving(long attempt) {
+    return arriving.getOrDefault(attempt, List.of());
+  }
+
+  /** The paths of the images that an attempt copies from here, whichever agent began it. */
+  public List<String> leaving(String vm, long attempt) throws IOException {
+    return Workers.await(Workers.begin(() -> shelf.entries(vm, attempt))).stream()
+        .map(Shelf.Entry::from)
+        .toList();
+  }
+
+  /**
+   * Whether the stream that is open copies this image. Its chain then need not be identified for
+   * the destination, which for a local backing image would mean reading all of it.
+   */
+  public boolean isBeingCopied(String vm, String path) {
+    return senders.get(vm) instanceof DiskSender sender && sender.copies(path);
+  }
+
+  @Override
+  public List<GuestDisk> movableDisks(String vm) throws IOException {
+    return folders.byStore().isEmpty()
+        ? List.of()
+        : Drive.read(monitor(vm), folders).stream().map(Drive::disk).toList();
+  }
+
+  /** A folder whose storage hangs is listed with no size, and is not asked again meanwhile. */
+  @Override
+  public synchronized Listing folders() {
+    Listing.Builder all = Listing.newBuilder();
+    for (String store : folders.byStore().keySet()) {
+      if (!looks.containsKey(store) || looks.get(store).isDone()) {
+        looks.put(store, Workers.begin(() -> look(store)));
+      }
+      Listing silent =
+          Listing.newBuilder().addDiskFolders(DiskFolder.newBuilder().setStore(store)).build();
+      all.mergeFrom(
+          looks
+              .get(store)
+              .exceptionally(failure -> {
+                LOG.warn("cannot read a disk folder cause=\"{}\"", Workers.words(failure));
+                return silent;
+              })
+              .completeOnTimeout(silent, LISTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+              .join());
+    }
+    return all.build();
+  }
+
+  private Listing look(String store) throws IOException {
+    FileStore fileSystem = Files.getFileStore(folders.of(store));
+    long step = Math.max(1, fileSystem.getTotalSpace() / FREE_STEPS);
+    return Listing.newBuilder()
+        .addDiskFolders(
+            DiskFolder.newBuilder()
+                .setStore(store)
+                .setSizeBytes(fileSystem.getTotalSpace())
+                .setFreeBytes(fileSystem.getUsableSpace() / step * step))
+        .addAllSetAside(shelf.list(store))
+        .build();
+  }
+
+  @Override
+  public Outflow send(Transfer transfer, long attempt) {
+    DiskSender earlier = senders.get(transfer.getVm());
+    var sender =
+        new DiskSender(
+            transfer,
+            attempt != NO_ATTEMPT,
+            () -> {
+              if (earlier != null) {
+                earlier.end();
+              }
+              return openDisks(transfer, attempt);
+            });
+    senders.put(transfer.getVm(), sender);
+    return sender;
+  }
+
+  private DiskSender.Opened openDisks(Transfer transfer, long attempt) throws IOException {
+    String vm = transfer.getVm();
+    QemuCommands qmp = monitor(vm);
+    List<Drive> drives = Drive.of(transfer, qmp, folders);
+    List<OfferedDisk> offered = new ArrayList<>();
+    for (Drive drive : drives) {
+      String store = drive.disk().getStore();
+      Path image = Path.of(drive.disk().getPath()).normalize();
+      if (!Files.isWritable(requireNonNull(image.getParent()))) {
+        throw new IOException(
+            "its source's agent could not set %s aside: let it write that folder".formatted(image));
+      } else if (attempt != NO_ATTEMPT) {
+        shelf.expect(vm, attempt, offered.size(), store, image);
+      }
+      offered.add(
+          OfferedDisk.newBuilder()
+              .setDisk(drive.disk())
+              .setPathInFolder(folders.of(store).relativize(image).toString())
+              .build());
+    }
+    return new DiskSender.Opened(qmp, qemus.diskSocket(vm), drives, offered);
+  }
+
+  /** Of two checkpoints, the destination may have only the earlier. */
+  @Override
+  public Backlog backlog(Transfer transfer) throws IOException {
+    QemuCommands qmp = monitor(transfer.getVm());
+    List<Drive> drives = Drive.of(transfer, qmp, folders);
+    long dataBytes = drives.stream().mapToLong(drive -> drive.disk().getDataBytes()).sum();
+    return Bitmaps.checkpoints(qmp, drives, transfer.getId()).entrySet().stream()
+        .map(point ->
+            new Backlog(
+                point.getKey().isSeeded() ? Stage.SEEDED : Stage.SEEDING,
+                point.getKey().leftBytes() + point.getValue(),
+                0,
+                0))
+        .max(Comparator.comparingLong(Backlog::remainingBytes))
+        .orElse(new Backlog(Stage.UNSTARTED, dataBytes, 0, 0));
+  }
+
+  @Override
+  public Inflow receive(
+      Transfer transfer, long attempt, List<OfferedDisk> offered, Consumer<CopyState> onState)
+      throws IOException {
+    try {
+      return locked(transfer.getVm(), () -> openCopies(transfer, attempt, offered, onState));
+    } catch (IOException e) {
+      throw GuestRefusedException.because(transfer.getVm(), Workers.words(e));
+    }
+  }
+
+  private DiskReceiver openCopies(
+      Transfer transfer, long attempt, List<OfferedDisk> offered, Consumer<CopyState> onState)
+      throws IOException {
+    if (offered.isEmpty() || offered.size() != transfer.getDisksCount()) {
+      throw new ProtocolException("its source has offered other disks than the log names");
+    }
+    Path file = Seed.file(transfer, folders);
+    if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
+      throw new IOException("the copies of its disks are in use by an earlier attempt");
+    }
+    var _ = closeCopies(receivers.remove(transfer.getVm()));
+    List<MovedDisk> moved = new ArrayList<>();
+    for (OfferedDisk disk : offered) {
+      Path place =
+          folders.place(transfer.getDisks(moved.size()).getStore(), disk.getPathInFolder());
+      if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException("it already has a file " + place + ", which is not replaced");
+      }
+      moved.add(new MovedDisk(disk.getDisk().getPath(), place, disk.getDisk().getFormat()));
+    }
+    Seed seed = Seed.open(transfer, offered, folders);
+    if (attempt != NO_ATTEMPT) {
+      seed = seed.lend(file, attempt, moved.stream().map(MovedDisk::to).toList());
+      arriving.put(attempt, moved);
+    }
+    List<String> labels = moved.stream().map(disk -> "the copy " + disk.to()).toList();
+    var receiver = new DiskReceiver(transfer, attempt, seed, file, labels, onState);
+    receivers.put(transfer.getVm(), receiver);
+    return receiver;
+  }
+
+  /** Returns when the stream last wrote its copies, if that is known. */
+  private static Optional<List<FileTime>> closeCopies(@Nullable DiskReceiver receiver)
+      throws IOException {
+    if (receiver == null) {
+      return Optional.empty();
+    }
+    receiver.close();
+    Polling.await(PATIENCE, "qemu-nbd", "end", receiver.closedAt::isDone);
+    return receiver.closedAt.thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join();
+  }
+
+  /** A bare QEMU's start program chooses what it opens, so that is checked. */
+  public void requireOpened(long attempt, QemuCommands qmp) throws IOException {
+    List<Drive> drives = arriving(attempt).isEmpty() ? List.of() : Drive.read(qmp, folders);
+    for (MovedDisk copy : arriving(attempt)) {
+      if (drives.stream()
+          .map(Drive::disk)
+          .noneMatch(disk ->
+              Path.of(disk.getPath()).normalize().equals(copy.to())
+                  && disk.getFormat().equals(copy.format()))) {
+        throw new GuestRefusedException(
+            "the start program must give QEMU %s, with the format %s"
+                .formatted(copy.to(), copy.format()));
+      }
+    }
+  }
+
+  @Override
+  public void settleDisks(Attempt attempt, Ending ending, boolean mayHaveRun) throws IOException {
+    String vm = attempt.getVm();
+    runLocked(
+        vm,
+        () -> {
+          if (ending == Ending.TURNED_BACK) {
+            takeBack(attempt, mayHaveRun);
+            return;
+          }
+          endSending(attempt.getDisks());
+          if (ending == Ending.LEFT && qemus.monitor(vm).isEmpty()) {
+            shelf.take(vm, attempt.getId());
+          } else { // A guest of that name is here, and may have the images open.
+            shelf.forgetExpected(vm, attempt.getId());
+          }
+        });
+  }
+
+  /**
+   * Somebody may have booted a guest from the copies while they had its names. Their times show
+   * that, unless the agent has been restarted since. The copies are then checked by hashes.
+   */
+  private void takeBack(Attempt attempt, boolean mayHaveRun) throws IOException {
+    String vm = attempt.getVm();
+    Transfer transfer = attempt.getDisks();
+    arriving.remove(attempt.getId());
+    if (!folders.byStore().containsKey(transfer.getDisks(0).getStore())) {
+      return;
+    }
+    Path file = Seed.file(transfer, folders);
+    Seed seed = Seed.read(file).filter(found -> found.lentTo() == attempt.getId()).orElse(null);
+    if (seed == null) {
+      return;
+    }
+    Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
+    receivers.remove(vm);
+    if (isOpenIn(vm, seed)) {
+      LOG.warn(
+          "left the copies to the guest that has them open vm={} images={}", vm, seed.places());
+      deleteSeed(transfer);
+      return;
+    }
+    seed.unlink();
+    List<Seed.Image> left =
+        seed.images().stream().filter(image -> Files.exists(image.path())).toList();
+    if (!mayHaveRun
+        && left.equals(seed.images())
+        && writtenAt.orElse(seed.writtenAt()).equals(seed.writtenAt())) {
+      seed.returned(writtenAt.isPresent()).saved(file);
+      return;
+    }
+    for (Seed.Image image : left) {
+      shelf.expect(vm, attempt.getId(), seed.images().indexOf(image), image.store(), image.path());
+    }
+    shelf.take(vm, attempt.getId());
+    Files.delete(file);
+  }
+
+  private boolean isOpenIn(String vm, Seed seed) throws IOException {
+    return qemus.monitor(vm).isPresent()
+        && movableDisks(vm).stream()
+            .anyMatch(
+                disk -> seed.places().contains(Path.of(disk.getPath()).normalize().toString()));
+  }
+
+  @Override
+  public void end(Transfer transfer) throws IOException {
+    String vm = transfer.getVm();
+    runLocked(
+        vm,
+        () -> {
+          if (!transfer.getSource().equals(folders.host())) {
+            if (receivers.get(vm) instanceof DiskReceiver last
+                && last.transfer == transfer.getId()) {
+              var _ = closeCopies(last);
+              receivers.remove(vm);
+              arriving.remove(last.attempt);
+            }
+            deleteSeed(transfer);
+            return;
+          }
+          endSending(transfer);
+          if (qemus.monitor(vm).orElse(null) instanceof QemuCommands qmp
+              && !senders.containsKey(vm)) {
+            Exports.close(qmp, qemus.diskSocket(vm));
+            Bitmaps.removeAllOf(qmp, transfer.getId());
+          }
+        });
+  }
+
+  private void endSending(Transfer transfer) {
+    if (senders.get(transfer.getVm()) instanceof DiskSender last
+        && last.transfer == transfer.getId()) {
+      last.end();
+      senders.remove(transfer.getVm(), last);
+    }
+  }
+
+  /** It removes only the hidden names, so a guest that has landed on the copies keeps them. */
+  private void deleteSeed(Transfer transfer) throws IOException {
+    for (String store : folders.byStore().keySet()) {
+      for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  @Override
+  public void deleteSetAside(DeleteDisks order) throws IOException {
+    runLocked(order.getVm(), () -> shelf.delete(order.getVm(), order.getAttempt()));
+  }
+
+  private QemuCommands monitor(String vm) throws IOException {
+    return qemus.monitor(vm).orElseThrow(() -> new IOException(vm + " does not run at its source"));
+  }
+
+  private void runLocked(String vm, Workers.Task task) throws IOException {
+    var _ =
+        locked(
+            vm,
+            () -> {
+              task.run();
+              return true;
+            });
+  }
+
+  private <T> T locked(String vm, Workers.Call<T> call) throws IOException {
+    Lock lock = locks.get(vm);
+    lock.lock();
+    try {
+      return Workers.await(Workers.begin(call));
+    } finally {
+      lock.unlock();
+    }
+  }
+}

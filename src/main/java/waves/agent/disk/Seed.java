@@ -1,0 +1,131 @@
+package waves.agent.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Transfer;
+import waves.site.Json;
+
+/**
+ * What a destination has noted of a transfer's copies. They have hidden names, so that nothing can
+ * boot from them. An attempt links them to the guest's own names, and a link replaces no file.
+ *
+ * @param checkpoint see {@link Checkpoint}, or empty if the copies must be checked
+ * @param filledTo before this position they hold data
+ * @param lentTo the attempt whose guest may open them, or 0
+ * @param places where that attempt has linked them
+ */
+record Seed(
+    List<Image> images, String checkpoint, long filledTo, long lentTo, List<String> places) {
+  /** One disk's copy. */
+  record Image(String file, String store, String format, long sizeBytes) {
+    Path path() {
+      return Path.of(file);
+    }
+  }
+
+  static Path file(Transfer transfer, Folders folders) throws IOException {
+    return folders.hidden(transfer.getDisks(0).getStore()).resolve(prefix(transfer) + "json");
+  }
+
+  /** How the names of all its files begin. */
+  static String prefix(Transfer transfer) {
+    return "seed-" + Folders.key(transfer.getVm()) + "-" + transfer.getId() + ".";
+  }
+
+  static Optional<Seed> read(Path file) throws IOException {
+    try {
+      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), Seed.class));
+    } catch (NoSuchFileException none) {
+      return Optional.empty();
+    }
+  }
+
+  /** Finds a transfer's seed, or makes empty copies if there is none that fits these disks. */
+  static Seed open(Transfer transfer, List<OfferedDisk> offered, Folders folders)
+      throws IOException {
+    List<Image> images = new ArrayList<>();
+    for (int i = 0; i < offered.size(); i++) {
+      GuestDisk disk = offered.get(i).getDisk();
+      String store = transfer.getDisks(i).getStore();
+      if (!Drive.FORMATS.contains(disk.getFormat())) {
+        throw new IOException("it makes no images of the format " + disk.getFormat());
+      }
+      Path image = folders.makeHidden(store).resolve(prefix(transfer) + i);
+      images.add(new Image(image.toString(), store, disk.getFormat(), disk.getSizeBytes()));
+    }
+    Path file = file(transfer, folders);
+    if (read(file).orElse(null) instanceof Seed found
+        && found.images.equals(images)
+        && images.stream().map(Image::path).allMatch(Files::exists)) {
+      return found;
+    }
+    // The note goes first and comes last, so that it never speaks for half-made images.
+    Folders.save(file, new Seed(List.of(), "", 0, 0, List.of()));
+    for (Image image : images) {
+      Files.deleteIfExists(image.path());
+      ImageServer.create(image);
+    }
+    return new Seed(images, "", 0, 0, List.of()).saved(file);
+  }
+
+  @CanIgnoreReturnValue
+  Seed saved(Path file) throws IOException {
+    Folders.save(file, this);
+    return this;
+  }
+
+  Seed at(Checkpoint point) {
+    long reached = point.isSeeded() ? Checkpoint.DONE : point.position();
+    return new Seed(images, point.name(), Math.max(filledTo, reached), lentTo, places);
+  }
+
+  /** Puts the copies where an attempt's guest will open them. */
+  Seed lend(Path file, long attempt, List<Path> wanted) throws IOException {
+    Seed lent =
+        new Seed(
+                images, checkpoint, filledTo, attempt, wanted.stream().map(Path::toString).toList())
+            .saved(file);
+    for (int i = 0; i < images.size(); i++) {
+      Path folder = Files.createDirectories(requireNonNull(wanted.get(i).getParent()));
+      Files.createLink(wanted.get(i), images.get(i).path());
+      Folders.sync(folder);
+    }
+    return lent;
+  }
+
+  /** Takes the guest's names away from the copies, and leaves any other file of such a name. */
+  void unlink() throws IOException {
+    for (int i = 0; i < places.size(); i++) {
+      Path place = Path.of(places.get(i));
+      Path image = images.get(i).path();
+      if (Files.exists(place) && Files.exists(image) && Files.isSameFile(place, image)) {
+        Files.delete(place);
+        Folders.sync(requireNonNull(place.getParent()));
+      }
+    }
+  }
+
+  /** No longer lent. {@code trusted} says that nothing but the agent has written the copies. */
+  Seed returned(boolean trusted) {
+    return new Seed(images, trusted ? checkpoint : "", filledTo, 0, List.of());
+  }
+
+  List<FileTime> writtenAt() throws IOException {
+    List<FileTime> times = new ArrayList<>();
+    for (Image image : images) {
+      times.add(Files.getLastModifiedTime(image.path()));
+    }
+    return times;
+  }
+}

@@ -1,0 +1,113 @@
+package waves.agent.libvirt;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+import waves.agent.disk.Folders;
+import waves.agent.disk.MovedDisk;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.storage.Disk;
+
+/**
+ * Points an arriving guest's definitions at the copies of its disks.
+ *
+ * @param copies by the top image, as the source's definitions name it
+ */
+record Relocation(Map<Disk, MovedDisk> copies) {
+  static final Relocation NONE = new Relocation(Map.of());
+
+  /**
+   * One disk of a running guest.
+   *
+   * @param images from the top down, as its definition names them
+   * @param path of the top one, or empty if the guest does not write a file
+   */
+  record Chain(List<Disk> images, String path) {
+    static Chain of(Element disk, Libvirt libvirt) throws IOException {
+      List<Disk> images = DomainDisks.imagesOf(disk);
+      try {
+        Disk top = images.isEmpty() ? null : DomainDisks.outOfItsPool(images.getFirst(), libvirt);
+        return new Chain(images, top != null && top.hasPath() && !top.readOnly() ? top.name() : "");
+      } catch (Refused poolIsAway) {
+        return new Chain(images, "");
+      }
+    }
+
+    static List<Chain> all(Domain domain, Libvirt libvirt) throws IOException {
+      List<Chain> chains = new ArrayList<>();
+      for (Element disk : DomainDisks.elements(Xml.parse(libvirt.xml(domain, 0)))) {
+        chains.add(of(disk, libvirt));
+      }
+      return chains;
+    }
+
+    boolean isIn(Folders folders) {
+      return folders.storeOf(path).isPresent();
+    }
+  }
+
+  static Relocation of(List<Chain> chains, List<MovedDisk> moved) throws IOException {
+    Map<String, MovedDisk> byPath = Maps.uniqueIndex(moved, MovedDisk::from);
+    Map<Disk, MovedDisk> copies = new HashMap<>();
+    for (Chain chain : chains) {
+      if (byPath.get(chain.path) instanceof MovedDisk copy) {
+        copies.put(chain.images.getFirst(), copy);
+      }
+    }
+    if (copies.size() != moved.size()) {
+      throw new GuestRefusedException("the guest's disks were changed as its move began");
+    }
+    return new Relocation(copies);
+  }
+
+  /** The images that the chosen disks rest on, and no other does. */
+  static Set<Disk> onlyIn(List<Chain> chains, Predicate<Chain> chosen) {
+    Set<Disk> images = new HashSet<>();
+    chains.stream().filter(chosen).forEach(chain -> images.addAll(chain.images));
+    chains.stream().filter(chosen.negate()).forEach(chain -> chain.images.forEach(images::remove));
+    return images;
+  }
+
+  /** The paths of the copies are this host's own choice, so the check does not see them. */
+  Element admit(String definition, DefinitionCheck check) throws IOException {
+    if (copies.isEmpty()) {
+      return check.admit(definition);
+    }
+    Element domain = Xml.parse(definition);
+    List<@Nullable MovedDisk> inOrder = new ArrayList<>();
+    for (Element disk : DomainDisks.elements(domain)) {
+      inOrder.add(DomainDisks.imagesOf(disk).stream().findFirst().map(copies::get).orElse(null));
+      if (inOrder.getLast() != null) {
+        disk.setAttribute("type", "file");
+        Xml.children(disk, "source|backingStore").forEach(disk::removeChild);
+      }
+    }
+    Element admitted = check.admit(Xml.print(domain));
+    for (Element disk : DomainDisks.elements(admitted)) {
+      if (inOrder.removeFirst() instanceof MovedDisk copy) {
+        if (!Xml.attribute(disk, "driver", "type").equals(copy.format())) {
+          throw new GuestRefusedException(
+              "the guest's definition does not give %s the format %s"
+                  .formatted(copy.from(), copy.format()));
+        }
+        Element source = admitted.getOwnerDocument().createElement("source");
+        source.setAttribute("file", copy.to().toString());
+        disk.appendChild(source);
+      }
+    }
+    return admitted;
+  }
+
+  boolean isCopy(Disk image) {
+    return copies.values().stream()
+        .anyMatch(copy -> image.equals(Disk.file(copy.to().toString(), false)));
+  }
+}

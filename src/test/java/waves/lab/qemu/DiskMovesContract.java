@@ -1,0 +1,374 @@
+package waves.lab.qemu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.lab.qemu.ScriptedLeader.until;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import waves.control.proto.Attempt;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.Order;
+import waves.control.proto.Outcome;
+import waves.control.proto.SetAside;
+import waves.control.proto.Step;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport;
+import waves.control.proto.TransferReport.Stage;
+import waves.site.Json;
+
+/**
+ * Disks move between two real agents and real QEMUs, under either driver. A guest's writes are made
+ * through its device by QEMU's monitor, and to a reference image too.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(240)
+abstract class DiskMovesContract {
+  static final int MIB = 1 << 20;
+  static final long MEMORY_BYTES = 16 * MIB;
+  private static final double FAST = 200 * MIB;
+  private static final double SLOW = 2 * MIB;
+  private static final int DATA_MIB = 25;
+
+  /** A guest's disks, in order. Each image is named after its format. */
+  static final List<String> FORMATS = List.of("qcow2", "raw");
+
+  Path folder;
+  ScriptedLeader leader;
+  String vm = "";
+  private long lastId;
+  private int pattern;
+  private Transfer transfer = Transfer.getDefaultInstance();
+
+  /** Makes a host, and returns its URI without the options that all drivers share. */
+  abstract String makeHost(String host) throws IOException;
+
+  abstract void boot(String host) throws IOException;
+
+  /** Gives the guest's QEMU a command for people, by another way than the agent's. */
+  abstract String human(String host, String line) throws IOException;
+
+  abstract void kill(String host) throws IOException;
+
+  abstract void endHosts() throws IOException;
+
+  @BeforeAll
+  void startAgents() throws IOException {
+    folder = Files.createTempDirectory("dm");
+    leader = new ScriptedLeader(Files.createDirectory(folder.resolve("ca")));
+    for (String host : List.of("a", "b")) {
+      Path store = Files.createDirectories(folder.resolve(host + "/store"));
+      Path disks = Files.createDirectories(folder.resolve(host + "/disks"));
+      String options =
+          "&disks=%s&store=store-%s:%s&only=%s/"
+              .formatted(disks, host, store, folder.resolve(host));
+      leader.start(host, URI.create(makeHost(host) + options));
+    }
+  }
+
+  @AfterAll
+  void endAgents() throws IOException {
+    leader.close();
+    endHosts();
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** A sparse qcow2 image of 8 GiB over a backing image, and a raw one that looks like qcow2. */
+  @BeforeEach
+  void bootGuest() throws IOException {
+    vm = "vm" + ++lastId;
+    Path base = Files.createDirectory(image("a", "qcow2").getParent()).resolve("base");
+    run("qemu-img create -q -f raw", base, "8G");
+    io("raw", base, "write -P 1 0 16M", "write -P 2 6G 1M");
+    run("qemu-img create -q -f qcow2 -F raw -b", base, image("a", "qcow2"));
+    io("qcow2", image("a", "qcow2"), "write -P 3 8M 16M", "write -z 1M 1M", "write -P 0 30M 8M");
+    run("qemu-img create -q -f qcow2 -F raw -b", base, image("a", "raw"));
+    run("truncate -s 64M", image("a", "raw"));
+    io("raw", image("a", "raw"), "write -P 4 63M 1M");
+    for (String format : FORMATS) {
+      run("qemu-img convert -O raw -f", format, image("a", format), reference(format));
+    }
+    boot("a");
+    begin("a", "b", "");
+  }
+
+  @Test
+  void aSeededGuestMovesWithItsLatestWritesAndComesBack() throws IOException {
+    assertThat(seed().getProgress().getCarriedBytes())
+        .isBetween(DATA_MIB * 1.0 * MIB, DATA_MIB * 1.1 * MIB);
+    write("a");
+    Attempt attempt = ready();
+    assertThat(leader.attempt("a", attempt.getId()).getProgress().getDiskSentBytes())
+        .isBetween(1.0, 1.0 * MIB);
+    assertWhole("b");
+
+    leader.log(attempt, Outcome.COMMITTED);
+    awaitStep("b", attempt, Step.DONE);
+    assertWhole("a");
+    land(attempt);
+    assertWhole("b");
+    assertThat(image("a", "raw")).doesNotExist();
+    List<SetAside> aside = setAside("a");
+    assertThat(aside).hasSize(2);
+    run("qemu-img compare -f qcow2 -F raw", aside.getFirst().getPath(), reference("qcow2"));
+
+    write("b");
+    begin("b", "a", "");
+    land(ready());
+    assertWhole("a");
+    assertThat(setAside("a")).isEqualTo(aside);
+    leader.delete("a", DeleteDisks.newBuilder().setVm(vm).setAttempt(attempt.getId()));
+    until(() -> setAside("a"), List::isEmpty);
+    assertThat(Path.of(aside.getFirst().getPath())).doesNotExist();
+    assertWhole("a");
+  }
+
+  @Test
+  void aSeedGoesOnAfterBothAgentsRestartAndAfterAnAbort() throws IOException {
+    leader.order(transfer.getId(), SLOW, Order.newBuilder());
+    until(() -> note().path("filled_to").asLong(), flushed -> flushed >= 2 * MIB);
+    leader.order(transfer.getId(), 0, Order.newBuilder());
+    leader.restart("a");
+    leader.restart("b");
+    write("a");
+    assertThat(seed().getProgress().getSentBytes()).isLessThan((DATA_MIB - 0.5) * MIB);
+
+    end(ready(), Outcome.ABORTED);
+    assertThat(image("b", "raw")).doesNotExist();
+    assertThat(note().path("checkpoint").asText()).isNotEmpty();
+    write("a");
+    Attempt second = ready();
+    assertThat(leader.attempt("a", second.getId()).getProgress().getDiskSentBytes())
+        .isLessThan(MIB);
+    land(second);
+    assertWhole("b");
+  }
+
+  @Test
+  void writesThatWentUntrackedAreFoundByHashes() throws IOException {
+    double seededBytes = seed().getProgress().getSentBytes();
+    kill("a");
+    for (String format : FORMATS) {
+      io(format, image("a", format), "write -P 77 9M 4k", "write -z 12M 1M", "write -P 78 50M 4k");
+      io("raw", reference(format), "write -P 77 9M 4k", "write -z 12M 1M", "write -P 78 50M 4k");
+    }
+    boot("a");
+    until(
+        () -> leader.transfer("a", transfer.getId()),
+        report -> report.getStage() == Stage.UNSTARTED);
+    leader.order(transfer.getId(), FAST, Order.newBuilder().setCompress(true));
+    assertThat(awaitSeeded().getProgress().getSentBytes() - seededBytes).isBetween(1.0, 1.0 * MIB);
+    land(ready());
+    assertWhole("b");
+  }
+
+  @Test
+  void aCopyThatHasRunIsSetAsideAndNotSeededFrom() throws IOException {
+    Attempt attempt = ready();
+    leader.log(attempt, Outcome.COMMITTED);
+    awaitStep("b", attempt, Step.DONE);
+    human("b", "qemu-io -d virtio-disk1/virtio-backend \"write -P 99 20M 4k\"");
+    kill("b");
+    end(attempt, Outcome.REVERTED);
+    io("raw", Path.of(setAside("b").getLast().getPath()), "read -P 99 20M 4k");
+
+    land(ready());
+    assertWhole("b");
+  }
+
+  @Test
+  void aFileInTheWayIsLeftAloneAndAnEndedTransferLeavesNothing() throws IOException {
+    var _ = seed();
+    Files.createDirectory(image("b", "raw").getParent());
+    Files.writeString(image("b", "raw"), "somebody's");
+    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    AttemptReport refusal = awaitStep("b", attempt, Step.FAILED);
+    assertThat(refusal.getFailure()).contains("already has a file " + image("b", "raw"));
+    assertThat(refusal.getRefusedGuest()).isTrue();
+    end(attempt, Outcome.ABORTED);
+    leader.order(transfer.getId(), FAST, Order.newBuilder());
+    until(
+        () -> leader.transfer("a", transfer.getId()),
+        seed -> seed.getFailure().contains("already has a file"));
+
+    endTransfer();
+    assertThat(image("b", "raw")).hasContent("somebody's");
+    assertThat(seedFiles()).isEmpty();
+    assertThat(human("a", "nbd_server_stop")).contains("not running");
+    write("a");
+    assertWhole("a");
+  }
+
+  void begin(String source, String destination, String store) {
+    Transfer.Builder begun =
+        Transfer.newBuilder()
+            .setId(++lastId)
+            .setVm(vm)
+            .setSource(source)
+            .setDestination(destination);
+    leader.listing(source).getGuestsList().stream()
+        .filter(guest -> guest.getVm().equals(vm) && guest.getObstacle().isEmpty())
+        .flatMap(guest -> guest.getDisksList().stream())
+        .forEach(disk ->
+            begun.addDisks(
+                DiskCopy.newBuilder()
+                    .setName(disk.getName())
+                    .setStore(store)
+                    .setSizeBytes(disk.getSizeBytes())));
+    assertThat(begun.getDisksList())
+        .map(DiskCopy::getName)
+        .containsExactly("virtio-disk0", "virtio-disk1");
+    transfer = begun.build();
+    leader.log(transfer);
+  }
+
+  private TransferReport seed() {
+    leader.order(transfer.getId(), FAST, Order.newBuilder());
+    return awaitSeeded();
+  }
+
+  private TransferReport awaitSeeded() {
+    TransferReport seeded =
+        until(
+            () -> leader.transfer(transfer.getSource(), transfer.getId()),
+            report -> report.getStage() == Stage.SEEDED);
+    leader.order(transfer.getId(), 0, Order.newBuilder());
+    return seeded;
+  }
+
+  /** Takes an attempt as far as {@code READY}, with writes until just before the stop. */
+  Attempt ready() throws IOException {
+    String source = transfer.getSource();
+    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    awaitStep(transfer.getDestination(), attempt, Step.PREPARED);
+    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true));
+    until(
+        () -> leader.attempt(source, attempt.getId()),
+        report ->
+            report.getProgress().getRound() > 0
+                && report.getProgress().getDiskRemainingBytes() < 64 << 10);
+    write(source);
+    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true).setStopForS(50));
+    awaitStep(source, attempt, Step.READY);
+    return attempt;
+  }
+
+  void land(Attempt attempt) {
+    leader.log(attempt, Outcome.COMMITTED);
+    awaitStep(attempt.getDestination(), attempt, Step.DONE);
+    end(attempt, Outcome.LANDED);
+    endTransfer();
+  }
+
+  private void end(Attempt attempt, Outcome outcome) {
+    leader.log(attempt, outcome);
+    until(
+        () -> leader.attempt(attempt.getDestination(), attempt.getId()),
+        side -> side.getOutcome() == outcome);
+    leader.settle(attempt.getId());
+  }
+
+  void endTransfer() {
+    leader.log(transfer.toBuilder().setEnded(true).build());
+    leader.settle(transfer.getId());
+  }
+
+  @CanIgnoreReturnValue
+  private AttemptReport awaitStep(String host, Attempt attempt, Step step) {
+    AttemptReport report =
+        until(
+            () -> leader.attempt(host, attempt.getId()),
+            side -> side.getStep() == step || side.getStep() == Step.FAILED);
+    assertThat(report.getStep()).as(report.getFailure()).isEqualTo(step);
+    return report;
+  }
+
+  private void write(String host) throws IOException {
+    pattern++;
+    for (String format : FORMATS) {
+      for (String write :
+          List.of(
+              "write -P %d 512 1k".formatted(pattern),
+              "write -P 9 %dM 100k".formatted(pattern + 2),
+              "write -z %dk 8k".formatted(16 * pattern + 200),
+              "flush")) {
+        assertThat(
+                human(
+                    host,
+                    "qemu-io -d virtio-disk%d/virtio-backend \"%s\""
+                        .formatted(FORMATS.indexOf(format), write)))
+            .isBlank();
+        io("raw", reference(format), write);
+      }
+    }
+  }
+
+  private void assertWhole(String host) throws IOException {
+    for (String format : FORMATS) {
+      assertWhole(format, image(host, format));
+    }
+  }
+
+  void assertWhole(String format, Path image) throws IOException {
+    assertThat(run("qemu-img compare -U -F raw -f", format, image, reference(format)))
+        .isEqualTo("Images are identical.");
+  }
+
+  private List<SetAside> setAside(String host) {
+    return leader.listing(host).getSetAsideList().stream()
+        .filter(image -> image.getVm().equals(vm))
+        .toList();
+  }
+
+  private List<Path> seedFiles() throws IOException {
+    Path hidden = folder.resolve("b/disks/.waves");
+    List<Path> files = new ArrayList<>();
+    for (Path own : Files.exists(hidden) ? MoreFiles.listFiles(hidden) : List.<Path>of()) {
+      files.addAll(MoreFiles.listFiles(own));
+    }
+    return files.stream().filter(file -> file.toString().contains("/seed-" + vm + "-")).toList();
+  }
+
+  private JsonNode note() throws IOException {
+    Optional<Path> file =
+        seedFiles().stream().filter(each -> each.toString().endsWith(".json")).findAny();
+    return Json.MAPPER.readTree(file.isPresent() ? Files.readString(file.get()) : "{}");
+  }
+
+  Path image(String host, String format) {
+    return folder.resolve(host, "disks", vm, format);
+  }
+
+  private Path reference(String format) {
+    return folder.resolve(vm + "." + format);
+  }
+
+  private static void io(String format, Path image, String... commands) throws IOException {
+    for (String command : commands) {
+      run("qemu-io -t unsafe -f", format, "-c", command, image);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  static String run(String words, Object... more) throws IOException {
+    return Programs.run(
+        Stream.concat(Stream.of(words.split(" ")), Stream.of(more).map(String::valueOf)).toList());
+  }
+}

@@ -1,0 +1,99 @@
+package waves.lab.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import waves.agent.libvirt.Domain;
+import waves.agent.libvirt.Libvirt;
+
+class LibvirtDiskMovesIT extends DiskMovesContract {
+  private final Map<String, LibvirtDaemon> daemons = new HashMap<>();
+
+  @Override
+  String makeHost(String host) throws IOException {
+    Path home = folder.resolve(host);
+    Path script = Programs.unpack("libvirt-host", home.resolve("libvirt-host"));
+    daemons.put(
+        host,
+        new LibvirtDaemon(
+            script, home, folder.resolve("shared"), folder.resolve("probes"), home.resolve("log")));
+    connect(host).close();
+    return "libvirt:%s?folder=%s"
+        .formatted(LibvirtDaemon.socket(home), Files.createDirectory(home.resolve("agent")));
+  }
+
+  @Override
+  void boot(String host) throws IOException {
+    var disks = new StringBuilder();
+    for (String format : FORMATS) {
+      disks.append(
+          "<disk type='file'><driver type='%s'/><source file='%s'/><target dev='vd%c' bus='virtio'/></disk>"
+              .formatted(format, image(host, format), 'a' + FORMATS.indexOf(format)));
+    }
+    String xml =
+        """
+        <domain type='qemu'>
+          <name>%s</name><uuid>%s</uuid><memory unit='b'>%d</memory>
+          <os><type arch='x86_64' machine='pc'>hvm</type></os>
+          <devices><controller type='usb' model='none'/><memballoon model='none'/>%s</devices>
+        </domain>
+        """;
+    try (Libvirt libvirt = connect(host)) {
+      libvirt.start(
+          libvirt.define(
+              xml.formatted(vm, UUID.nameUUIDFromBytes(vm.getBytes(UTF_8)), MEMORY_BYTES, disks)));
+    }
+  }
+
+  @Override
+  String human(String host, String line) throws IOException {
+    try (Libvirt libvirt = connect(host)) {
+      return libvirt.monitor(libvirt.find(vm).orElseThrow()).human(line);
+    }
+  }
+
+  @Override
+  void kill(String host) throws IOException {
+    try (Libvirt libvirt = connect(host)) {
+      libvirt.destroy(libvirt.find(vm).orElseThrow());
+    }
+  }
+
+  @Override
+  void endHosts() throws IOException {
+    for (LibvirtDaemon daemon : daemons.values()) {
+      daemon.close();
+    }
+  }
+
+  private Libvirt connect(String host) throws IOException {
+    return requireNonNull(daemons.get(host)).connect();
+  }
+
+  @Test
+  void aGuestThatMovesToAStoreIsDefinedWithItsCopies() throws IOException {
+    endTransfer();
+    begin("a", "b", "store-b");
+    land(ready());
+    kill("b");
+    try (Libvirt libvirt = connect("b")) {
+      Domain domain = libvirt.find(vm).orElseThrow();
+      libvirt.start(domain);
+      for (String format : FORMATS) {
+        Path copy = folder.resolve("b/store", vm, format);
+        assertThat(libvirt.xml(domain, 0))
+            .contains(copy.toString())
+            .doesNotContain(folder.resolve("a") + "/");
+        assertWhole(format, copy);
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package waves.lab.qemu;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.Qmp;
+
+class QemuDiskMovesIT extends DiskMovesContract {
+  @Override
+  String makeHost(String host) throws IOException {
+    Path home = folder.resolve(host);
+    String start =
+        """
+        #!/bin/sh
+        home=%s vm=$1 bytes=$2
+        shift 2
+        exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${bytes}B" \\
+          -qmp "unix:$home/$vm.own,server=on,wait=off" \\
+          -blockdev "qcow2,node-name=first,file.driver=file,file.filename=$home/disks/$vm/qcow2" \\
+          -device virtio-blk-pci,id=virtio-disk0,drive=first \\
+          -blockdev "raw,node-name=second,file.driver=file,file.filename=$home/disks/$vm/raw" \\
+          -object throttle-group,id=limits -object iothread,id=io \\
+          -blockdev throttle,node-name=limited,throttle-group=limits,file=second \\
+          -device virtio-blk-pci,id=virtio-disk1,drive=limited,iothread=io "$@"
+        """;
+    Files.writeString(home.resolve("start"), start.formatted(home));
+    run("chmod +x", home.resolve("start"));
+    return "qemu:%1$s?start=%1$s/start".formatted(home);
+  }
+
+  @Override
+  void boot(String host) throws IOException {
+    Path home = folder.resolve(host);
+    run(
+        "%s/start %s %d".formatted(home, vm, MEMORY_BYTES),
+        new QemuFolder(home).monitorOptions(vm).toArray());
+  }
+
+  @Override
+  String human(String host, String line) throws IOException {
+    var address = UnixDomainSocketAddress.of(folder.resolve(host, vm + ".own"));
+    try (Qmp qmp = Qmp.over(SocketChannel.open(address), vm, Duration.ofSeconds(60), _ -> {})) {
+      return qmp.human(line);
+    }
+  }
+
+  @Override
+  void kill(String host) {
+    killThoseWith(folder.resolve(host, vm + ".own"));
+  }
+
+  @Override
+  void endHosts() {
+    killThoseWith(folder);
+  }
+
+  private static void killThoseWith(Path path) {
+    ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains("-qmp unix:" + path))
+        .forEach(qemu -> {
+          qemu.destroyForcibly();
+          qemu.onExit().join();
+        });
+  }
+
+  @Test
+  void aStartProgramThatOpensAnotherImageIsRefused() throws IOException {
+    endTransfer();
+    begin("a", "b", "store-b");
+    Files.createDirectory(image("b", "raw").getParent());
+    for (String format : FORMATS) {
+      run("qemu-img create -q -f", format, image("b", format), "64M");
+    }
+    assertThatThrownBy(this::ready)
+        .hasMessageContaining("must give QEMU " + folder.resolve("b/store", vm, "qcow2"));
+  }
+}
