@@ -26,8 +26,8 @@ import waves.agent.AgentJvm;
  * layout: {@code FOLDER/ROLE/} holds {@code waves.jar}, and last of all {@code classes}.
  */
 public enum StartCache {
-  /** Netty loads the whole of Bouncy Castle if it finds it, and signed jars cannot be cached. */
-  SCHEDULER("bc(prov|pkix|util).*"),
+  /** A scheduler uses every library. */
+  SCHEDULER(""),
 
   /** A JVM keeps the index of every jar on its path, which for these comes to 7 MiB. */
   AGENT(
