@@ -19,6 +19,7 @@ import waves.control.proto.Evacuate;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.PastMoves;
+import waves.planner.SeedForecast;
 import waves.report.AppWindows;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
@@ -40,6 +41,7 @@ final class PlanCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
   @Mixin Like like;
+  @Mixin PrepareOption prepare;
   @Mixin RoundTrip roundTrip;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
@@ -79,15 +81,19 @@ final class PlanCommand implements Callable<Integer> {
     Assessment plan =
         whatIf == null
             ? Assessment.of(
-                Like.follow(
-                    Backlog.of(site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs()))
-                        .apart(roundTrip.seconds()),
-                    request.build()),
+                SeedForecast.after(
+                    prepare.seconds(site),
+                    Like.follow(
+                        Backlog.of(
+                                site, nowEpochMs, Math.max(nowEpochMs, request.getStartEpochMs()))
+                            .apart(roundTrip.seconds()),
+                        request.build()),
+                    Map.of()),
                 Map.of(),
                 Map.of(),
                 PastMoves.NONE,
                 work -> CompletableFuture.supplyAsync(work)::join)
-            : whatIf.evacuate(site, request.build()).plan();
+            : whatIf.evacuate(site, request.build()).plan(prepare.seconds(site));
     List<String> doubts =
         known == null
             ? List.of()

@@ -82,6 +82,12 @@ final class PlanText {
           "  zstd      its gain is measured or stated for %.0f%% of guests; others count as raw%n",
           100 * plan.packedShare());
     }
+    if (plan.diskBytes() > 0) {
+      out.printf(
+          "  disks     %,.0f GiB of them cross in the night; to seed that beforehand takes %s, or"
+              + " less if it compresses%n",
+          plan.diskBytes() / Units.GIB, time(plan.prepareS()));
+    }
     printPrecedent(plan, out);
     printStaying(plan, out);
     plan.binds().forEach(bind -> out.println("  bound by  " + bind));

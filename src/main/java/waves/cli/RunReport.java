@@ -78,6 +78,7 @@ final class RunReport {
         List.of(),
         log(),
         vms,
+        List.of(),
         List.of());
   }
 
@@ -149,6 +150,18 @@ final class RunReport {
       figures.add(new Figure("Time over floor", ratio));
     }
     figures.addAll(Figures.costs(vms, summary.linkGb() * 1e9));
+    if (summary.prepareTb() > 0) {
+      figures.add(
+          new Figure(
+              "Preparation",
+              "%s, seeded in %s"
+                  .formatted(
+                      Figures.memory(summary.prepareTb() * 1e12),
+                      Times.words(summary.prepareS()))));
+    }
+    if (summary.diskTb() > 0) {
+      figures.add(new Figure("Disks in the night", Figures.memory(summary.diskTb() * 1e12)));
+    }
     figures.add(
         new Figure(
             "Fullest second", "%.1f%% of budget".formatted(100 * summary.peakBudgetShare())));

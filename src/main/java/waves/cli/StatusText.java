@@ -46,6 +46,11 @@ final class StatusText {
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));
     printLinks(status.links(), out);
     printVms(status, out);
+    if (status.disks().vms() + status.disks().setAsideCount() > 0) {
+      out.printf("%nDisks%n");
+      DisksCommand.describe(status.disks(), MOST_SHOWN, out);
+      out.println("  For more, run: waves disks");
+    }
     if (!status.drains().isEmpty()) {
       out.printf("%nDrains (%,d)%n", status.drains().size());
       status.drains().stream()

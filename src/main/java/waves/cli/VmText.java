@@ -6,6 +6,7 @@ import static waves.site.Units.GIB;
 
 import java.io.PrintWriter;
 import java.util.Locale;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.VmStatus;
 
 /** One VM, in words for people. */
@@ -27,6 +28,9 @@ final class VmText {
   static void printWhy(VmStatus vm, PrintWriter out) {
     String state = vm.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     out.printf("%s, on %s in %s: %s.%n  %s%n", vm.vm(), vm.host(), vm.hall(), state, vm.reason());
+    if (vm.disks() instanceof DiskStatus.SeedStatus disks) {
+      out.printf("  Its disks: %s.%n", disks.words());
+    }
     if (vm.wave() != null) {
       out.printf("  It is in wave %d.%n", vm.wave());
     }

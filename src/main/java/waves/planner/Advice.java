@@ -332,6 +332,12 @@ final class Advice {
   }
 
   private void time(List<String> remedies) {
+    if (plan.backlog().disks().values().stream()
+        .anyMatch(disks -> !disks.seeded() && disks.obstacle() == null)) {
+      remedies.add(
+          "seed the disks for %s beforehand: waves prepare SITE"
+              .formatted(Times.words(forecast.seeding().timeS())));
+    }
     if (!blind().isEmpty()) {
       remedies.add("give the schedulers the links' counters, with --counters or --prometheus");
     }
@@ -365,6 +371,9 @@ final class Advice {
       case RACK, HOST ->
           "give %s %.1f Gbps for migration, or spare it %,.0f GiB"
               .formatted(subject(bound), gbps, excessGib);
+      case DISKS ->
+          "let %s carry %,.0f MB/s"
+              .formatted(bound.name(), Math.ceil(bound.bytes() / busyS / Units.MB));
       case WINDOW -> "open %s sooner".formatted(subject(bound));
       case GUEST -> "let %s move at %.1f Gbps".formatted(bound.name(), gbps);
     };
@@ -420,6 +429,7 @@ final class Advice {
       case HOST -> "host " + bound.name();
       case WINDOW -> "the window of " + bound.name();
       case GUEST -> "guest " + bound.name();
+      case DISKS -> bound.name();
     };
   }
 

@@ -25,6 +25,8 @@ import waves.site.Vm;
  * @param deadlineS from now; null where there is none
  * @param sentBytes of memory, resent pages included
  * @param wireBytes what the links carry for that, compressed and with the headers that are counted
+ * @param diskBytes what the night has to carry of disks
+ * @param prepareS how much more preparation would take that out of the night
  * @param measuredShare of the moving VMs, those whose writes were measured
  * @param guessedShare those that have only the operator's guess
  * @param packedShare those whose compression was measured or stated; the others count as raw
@@ -51,6 +53,8 @@ public record Assessment(
     double sentBytes,
     double wireBytes,
     double chatterBytes,
+    double diskBytes,
+    @Nullable Double prepareS,
     double measuredShare,
     double guessedShare,
     double packedShare,
@@ -151,6 +155,8 @@ public record Assessment(
         Math.rint(forecast.bytes()),
         Math.rint(forecast.wireBytes()),
         Math.rint(forecast.chatterBytes()),
+        Math.rint(forecast.seeding().bytes()),
+        rounded(forecast.seeding().timeS()),
         1 - (double) unmeasured.size() / Math.max(1, moving.size()),
         (double) guessed / Math.max(1, moving.size()),
         (double) moving.stream().filter(backlog::knowsCompression).count()

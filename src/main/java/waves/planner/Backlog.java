@@ -117,6 +117,18 @@ public record Backlog(
         site, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS, others);
   }
 
+  /** The same work, once this share of what the disks' copies lack has been seeded. */
+  Backlog prepared(double share) {
+    Map<String, DiskMove> later = new LinkedHashMap<>(disks);
+    later.replaceAll((_, move) ->
+        move.seedingOn(
+            move.host(),
+            move.seeded() || share == 1,
+            (1 - share) * move.leftBytes(),
+            move.packed()));
+    return withDisks(later);
+  }
+
   /** The host on which an attempt or a seed holds the VM's place, or empty. */
   String reservedHost(String vm) {
     return inFlight.getOrDefault(vm, seedHost(vm));

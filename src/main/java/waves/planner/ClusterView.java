@@ -82,6 +82,11 @@ public interface ClusterView {
     return null;
   }
 
+  /** About how long the drain's disks still need to be seeded. */
+  default double seedingS(String drain, double nowS) {
+    return 0;
+  }
+
   /** Whether disks are being copied for moves that will follow. */
   default boolean isSeeding() {
     return false;

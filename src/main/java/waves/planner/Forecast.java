@@ -27,7 +27,8 @@ public record Forecast(
     double chokedS,
     double doubtS,
     List<Bound> bounds,
-    List<Spell> spells) {
+    List<Spell> spells,
+    SeedForecast seeding) {
   /**
    * The same night, for moves of which the last ends then. What takes longer does not bind them.
    */
@@ -45,7 +46,27 @@ public record Forecast(
             chokedS,
             Math.min(doubtS, endS),
             bounds.stream().filter(bound -> bound.timeS() <= endS).toList(),
-            spells);
+            spells,
+            seeding);
+  }
+
+  /** The night with these disks, which then takes so long. */
+  Forecast with(SeedForecast disks, double longerS, List<Bound> others) {
+    double moreDoubtS =
+        Double.isFinite(longerS) ? Rehearsal.flowDoubtS(longerS) - Rehearsal.flowDoubtS(timeS) : 0;
+    return new Forecast(
+        longerS,
+        floorS,
+        bytes,
+        wireBytes,
+        uncompressedBytes,
+        chatterBytes,
+        peakChatterBytesPerS,
+        chokedS,
+        doubtS + moreDoubtS,
+        others,
+        spells,
+        disks);
   }
 
   /** The least deadline that the night can be counted on to keep. */
@@ -76,6 +97,8 @@ public record Forecast(
     RACK,
     HOST,
     GUEST,
+    /** Whatever but the links holds up the seeding of disks. Its name says what it is. */
+    DISKS,
     /** The last to open. */
     WINDOW
   }

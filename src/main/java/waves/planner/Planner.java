@@ -445,7 +445,8 @@ public final class Planner {
   }
 
   private Forecast rehearse(List<Job> order) {
-    return Rehearsal.play(order, traffic, links, resources, floorS, pastMoves.startS());
+    Forecast night = Rehearsal.play(order, traffic, links, resources, floorS, pastMoves.startS());
+    return SeedForecast.addTo(night, order, backlog, links);
   }
 
   private Plan toPlan() {

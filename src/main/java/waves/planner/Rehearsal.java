@@ -171,7 +171,8 @@ final class Rehearsal {
         night.chokedS,
         doubtS(movable, night.nowS),
         bounds,
-        night.spells);
+        night.spells,
+        SeedForecast.NONE);
   }
 
   /** The soonest end that the ports allow, since no move begins before its window lets it. */

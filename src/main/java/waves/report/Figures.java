@@ -71,7 +71,7 @@ public final class Figures {
     return new Figure("Sent over memory", "%.2f×".formatted(sentBytes / memoryBytes));
   }
 
-  static String memory(double bytes) {
+  public static String memory(double bytes) {
     double gib = bytes / GIB;
     return gib < 1024 ? "%.1f GiB".formatted(gib) : "%,.1f TiB".formatted(gib / 1024);
   }

@@ -91,6 +91,7 @@ public final class PlanReport {
         List.of(),
         List.of(),
         vms,
+        List.of(),
         List.of());
   }
 
@@ -143,6 +144,9 @@ public final class PlanReport {
       figures.add(new Figure("Floor", Times.words(plan.floorS())));
     }
     figures.add(new Figure("Memory", Figures.memory(plan.memoryBytes())));
+    if (plan.diskBytes() > 0) {
+      figures.add(new Figure("Disks in the night", Figures.memory(plan.diskBytes())));
+    }
     double movingBytes = plan.waves().stream().mapToDouble(WaveView::memoryBytes).sum();
     if (movingBytes > 0) {
       figures.add(Figures.sent(plan.sentBytes(), movingBytes));

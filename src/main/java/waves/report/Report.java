@@ -25,7 +25,19 @@ public record Report(
     List<Copying> copies,
     List<Happening> log,
     List<VmRow> vms,
-    List<Drain> drains) {
+    List<Drain> drains,
+    List<Seed> seeds) {
+
+  /** The copies of one VM's disks. */
+  public record Seed(
+      String vm,
+      String state,
+      Tone tone,
+      String to,
+      long bytes,
+      double leftBytes,
+      double bytesPerS,
+      String note) {}
 
   /** One open drain of hosts. */
   public record Drain(
@@ -110,6 +122,6 @@ public record Report(
   public Report withoutVms() {
     return new Report(
         heading, figures, promises, notices, burnDown, links, racks, waves, copies, log, List.of(),
-        drains);
+        drains, seeds);
   }
 }

@@ -43,6 +43,26 @@ export function showDrains({ drains }, clock) {
   );
 }
 
+const SEED_COLUMNS = [
+  { head: "VM", cell: (seed) => seed.vm },
+  { head: "State", cell: (seed) => chip(seed.tone, seed.state) },
+  { head: "To", cell: (seed) => seed.to },
+  { head: "Data", kind: "number", cell: (seed) => memory(seed.bytes) },
+  { head: "Left", kind: "number", cell: (seed) => memory(seed.left_bytes) },
+  { head: "Rate", kind: "number", cell: (seed) => seed.bytes_per_s > 0 && gbps(seed.bytes_per_s) },
+  { head: "Note", cell: (seed) => prose(seed.note) },
+];
+
+export function showSeeds({ seeds }) {
+  show(
+    "seeds",
+    seeds.length > 0 && [
+      title("Disks", "the first 200 at most; waves disks lists all"),
+      table(SEED_COLUMNS, seeds, (seed) => seed.vm),
+    ],
+  );
+}
+
 export function showLog({ log, heading }, clock) {
   const columns = [
     { head: "When", cell: (entry) => clock.exact(entry.at_s) },

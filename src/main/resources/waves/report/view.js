@@ -1,7 +1,7 @@
 import { byId } from "./dom.js";
 import { showRacks } from "./racks.js";
 import { showNotices, showSummary } from "./summary.js";
-import { showCopies, showDrains, showLog } from "./tables.js";
+import { showCopies, showDrains, showLog, showSeeds } from "./tables.js";
 import { showBurnDown, showLinks, showWaves } from "./timelines.js";
 import { VmTable } from "./vms.js";
 import { clockOf, dated } from "./words.js";
@@ -53,6 +53,7 @@ export class View {
     showSummary(report, clock);
     showNotices(report);
     showDrains(report, clock);
+    showSeeds(report);
     showCopies(report);
     showLog(report, clock);
     this.warn(null);

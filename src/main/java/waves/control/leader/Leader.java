@@ -409,6 +409,7 @@ public final class Leader {
                   () -> rackCheck.doubts(request),
                   flights,
                   leases,
+                  seeder,
                   budgets,
                   planner.dispatcher(),
                   atS);

@@ -27,6 +27,7 @@ public final class LeaderView {
   private final Supplier<Map<String, String>> rackDoubts;
   private final Flights flights;
   private final Leases leases;
+  private final Seeder seeder;
   private final LoweredBudgets budgets;
   private final @Nullable Dispatcher dispatcher;
   private final double nowS;
@@ -71,6 +72,7 @@ public final class LeaderView {
       Supplier<Map<String, String>> rackDoubts,
       Flights flights,
       Leases leases,
+      Seeder seeder,
       LoweredBudgets budgets,
       @Nullable Dispatcher dispatcher,
       double nowS) {
@@ -79,6 +81,7 @@ public final class LeaderView {
     this.rackDoubts = rackDoubts;
     this.flights = flights;
     this.leases = leases;
+    this.seeder = seeder;
     this.budgets = budgets;
     this.dispatcher = dispatcher;
     this.nowS = nowS;
@@ -91,6 +94,10 @@ public final class LeaderView {
   /** Null until there is an inventory. */
   public @Nullable Dispatcher dispatcher() {
     return dispatcher;
+  }
+
+  public SeedFacts seeds() {
+    return seeder.facts(ledger, nowS);
   }
 
   public Impediments impediments() {

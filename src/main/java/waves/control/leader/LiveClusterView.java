@@ -173,6 +173,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public double seedingS(String drain, double nowS) {
+    return seeder.scheduler().forecastsS(nowS).getOrDefault(drain, 0.0);
+  }
+
+  @Override
   public boolean isSeeding() {
     return seeder.scheduler().isCopyingForMoves();
   }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Progress;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport;
+import waves.planner.Obstacle;
 
 /** The leader's picture of one transfer. Its source's reports rebuild it after a failover. */
 final class Seed {
@@ -89,9 +90,23 @@ final class Seed {
     return packed;
   }
 
-  /** Why copying keeps failing, or empty. */
-  String failure(double nowS) {
-    return nowS - failingSinceS >= FAILING_S ? report.getFailure() : "";
+  /** Why copying keeps failing, if it does. */
+  @Nullable Obstacle failure(double nowS) {
+    return nowS - failingSinceS < FAILING_S
+        ? null
+        : new Obstacle(
+            "its disks cannot be copied to %s: %s; mend that, and the copy goes on"
+                .formatted(transfer.getDestination(), report.getFailure()),
+            null);
+  }
+
+  SeedFacts.Figures figures(double nowS) {
+    return new SeedFacts.Figures(
+        isSeeded(),
+        leftBytes(),
+        packed,
+        lease == null ? 0 : lease.flight.leasedBytesPerS(),
+        failure(nowS));
   }
 
   boolean hasFailed() {

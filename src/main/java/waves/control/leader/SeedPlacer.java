@@ -228,15 +228,17 @@ final class SeedPlacer {
     }
   }
 
+  Map<String, Obstacle> homeless() {
+    return Map.copyOf(Maps.filterKeys(homeless, unplaced::contains));
+  }
+
   /** Why the VM's disks cannot be seeded as things stand, if they cannot. */
-  @Nullable Obstacle obstacle(VmState vm, DiskMove move, double nowS) {
+  private @Nullable Obstacle obstacle(VmState vm, DiskMove move, double nowS) {
     if (move.obstacle() != null) {
       return move.obstacle();
-    } else if (seeds.of(vm.name()) instanceof Seed seed && !seed.failure(nowS).isEmpty()) {
-      return new Obstacle(
-          "its disks cannot be copied to %s: %s; mend that, and the copy goes on"
-              .formatted(seed.transfer.getDestination(), seed.failure(nowS)),
-          null);
+    } else if (seeds.of(vm.name()) instanceof Seed seed
+        && seed.failure(nowS) instanceof Obstacle failure) {
+      return failure;
     }
     return unplaced.contains(vm.name()) ? homeless.get(vm.name()) : null;
   }

@@ -2,10 +2,11 @@ package waves.control.leader;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.DoubleFunction;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
@@ -17,6 +18,9 @@ import waves.site.Store;
 
 /** What moves leave of the links, ports, uplinks, cores and disks, while it is handed to seeds. */
 final class SeedRates {
+  /** Less than this is only what rounding has left. */
+  private static final double LEAST_BYTES_PER_S = 1000;
+
   private enum Kind {
     PORT,
     UPLINK,
@@ -25,6 +29,9 @@ final class SeedRates {
   }
 
   private record Limit(Kind kind, String name) {}
+
+  /** What each byte on the wire takes of a limit. */
+  private record Claim(Limit limit, double mostBytesPerS, double cost) {}
 
   private final Fleet fleet;
   private final DiskRules rules;
@@ -59,22 +66,50 @@ final class SeedRates {
    * @param packed the bytes on the wire for each byte of its disks
    */
   double take(Transfer transfer, Host from, Host to, double packed, double mostBytesPerS) {
-    Map<Limit, Double> costs = new HashMap<>();
-    double[] top = {Math.min(mostBytesPerS, packed * fleet.site().limits().streamBytesPerS())};
-    DoubleFunction<BiConsumer<Limit, Double>> costing =
-        cost ->
-            (limit, bytesPerS) -> {
-              costs.put(limit, cost);
-              top[0] = Math.min(top[0], (bytesPerS - used.getOrDefault(limit, 0.0)) / cost);
-            };
-    onTheWire(from, to, costing.apply(1));
-    for (DiskCopy disk : transfer.getDisksList()) {
-      onDisk(from, disk.getFromStore(), costing.apply(1 / packed));
-      onDisk(to, disk.getStore(), costing.apply(1 / packed));
+    Set<Claim> claims = claims(transfer, from, to, packed);
+    double topBytesPerS = Math.min(mostBytesPerS, packed * fleet.site().limits().streamBytesPerS());
+    for (Claim claim : claims) {
+      topBytesPerS =
+          Math.min(
+              topBytesPerS,
+              (claim.mostBytesPerS - used.getOrDefault(claim.limit, 0.0)) / claim.cost);
     }
-    double bytesPerS = takeLinks(HallPair.of(from, to), Math.max(0, Math.floor(top[0])));
-    costs.forEach((limit, cost) -> used.merge(limit, cost * bytesPerS, Double::sum));
+    double bytesPerS =
+        takeLinks(
+            HallPair.of(from, to), topBytesPerS < LEAST_BYTES_PER_S ? 0 : Math.floor(topBytesPerS));
+    claims.forEach(claim -> used.merge(claim.limit, claim.cost * bytesPerS, Double::sum));
     return bytesPerS;
+  }
+
+  /** Counts bytes in place of rates, and returns how long the transfer's busiest limit needs. */
+  double addWork(Transfer transfer, double bytes, double packed) {
+    Host from = fleet.host(transfer.getSource());
+    Host to = fleet.host(transfer.getDestination());
+    HallPair halls = HallPair.of(from, to);
+    double longestS =
+        Math.max(
+            bytes / fleet.site().limits().streamBytesPerS(),
+            used.merge(halls, packed * bytes, Double::sum) / accounts.usable().between(halls));
+    for (Claim claim : claims(transfer, from, to, packed)) {
+      longestS =
+          Math.max(
+              longestS,
+              used.merge(claim.limit, claim.cost * packed * bytes, Double::sum)
+                  / claim.mostBytesPerS);
+    }
+    return longestS;
+  }
+
+  private Set<Claim> claims(Transfer transfer, Host from, Host to, double packed) {
+    Set<Claim> claims = new HashSet<>();
+    onTheWire(from, to, (limit, most) -> claims.add(new Claim(limit, most, 1)));
+    BiConsumer<Limit, Double> unpacked =
+        (limit, most) -> claims.add(new Claim(limit, most, 1 / packed));
+    for (DiskCopy disk : transfer.getDisksList()) {
+      onDisk(from, disk.getFromStore(), unpacked);
+      onDisk(to, disk.getStore(), unpacked);
+    }
+    return claims;
   }
 
   private void onTheWire(Host from, Host to, BiConsumer<Limit, Double> limited) {

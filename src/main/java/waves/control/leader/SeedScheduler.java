@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -36,6 +37,9 @@ final class SeedScheduler {
 
   private static final int MOST_LEASES = 256;
 
+  /** A forecast stands for this long for each transfer in the queue. */
+  private static final double FORECAST_S_A_SEED = 0.002;
+
   /** A transfer that others have overtaken keeps its lanes for this long. */
   private static final double OVERTAKEN_S = 5;
 
@@ -50,7 +54,8 @@ final class SeedScheduler {
   }
 
   /** A transfer's place in the queue. Their ids follow the plan by which they were placed. */
-  private record Turn(Need need, int drainPriority, int priority, long id, HallPair halls) {
+  private record Turn(
+      Need need, int drainPriority, int priority, long id, HallPair halls, String drain) {
     static final Comparator<Turn> ORDER =
         Comparator.comparing(Turn::need)
             .thenComparingInt(turn -> -turn.drainPriority)
@@ -69,6 +74,8 @@ final class SeedScheduler {
   private double chooseAtS = Session.LONG_AGO;
   private long revision = -1;
   private boolean wasHeld;
+  private Map<String, Double> forecastsS = Map.of();
+  private double forecastAtS = Session.LONG_AGO;
 
   SeedScheduler(Ledger ledger, Seeds seeds, Leases leases, AgentRegistry registry) {
     this.ledger = ledger;
@@ -98,6 +105,39 @@ final class SeedScheduler {
     return leased.keySet().stream()
         .anyMatch(seed ->
             turns.get(seed) instanceof Turn turn && turn.need == Need.DUE && !seed.hasFailed());
+  }
+
+  /** By drain, about how long until the disks that wait for their first pass are seeded. */
+  Map<String, Double> forecastsS(double nowS) {
+    if (nowS >= forecastAtS + FORECAST_S_A_SEED * queue.size()) {
+      forecastAtS = nowS;
+      forecastsS = queue.isEmpty() ? Map.of() : forecast();
+    }
+    return forecastsS;
+  }
+
+  /** Disks that have yet to begin are taken to compress as those under way do. */
+  private Map<String, Double> forecast() {
+    double usualPacked =
+        leased.values().stream()
+            .filter(lease -> lease.flight.leasedBytesPerS() > 0)
+            .mapToDouble(SeedLease::packed)
+            .average()
+            .orElse(1);
+    var work = new SeedRates(ledger, leases.accounts(), List.of());
+    Map<String, Double> byDrain = new HashMap<>();
+    queue.forEach((turn, seed) -> {
+      if (turn.need != Need.STALE && !seed.hasFailed() && isInInventory(seed.transfer)) {
+        byDrain.merge(
+            turn.drain,
+            work.addWork(
+                seed.transfer,
+                seed.leftBytes(),
+                seed.lease instanceof SeedLease lease ? lease.packed() : usualPacked),
+            Math::max);
+      }
+    });
+    return byDrain;
   }
 
   /** Sets the transfers' paces, once the moves have theirs. */
@@ -180,13 +220,14 @@ final class SeedScheduler {
         ledger.controls().termsOf(goal.drain()).priority(),
         goal.priority(),
         transfer.getId(),
-        halls);
+        halls,
+        goal.drain());
   }
 
   /** Returns whether the lease is over. */
   private boolean review(Seed seed, SeedLease lease, double nowS) {
     lease.flight.checkHosts(nowS);
-    boolean failing = nowS - lease.openedAtS > RETRY_S && !seed.failure(nowS).isEmpty();
+    boolean failing = nowS - lease.openedAtS > RETRY_S && seed.failure(nowS) != null;
     if (failing && !lease.isClosing()) {
       seed.restsUntilS = nowS + RETRY_S;
     }

@@ -1,10 +1,22 @@
 package waves.control.leader;
 
+import java.util.HashMap;
+import java.util.Map;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
 
 /** The leader's part in moving disks: it follows transfers, places them, and leases to them. */
 record Seeder(Seeds seeds, SeedPlacer placer, SeedScheduler scheduler) {
+  SeedFacts facts(Ledger ledger, double nowS) {
+    Map<Long, SeedFacts.Figures> figures = new HashMap<>();
+    seeds.all().forEach(seed -> figures.put(seed.transfer.getId(), seed.figures(nowS)));
+    return SeedFacts.of(
+        ledger,
+        figures,
+        placer.homeless(),
+        scheduler.forecastsS(nowS).values().stream().reduce(0.0, Math::max));
+  }
+
   static Seeder of(
       long term,
       Ledger ledger,

@@ -14,6 +14,7 @@ import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Directives;
 import waves.planner.Dispatcher;
+import waves.planner.Goal;
 import waves.planner.LinkRates;
 import waves.planner.LinkReading;
 import waves.planner.Move;
@@ -396,12 +397,14 @@ public final class WaveDispatcher implements Dispatcher {
                 : Set.of(),
             request ->
                 Math.max(
-                    criticalPaths.longestS(path -> path.forecastS(request)),
+                    criticalPaths.longestS(path -> path.forecastS(request))
+                        + cluster.seedingS(request, nowS),
                     windows.leftS(request)));
     double leftS =
         replanner.current() == null
             ? Double.POSITIVE_INFINITY
-            : criticalPaths.longestS(CriticalPath::forecastS);
+            : criticalPaths.longestS(CriticalPath::forecastS)
+                + cluster.seedingS(Goal.EVACUATION, nowS);
     return explainer.outlook(bandwidth, launcher.wave(), leftS, requestsS, nowS);
   }
 

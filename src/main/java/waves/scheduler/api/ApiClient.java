@@ -144,6 +144,10 @@ public final class ApiClient implements AutoCloseable {
     return new EventReader(cluster, transport, patience, after);
   }
 
+  public DiskStatus disks() throws IOException {
+    return get("/v1/disks", DiskStatus.class);
+  }
+
   public Measurements measurements() throws IOException {
     return get("/v1/measurements", Measurements.class);
   }

@@ -76,7 +76,8 @@ public record Status(
     List<FailedProgram> failedPrograms,
     Hosts hosts,
     Racks racks,
-    List<DrainStatus> drains) {
+    List<DrainStatus> drains,
+    DiskStatus disks) {
 
   public static final int MOST_LISTED = 100;
 
@@ -84,6 +85,7 @@ public record Status(
   public Status {
     verdict = Objects.requireNonNullElse(verdict, Verdict.NONE);
     drains = Objects.requireNonNullElse(drains, List.of());
+    disks = Objects.requireNonNullElse(disks, DiskStatus.NONE);
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
   }
 

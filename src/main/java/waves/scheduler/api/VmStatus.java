@@ -50,7 +50,8 @@ public record VmStatus(
     @Nullable String fix,
     @Nullable String lastFailure,
     @Nullable ColdMove coldMove,
-    @Nullable Integer wave) {
+    @Nullable Integer wave,
+    DiskStatus.@Nullable SeedStatus disks) {
 
   /**
    * Why a VM has to be shut down and started elsewhere, unless the cause is removed.

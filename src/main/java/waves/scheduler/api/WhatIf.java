@@ -33,6 +33,7 @@ import waves.planner.Impediments.Impediment;
 import waves.planner.LinkState;
 import waves.planner.Obstacle;
 import waves.planner.PastMoves;
+import waves.planner.SeedForecast;
 import waves.planner.Writes;
 import waves.site.BadInput;
 import waves.site.HallPair;
@@ -143,7 +144,13 @@ public record WhatIf(
     }
 
     public Assessment plan() {
-      return Assessment.of(backlog, writes(), links(), pastMoves());
+      return plan(0);
+    }
+
+    /** After so much more preparation. */
+    public Assessment plan(double preparedS) {
+      return Assessment.of(
+          SeedForecast.after(preparedS, backlog, links()), writes(), links(), pastMoves());
     }
 
     /** The verdict alone of {@link #plan}, which is quicker. */

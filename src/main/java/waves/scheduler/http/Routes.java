@@ -12,6 +12,7 @@ import waves.report.Report;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.Cpus;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.FoundHosts;
@@ -113,6 +114,12 @@ final class Routes {
             reads,
             DrainStatus[].class,
             _ -> leader.snapshotOfRacks().drains()),
+        read(
+            "/v1/disks",
+            "Each seed, and each image that a move has set aside.",
+            listings,
+            DiskStatus.class,
+            _ -> leader.snapshot().disks()),
         read(
             "/v1/actions",
             "The commands given, oldest first.",

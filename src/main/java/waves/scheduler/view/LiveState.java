@@ -4,9 +4,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.Habits;
 import waves.control.leader.LeaderView;
+import waves.control.leader.SeedFacts;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Step;
 import waves.planner.Dispatcher;
@@ -24,7 +26,8 @@ record LiveState(
     Map<String, Double> slowHosts,
     Habits habits,
     Impediments impediments,
-    IntSupplier relisting) {
+    IntSupplier relisting,
+    Supplier<SeedFacts> seeds) {
 
   static LiveState of(LeaderView view) {
     return new LiveState(
@@ -37,7 +40,8 @@ record LiveState(
         view.slowHosts(),
         view.habits(),
         view.impediments(),
-        view::relisting);
+        view::relisting,
+        view::seeds);
   }
 
   /** What a replica can guess with no word from any agent. */
@@ -58,6 +62,7 @@ record LiveState(
         Map.of(),
         new Habits(),
         Impediments.NONE,
-        () -> 0);
+        () -> 0,
+        () -> SeedFacts.of(ledger));
   }
 }

@@ -3,11 +3,14 @@ package waves.scheduler.view;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
 import waves.report.BurnDown;
@@ -25,6 +28,7 @@ import waves.report.Report.Tone;
 import waves.report.VmRow;
 import waves.report.Wave;
 import waves.scheduler.api.Action;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
@@ -37,6 +41,8 @@ import waves.site.Units;
 /** The report of a real evacuation, finished or not. */
 public final class NightReport {
   private static final int MOST_ACTIONS = 500;
+
+  private static final int MOST_SEEDS = 200;
 
   private final Night night;
   private final Status status;
@@ -113,7 +119,8 @@ public final class NightReport {
         copies(night.vms()),
         log(),
         vms,
-        List.of(line));
+        List.of(line),
+        seeds(vms));
   }
 
   private Report.Drain line(DrainStatus drain) {
@@ -130,6 +137,33 @@ public final class NightReport {
         sinceOrNull(drain.left() == 0 ? drain.lastSwitchoverEpochMs() : drain.forecastEpochMs()),
         sinceOrNull(drain.deadlineEpochMs()),
         drain.hostWords() + (drain.reason() == null ? "" : ". " + drain.reason()));
+  }
+
+  /** Those of these VMs, with what needs attention first. */
+  private List<Report.Seed> seeds(List<VmRow> vms) {
+    Set<String> names = vms.stream().map(VmRow::vm).collect(Collectors.toSet());
+    return night.vms().stream()
+        .filter(vm -> names.contains(vm.vm()))
+        .map(VmStatus::disks)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(DiskStatus.SeedStatus::state))
+        .limit(MOST_SEEDS)
+        .map(seed ->
+            new Report.Seed(
+                seed.vm(),
+                seed.state().name().toLowerCase(Locale.ROOT),
+                switch (seed.state()) {
+                  case BLOCKED -> Tone.WARNING;
+                  case SEEDED, MOVED -> Tone.GOOD;
+                  case COPYING, CLEARING, WAITING -> Tone.PLAIN;
+                },
+                requireNonNullElse(seed.destination(), "")
+                    + (seed.store() == null ? "" : ", on " + seed.store()),
+                seed.bytes(),
+                seed.leftBytes(),
+                seed.bytesPerS(),
+                requireNonNullElse(seed.reason(), "")))
+        .toList();
   }
 
   private List<Happening> log() {
@@ -156,7 +190,8 @@ public final class NightReport {
         copies(status.moving()),
         log(),
         vms,
-        status.drains().stream().map(this::line).toList());
+        status.drains().stream().map(this::line).toList(),
+        seeds(vms));
   }
 
   private List<Report.Figure> figures(List<VmRow> vms) {
@@ -175,6 +210,9 @@ public final class NightReport {
           new Report.Figure(
               "Carried of leased",
               "%.1f of %.1f Gbps".formatted(carried / Units.GBPS, leased / Units.GBPS)));
+    }
+    if (status.disks().vms() > 0) {
+      figures.add(new Report.Figure("Disks", status.disks().words()));
     }
     if (underWay) {
       figures.add(new Report.Figure("Chatter now", status.chatter().words()));

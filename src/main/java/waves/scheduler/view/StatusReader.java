@@ -261,6 +261,7 @@ public final class StatusReader {
         view.impediments(),
         leaderFacts.waits(),
         Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId),
+        new SeedRows(view.seeds().get()),
         ledger.fleet().evacuationPaused());
   }
 

@@ -21,6 +21,7 @@ import waves.planner.Goal;
 import waves.planner.Outlook;
 import waves.report.Report;
 import waves.scheduler.api.Action;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
@@ -68,6 +69,10 @@ public final class StatusSnapshot {
   StatusSnapshot(Facts facts, VmIndex index) {
     this.facts = facts;
     this.index = index;
+  }
+
+  public DiskStatus disks() {
+    return facts.rows().seeds().status(facts.rows().epochMs(), Integer.MAX_VALUE);
   }
 
   public Status status() {
@@ -260,7 +265,8 @@ public final class StatusSnapshot {
             .toList(),
         hostSummary(tally),
         hosts.get().summary(),
-        drains);
+        drains,
+        rows.seeds().status(rows.epochMs(), Status.MOST_LISTED));
   }
 
   private State state(Status.Counts counts) {

@@ -46,6 +46,7 @@ record VmRows(
     Impediments impediments,
     Waits waits,
     Map<Long, HostDrain> drains,
+    SeedRows seeds,
     String evacuationPaused) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
   private static final Reason EARLY =
@@ -174,7 +175,8 @@ record VmRows(
             : reason.fix(),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
         coldMove(vm),
-        wave > 0 ? wave : null);
+        wave > 0 ? wave : null,
+        seeds.row(vm, logged));
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */

@@ -12,8 +12,10 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import waves.control.leader.LeaderView.Hindrance;
+import waves.control.leader.SeedFacts;
 import waves.control.ledger.AskedVms;
 import waves.control.ledger.Inbound;
+import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.proto.AgentState;
@@ -240,6 +242,7 @@ class VmRowsTest {
         Impediments.NONE,
         waits,
         Map.of(),
+        new SeedRows(SeedFacts.of(new Ledger())),
         "");
   }
 

@@ -1,0 +1,96 @@
+package waves.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command.Builder;
+import waves.scheduler.api.Ack;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.DiskStatus;
+import waves.site.BadInput;
+import waves.site.Site;
+import waves.site.SiteReader;
+
+@Command(
+    name = "prepare",
+    description = "Seed the disks that the site's evacuation must move, and keep them fresh.")
+final class PrepareCommand extends SteeringCommand {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SITE",
+      description = "The site's folder. Default: the inventory that the cluster has.")
+  @Nullable Path siteDir;
+
+  @Option(names = "--watch", description = "Wait until each disk is seeded or blocked.")
+  boolean watch;
+
+  @Option(
+      names = "--end",
+      description = "Stop, and delete the seeds of the VMs that have not been asked to move.")
+  boolean end;
+
+  @Override
+  void ask(Builder command, ApiClient client) {
+    command.setSetPreparing(!end);
+  }
+
+  @Override
+  int run(ApiClient client) throws IOException, InterruptedException {
+    if (end && (watch || siteDir != null)) {
+      throw new BadInput("--end takes no site, and no --watch.");
+    }
+    Ack survey = siteDir == null ? null : survey(siteDir, client);
+    Ack ack = survey == null || survey.accepted() ? send(client) : survey;
+    if (!watch || !ack.accepted()) {
+      print(ack, out -> describe(ack, out));
+      return exitStatus(ack);
+    }
+    DiskStatus disks = follow(client);
+    print(
+        disks,
+        out -> {
+          out.println(
+              disks.vms() == 0
+                  ? "No disk has to move."
+                  : disks.blocked() > 0
+                      ? "Some disks cannot be seeded."
+                      : "Every disk is seeded, and is kept fresh.");
+          DisksCommand.describe(disks, disks.blocked(), out);
+        });
+    return disks.blocked() > 0 ? Exit.DOES_NOT_FIT : Exit.OK;
+  }
+
+  private Ack survey(Path folder, ApiClient client) throws IOException {
+    Site site = SiteReader.read(folder, spec.commandLine().getErr()::println);
+    if (!site.hasEvacuation()) {
+      throw new BadInput("The site has no `evacuate` to prepare for.");
+    }
+    String id = givenId == null ? UUID.randomUUID().toString() : givenId + "-survey";
+    return cluster.send(
+        client,
+        waves.control.proto.Command.newBuilder().setId(id).setSurvey(Inventories.encode(site)));
+  }
+
+  /** Agents may list disks that the files lack, so their listings are awaited first. */
+  private static DiskStatus follow(ApiClient client) throws IOException, InterruptedException {
+    try (var progress = new Progress()) {
+      for (boolean listed = false; ; Thread.sleep(LOOK_EVERY)) {
+        DiskStatus disks = client.status().disks();
+        if (listed && disks.seeded() + disks.blocked() == disks.vms()) {
+          return disks;
+        }
+        listed = listed || client.measurements().uncheckedHosts() == 0;
+        progress.update(
+            1 - disks.leftBytes() / Math.max(1, disks.bytes()), DisksCommand.line(disks));
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package waves.planner;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import waves.site.HallPair;
+import waves.site.Hop;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Store;
+
+/**
+ * What copying disks adds to a night. Seeds go in the night's order, and each VM follows its own.
+ *
+ * @param bytes what the copies lack
+ * @param wireBytes what the links carry for that
+ * @param linksS how long the links need for it
+ * @param bounds the busiest of the links, hosts, stores and single disks, the longest first
+ */
+public record SeedForecast(
+    double bytes, double wireBytes, double linksS, List<Forecast.Bound> bounds) {
+  static final SeedForecast NONE = new SeedForecast(0, 0, 0, List.of());
+
+  /** How long it takes while nothing else moves. */
+  public double timeS() {
+    return bounds.isEmpty() ? 0 : bounds.getFirst().timeS();
+  }
+
+  /** The work as it will stand after so much preparation. Each disk is taken to get its share. */
+  public static Backlog after(double preparedS, Backlog backlog, Map<Hop, LinkState> links) {
+    if (preparedS == 0 || backlog.disks().isEmpty()) {
+      return backlog;
+    }
+    double neededS = Planner.plan(backlog, Map.of(), links).forecast().seeding().timeS();
+    return backlog.prepared(Math.min(1, preparedS / neededS));
+  }
+
+  /** Puts off the rehearsed jobs until their disks are seeded, and returns the longer night. */
+  static Forecast addTo(Forecast night, List<Job> order, Backlog backlog, PlannedLinks links) {
+    if (backlog.disks().isEmpty()) {
+      return night;
+    }
+    var tally = new Tally(backlog);
+    Map<Job, Double> boundS = new LinkedHashMap<>();
+    Map<Job, Double> wireBytesUpTo = new HashMap<>();
+    for (Job job : order) {
+      double longestS =
+          job.obstacle != null
+              ? 0
+              : job.moves.stream().mapToDouble(move -> tally.add(job, move)).max().orElse(0);
+      if (longestS > 0) {
+        boundS.put(job, longestS);
+        wireBytesUpTo.put(job, tally.wireBytes);
+      }
+    }
+    double linksS = links.usable().timeS(tally.byHalls);
+    double timeS = night.timeS() + linksS;
+    for (Map.Entry<Job, Double> entry :
+        Double.isFinite(timeS) ? boundS.entrySet() : Map.<Job, Double>of().entrySet()) {
+      Job job = entry.getKey();
+      double delayS =
+          Math.max(
+              entry.getValue() - job.startS,
+              linksS * wireBytesUpTo.getOrDefault(job, 0.0) / Math.max(1, tally.wireBytes)
+                  - Math.max(0, job.releaseS()));
+      job.startS += Math.max(0, delayS);
+      job.dueS += Math.max(0, delayS);
+      job.endS += Math.max(0, delayS);
+      timeS = Math.max(timeS, job.endS);
+    }
+    Comparator<Forecast.Bound> longestFirst = Comparator.comparingDouble(bound -> -bound.timeS());
+    List<Forecast.Bound> own =
+        new ArrayList<>(tally.loads.values().stream().min(longestFirst).stream().toList());
+    List<Forecast.Bound> all = new ArrayList<>(own);
+    own.add(new Forecast.Bound(Forecast.Kind.LINKS, "", tally.wireBytes, linksS));
+    own.sort(longestFirst);
+    night
+        .bounds()
+        .forEach(bound ->
+            all.add(
+                bound.kind() == Forecast.Kind.LINKS
+                    ? new Forecast.Bound(
+                        bound.kind(),
+                        bound.name(),
+                        bound.bytes() + tally.wireBytes,
+                        bound.timeS() + linksS)
+                    : bound));
+    all.sort(longestFirst);
+    return night.with(new SeedForecast(tally.bytes, tally.wireBytes, linksS, own), timeS, all);
+  }
+
+  /** The work of the links and of each host, store and disk, as the moves are added. */
+  private static final class Tally {
+    final Map<HallPair, Double> byHalls = new HashMap<>();
+    final Map<String, Forecast.Bound> loads = new HashMap<>();
+    double bytes;
+    double wireBytes;
+    private final Backlog backlog;
+    private final double payloadShare;
+
+    Tally(Backlog backlog) {
+      this.backlog = backlog;
+      payloadShare = backlog.site().payloadShare();
+    }
+
+    /** Returns how long the busiest thing that the move's disks need has to work so far. */
+    double add(Job job, Job.PlannedMove move) {
+      if (!(backlog.disks().get(move.vm.name()) instanceof DiskMove disks)) {
+        return 0;
+      }
+      Site site = backlog.site();
+      double rewrittenS = job.endS + disks.leftBytes() / site.limits().streamBytesPerS();
+      double ownBytes =
+          disks.leftBytes()
+              + Math.min(
+                  (double) disks.bytes(),
+                  requireNonNullElse(move.vm.disks().writeBytesPerS(), 0.0) * rewrittenS);
+      var halls = new HallPair(move.from.hall(), job.hall);
+      double onWire = halls.isLocal() ? ownBytes : ownBytes * disks.packed() / payloadShare;
+      bytes += ownBytes;
+      wireBytes += halls.isLocal() ? 0 : onWire;
+      byHalls.merge(halls, onWire, Double::sum);
+      double longestS =
+          load("the disks of " + move.vm.name(), ownBytes, site.limits().streamBytesPerS());
+      for (Host host : move.to == null ? List.of(move.from) : List.of(move.from, move.to)) {
+        longestS =
+            Math.max(
+                longestS, load("the port of " + host.name(), onWire, host.migrationBytesPerS()));
+        if (move.to == null || !move.to.rackKey().equals(move.from.rackKey())) {
+          longestS =
+              Math.max(
+                  longestS,
+                  load(
+                      "the uplink of " + host.rackKey(),
+                      onWire,
+                      site.limits().rackBudgetBytesPerS()));
+        }
+        if (move.vm.disks().localBytes() > 0) {
+          longestS =
+              Math.max(
+                  longestS,
+                  load("the disks of host " + host.name(), ownBytes, host.disks().mostBytesPerS()));
+        }
+      }
+      for (Store store : site.stores()) {
+        if (store.bytesPerS() > 0
+            && (store.name().equals(disks.fromStore()) || store.name().equals(disks.toStore()))) {
+          longestS = Math.max(longestS, load("store " + store.name(), ownBytes, store.bytesPerS()));
+        }
+      }
+      return longestS;
+    }
+
+    private double load(String name, double moreBytes, double bytesPerS) {
+      double sum =
+          moreBytes + (loads.get(name) instanceof Forecast.Bound bound ? bound.bytes() : 0);
+      loads.put(name, new Forecast.Bound(Forecast.Kind.DISKS, name, sum, sum / bytesPerS));
+      return sum / bytesPerS;
+    }
+  }
+}

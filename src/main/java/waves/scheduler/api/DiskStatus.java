@@ -1,0 +1,101 @@
+package waves.scheduler.api;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import waves.site.Units;
+
+/**
+ * The disks that move, and every copy that no guest runs on.
+ *
+ * @param preparingSinceEpochMs null unless {@code prepare} is in force
+ * @param vms those whose disks have yet to move
+ * @param seeded those of them whose copies lack only late writes
+ * @param bytes the data on those disks
+ * @param leftBytes what their copies lack
+ * @param bytesPerS what is leased to them, on the wire
+ * @param forecastEpochMs when those that are being seeded will be, if any are
+ * @param seeds what needs attention first. Status has only the first hundred
+ * @param setAside status has only the first hundred
+ */
+public record DiskStatus(
+    @Nullable Long preparingSinceEpochMs,
+    int vms,
+    int seeded,
+    int blocked,
+    double bytes,
+    double leftBytes,
+    double bytesPerS,
+    @Nullable Long forecastEpochMs,
+    int setAsideCount,
+    double setAsideBytes,
+    List<SeedStatus> seeds,
+    List<SetAsideImage> setAside) {
+  public static final DiskStatus NONE =
+      new DiskStatus(null, 0, 0, 0, 0, 0, 0, null, 0, 0, List.of(), List.of());
+
+  /** How far one VM's disks have come, in the order in which they are listed. */
+  public enum SeedState {
+    BLOCKED,
+    COPYING,
+    /** The seed was given up, and a host has yet to clear it away. */
+    CLEARING,
+    WAITING,
+    SEEDED,
+    MOVED
+  }
+
+  /**
+   * The copies of one VM's disks.
+   *
+   * @param store the one that takes them, unless they are local
+   * @param wireBytes what seeding has put on the wire, up to a minute ago
+   * @param reason why it is blocked, or was given up
+   */
+  public record SeedStatus(
+      String vm,
+      SeedState state,
+      String source,
+      @Nullable String destination,
+      @Nullable String store,
+      long bytes,
+      double leftBytes,
+      double bytesPerS,
+      double wireBytes,
+      @Nullable String reason) {
+    /** All but the VM's name, for people. */
+    public String words() {
+      String to =
+          (destination == null ? "" : " to " + destination)
+              + (store == null ? "" : " (store %s)".formatted(store));
+      return "%s, %,.1f GiB from %s%s%s%s%s"
+          .formatted(
+              state.name().toLowerCase(Locale.ROOT),
+              bytes / Units.GIB,
+              source,
+              to,
+              leftBytes > 0 ? ", %,.1f GiB left".formatted(leftBytes / Units.GIB) : "",
+              bytesPerS > 0 ? " at %.2f Gbps".formatted(bytesPerS / Units.GBPS) : "",
+              reason == null ? "" : ": " + reason);
+    }
+  }
+
+  /**
+   * An image that a move has left behind.
+   *
+   * @param deleting a command has said to delete it, and its host has yet to
+   */
+  public record SetAsideImage(String vm, String host, String path, long bytes, boolean deleting) {}
+
+  /** The counts, for people. */
+  public String words() {
+    return "%,d of %,d VMs seeded%s; %,.1f of %,.1f GiB left%s"
+        .formatted(
+            seeded,
+            vms,
+            blocked > 0 ? ", %,d BLOCKED".formatted(blocked) : "",
+            leftBytes / Units.GIB,
+            bytes / Units.GIB,
+            bytesPerS > 0 ? ", at %.1f Gbps".formatted(bytesPerS / Units.GBPS) : "");
+  }
+}
