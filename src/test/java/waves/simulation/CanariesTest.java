@@ -104,11 +104,13 @@ class CanariesTest implements Parts {
     pass(200);
 
     assertThat(landed).hasSize(well + 3);
-    assertThat(drill.ledger().settings().getPaused()).isTrue();
+    assertThat(drill.ledger().fleet().evacuationPaused()).contains("waves move --back");
     assertThat(status().warnings()).filteredOn(words -> words.contains("no answer")).hasSize(3);
 
     cutOff = _ -> false;
-    drill.ask(Command.newBuilder().setSetPaused(false));
+    drill.ask(
+        Command.newBuilder()
+            .setSteerDrain(SteerDrain.newBuilder().setName(Goal.EVACUATION).setResume(true)));
     pass(200);
     assertThat(landed).hasSize(VMS);
     assertThat(status().warnings()).isEmpty();

@@ -171,7 +171,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case SET_PAUSED -> {
         ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
         if (!command.getSetPaused()) {
-          FailedChecks.accept(ledger, FailedChecks.EVACUATION);
+          FailedChecks.acceptAll(ledger);
         }
       }
       case SET_PREPARING -> {

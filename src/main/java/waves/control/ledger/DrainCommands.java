@@ -222,6 +222,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
   /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
   void pauseEvacuation(String why) {
     ledger.fleet().pauseEvacuation(Ascii.truncate(why, MOST_REASON_CHARS, "..."));
+    if (why.isEmpty()) {
+      FailedChecks.accept(ledger, FailedChecks.EVACUATION);
+    }
     AskDrain night = AskDrain.newBuilder().setName(Goal.EVACUATION).build();
     new EventRecords(ledger, epochMs)
         .ofDrain(Kind.DRAIN, night, "", why.isEmpty() ? "resumed" : "paused: " + why);

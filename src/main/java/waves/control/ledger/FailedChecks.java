@@ -70,16 +70,24 @@ public final class FailedChecks {
     }
   }
 
-  /** The operator resumes the drain, or with {@link #EVACUATION} everything, in spite of them. */
+  /** The operator resumes the drain in spite of its failures. */
   static void accept(Ledger ledger, long drain) {
-    for (VmState vm : drain == EVACUATION ? ledger.fleet().unwell() : of(ledger, drain)) {
+    forget(ledger, of(ledger, drain));
+  }
+
+  static void acceptAll(Ledger ledger) {
+    forget(ledger, ledger.fleet().unwell());
+  }
+
+  private static void forget(Ledger ledger, List<VmState> vms) {
+    for (VmState vm : vms) {
       ledger.fleet().observe(vm.name(), row -> row.clearFailedCheck());
     }
   }
 
   private static void pause(Ledger ledger, long id, String why, long epochMs) {
     if (id == EVACUATION) {
-      ledger.changeSettings(settings -> settings.setPaused(true));
+      new DrainCommands(ledger, epochMs).pauseEvacuation(why);
     }
     ledger.fleet().hostDrains().open().stream()
         .filter(drain -> drain.getId() == id)
