@@ -1,16 +1,15 @@
 package waves.planner;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
@@ -21,11 +20,11 @@ import waves.site.HallPair;
 import waves.site.Hop;
 
 /**
- * Plays the night as a flow of bytes: by {@link Precedence} and in order, each move takes what the
- * {@link Allocator} has free on the links, its hosts and its racks, and chatter follows the
- * switchovers. It sets each job's start and end.
+ * Plays the night as a flow of bytes: by {@link Precedence} and in order, each move that the {@link
+ * StartRule} lets begin takes what the {@link Allocator} has free on the links, its hosts and its
+ * racks, and chatter follows the switchovers. It sets each job's start and end.
  */
-final class Rehearsal {
+final class Rehearsal implements StartRule {
   /** How many moves may be passed over for want of a host or rack, before the links wait too. */
   private static final int LOOKAHEAD = 512;
 
@@ -54,13 +53,30 @@ final class Rehearsal {
   /** Stale once one of the rack's moves has ended. */
   private record Queued(double leftS, Resource rack) {}
 
+  /** How the moves between one pair of halls stand. */
+  static final class Pair {
+    /** How many have yet to cross. */
+    int left;
+
+    /** Its paths have rate left. */
+    boolean open;
+
+    // For one round: whether it has failed to fill those paths, and how many moves have been passed
+    // over, or want more rate.
+    boolean unused;
+    int passed;
+    int hungry;
+  }
+
   private final PlannedLinks links;
   private final HallTraffic chatter;
   private final Resources resources;
   private final Allocator allocator;
 
-  /** Of each job that has yet to cross, the halls that its moves go between. */
-  private final Multiset<HallPair> pairs = LinkedHashMultiset.create();
+  private final Map<HallPair, Pair> pairs = new LinkedHashMap<>();
+
+  /** Those between which some move has yet to cross. */
+  private final Set<HallPair> busy = Maps.filterValues(pairs, pair -> pair.left > 0).keySet();
 
   /** What the links carry between each pair in all. */
   private final Map<HallPair, Double> linkBytes = new LinkedHashMap<>();
@@ -93,14 +109,12 @@ final class Rehearsal {
   private final PriorityQueue<Queued> busiest =
       new PriorityQueue<>(Comparator.comparingDouble(queued -> -queued.leftS));
 
-  /** While the links can idle, moves run ahead only for a port that needs this long; else 0. */
-  private double criticalS;
+  /** How long the links need for what is left, and the busiest rack. */
+  private double linksS;
 
-  /** How many moves that wait for a rack have been passed over in this round. */
-  private final Multiset<HallPair> passed = HashMultiset.create();
+  private double rackS;
 
-  /** The pairs whose paths have rate left. */
-  private final Set<HallPair> open = new HashSet<>();
+  private boolean anyOpen;
 
   private Map<HallPair, Double> chatterNow = Map.of();
   private double leftLinkBytes;
@@ -242,12 +256,13 @@ final class Rehearsal {
     job.waitedForWindow = forwards && job.aheadS > 0;
     boolean firstBinds = forwards && job.staged && Double.isFinite(job.closesS);
     for (PlannedMove move : Precedence.ofMembers(job.moves, PlannedMove::timeS, firstBinds)) {
-      var stream = new Transfer(job, move, waiting.size());
+      Pair pair = pairs.computeIfAbsent(move.ports.halls(), _ -> new Pair());
+      var stream = new Transfer(job, move, pair, waiting.size());
 
       carried.add(stream.needs, move.bytes);
       addLeft(stream, move.bytes);
       addToLinks(stream, move.bytes);
-      pairs.add(stream.needs.halls());
+      pair.left++;
       waiting.add(stream);
     }
   }
@@ -349,7 +364,7 @@ final class Rehearsal {
     double usedShare = roomBytesPerS > 0 ? Math.min(usedBytesPerS / roomBytesPerS, 1) : 1;
     spells.add(new Forecast.Spell(nowS, usedShare, used, chatterNow));
     LinkRates room = links.room(chatterNow);
-    if (pairs.elementSet().stream().anyMatch(halls -> room.between(halls) <= 0)) {
+    if (busy.stream().anyMatch(halls -> room.between(halls) <= 0)) {
       chokedS += spanS;
     }
   }
@@ -403,7 +418,7 @@ final class Rehearsal {
   private void commit(Job job) {
     HallPair halls = job.pair();
     double before = job.staged ? job.chatterBytesPerS : chatter.on(halls);
-    job.moves.forEach(move -> pairs.remove(move.ports.halls()));
+    job.moves.forEach(move -> pair(move.ports.halls()).left--);
     job.endS = nowS;
     if (!job.staged) {
       job.underBytesPerS = before;
@@ -427,31 +442,54 @@ final class Rehearsal {
   private void feed() {
     chatterNow = chatter.byPair();
     allocator.links().offer(links.rehearsed(chatterNow, linkBytes.keySet()));
-    roomBytesPerS = allocator.links().usable().together(pairs.elementSet());
-    double rackS = busiestRackS();
-    criticalS =
-        Lookahead.linksCanIdle(leftLinkBytes / roomBytesPerS, rackS)
-            ? Lookahead.IDLE_SHARE * rackS
-            : 0;
-    passed.clear();
+    roomBytesPerS = allocator.links().usable().together(busy);
+    rackS = busiestRackS();
+    linksS = roomBytesPerS > 0 ? leftLinkBytes / roomBytesPerS : 0;
     waiting.review(nowS);
     noteLinks();
-    hungry.removeIf(this::topUp);
-    Multiset<HallPair> unfed = HashMultiset.create();
-    if (!open.isEmpty()) {
-      hungry.forEach(stream -> unfed.add(stream.needs.halls()));
+    pairs.values().forEach(pair -> pair.unused = false);
+    serveInTurn();
+    LinkShares shares = allocator.links();
+    busy.forEach(halls ->
+        pair(halls).unused = shares.free(halls) > UNUSED_SHARE * shares.usable().between(halls));
+    if (busy.stream().anyMatch(this::wereUnused)) {
+      serveInTurn();
     }
-    while (waiting.next(halls -> open.contains(halls) && unfed.count(halls) < LOOKAHEAD, nowS)
-        instanceof Transfer stream) {
-      if (!topUp(stream)) {
-        hungry.add(stream);
-        unfed.add(stream.needs.halls());
-      }
-    }
-    if (!open.isEmpty()) {
+    if (anyOpen) {
       hungry.removeIf(stream -> stream.bytesPerS == 0 && sendRaw(stream));
       List.copyOf(running).stream().filter(this::sendRaw).forEach(hungry::remove);
     }
+  }
+
+  private void serveInTurn() {
+    for (Pair pair : pairs.values()) {
+      pair.passed = 0;
+      pair.hungry = 0;
+    }
+    hungry.removeIf(this::topUp);
+    hungry.forEach(stream -> stream.pair.hungry++);
+    while (waiting.next(pair -> pair.open && pair.hungry < LOOKAHEAD, nowS)
+        instanceof Transfer stream) {
+      if (!topUp(stream)) {
+        hungry.add(stream);
+        // What is too little for this move to begin on is of no use to those behind it.
+        stream.pair.hungry += hasLinks(stream.needs) ? 1 : LOOKAHEAD;
+      }
+    }
+  }
+
+  @Override
+  public Allocator allocator() {
+    return allocator;
+  }
+
+  @Override
+  public boolean wereUnused(HallPair halls) {
+    return pair(halls).unused;
+  }
+
+  private Pair pair(HallPair halls) {
+    return Objects.requireNonNull(pairs.get(halls));
   }
 
   /** As the dispatcher does, where the links have enough left to make that quicker. */
@@ -481,24 +519,17 @@ final class Rehearsal {
 
   private void noteLinks() {
     LinkShares shares = allocator.links();
-    open.clear();
-    for (HallPair halls : pairs.elementSet()) {
-      if (shares.free(halls) > NEGLIGIBLE * shares.usable().between(halls)) {
-        open.add(halls);
-      }
-    }
+    anyOpen = false;
+    pairs.forEach((halls, pair) -> {
+      pair.open = pair.left > 0 && shares.free(halls) > NEGLIGIBLE * shares.usable().between(halls);
+      anyOpen |= pair.open;
+    });
   }
 
   /** Returns whether the stream now has all the rate that it can use. */
   private boolean topUp(Transfer stream) {
-    HallPair halls = stream.needs.halls();
-    if (open.isEmpty() || !open.contains(halls)) {
+    if (!stream.pair.open) {
       return false;
-    }
-    boolean begun = stream.isBegun();
-    boolean far = !begun && !halls.isLocal() && passed.count(halls) >= Lookahead.NEAR;
-    if (far && stream.job.moves.size() > 1 && stream.job.startS > nowS) {
-      return false; // A group does not begin out of turn for the sake of one member.
     }
     double top = stream.move.topBytesPerS;
     boolean waits = allocator.free(stream.awaited) <= NEGLIGIBLE * top;
@@ -506,10 +537,8 @@ final class Rehearsal {
       stream.awaited = allocator.tightest(stream.needs);
       waits = allocator.free(stream.awaited) <= NEGLIGIBLE * top;
     }
-    if (waits) {
-      passed.add(halls, !begun && stream.awaited.kind() == Resource.Kind.RACK ? 1 : 0);
-      return false;
-    } else if (far && !isWorthRunningAhead(stream.move.ports)) {
+    if (waits || (!stream.isBegun() && !mayBegin(stream))) {
+      stream.pair.passed += stream.isBegun() ? 0 : 1;
       return false;
     }
     setRate(stream, allocator.grant(stream.needs, stream.bytesPerS, top));
@@ -517,10 +546,22 @@ final class Rehearsal {
     return stream.bytesPerS >= (1 - NEGLIGIBLE) * top;
   }
 
-  private boolean isWorthRunningAhead(Needs ports) {
-    boolean critical = criticalS == 0;
+  private boolean mayBegin(Transfer stream) {
+    Needs ports = stream.move.ports;
+    return hasLinks(ports)
+        && hasPorts(ports)
+        && (stream.job.startS <= nowS
+            || mayPass(
+                Lists.transform(stream.job.moves, move -> move.ports),
+                stream.pair.passed,
+                StartRule.linksCanIdle(linksS, rackS)));
+  }
+
+  @Override
+  public boolean isCritical(Needs ports) {
+    boolean critical = false;
     for (int i = 0; i < ports.size() && !critical; i++) {
-      critical = leftS(ports.resource(i)) >= criticalS;
+      critical = leftS(ports.resource(i)) >= CRITICAL_PORT_SHARE * Math.max(linksS, rackS);
     }
     return critical;
   }

@@ -16,6 +16,7 @@ final class Transfer {
   final PlannedMove move;
   final Needs needs;
   final int turn;
+  final Rehearsal.Pair pair;
 
   double bytesPerS;
   double endS = Double.NaN;
@@ -34,7 +35,8 @@ final class Transfer {
 
   private int rounds;
 
-  Transfer(Job job, PlannedMove move, int turn) {
+  Transfer(Job job, PlannedMove move, Rehearsal.Pair pair, int turn) {
+    this.pair = pair;
     this.turn = turn;
     this.job = job;
     this.move = move;

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import waves.site.HallPair;
 
 /**
  * The moves of a {@link Rehearsal} that have no share of the links. Each comes up in the plan's
@@ -52,7 +51,7 @@ final class WaitingMoves {
   private final Consumer<Precedence> makeWay;
 
   /** By the halls that they go between, since each pair has its own room. */
-  private final Map<HallPair, Line> lines = new LinkedHashMap<>();
+  private final Map<Rehearsal.Pair, Line> lines = new LinkedHashMap<>();
 
   private int size;
 
@@ -80,8 +79,7 @@ final class WaitingMoves {
 
   private Line line(Transfer stream) {
     return lines.computeIfAbsent(
-        stream.needs.halls(),
-        _ -> new Line(new ArrayDeque<>(), new PriorityQueue<>(BY_PRECEDENCE)));
+        stream.pair, _ -> new Line(new ArrayDeque<>(), new PriorityQueue<>(BY_PRECEDENCE)));
   }
 
   /** Adds the next move in the plan's order. */
@@ -154,7 +152,7 @@ final class WaitingMoves {
    * The next move between such halls that waits for no window and for no other job, if there is
    * one.
    */
-  @Nullable Transfer next(Predicate<HallPair> open, double nowS) {
+  @Nullable Transfer next(Predicate<Rehearsal.Pair> open, double nowS) {
     while (nextDue(open, nowS) instanceof Transfer stream) {
       Job job = stream.job;
       boolean setsOut = job.staged && !apart.contains(job);
@@ -186,7 +184,7 @@ final class WaitingMoves {
                         job.timeS, job.maxSplitS, other.opensS - nowS, other.timeS));
   }
 
-  private @Nullable Transfer nextDue(Predicate<HallPair> open, double nowS) {
+  private @Nullable Transfer nextDue(Predicate<Rehearsal.Pair> open, double nowS) {
     Queue<Transfer> best = null;
     for (var pair : lines.entrySet()) {
       Line line = pair.getValue();

@@ -16,6 +16,7 @@ import waves.planner.LinkRates;
 import waves.planner.Needs;
 import waves.planner.Resource;
 import waves.planner.Resources;
+import waves.planner.StartRule;
 import waves.planner.Topology;
 import waves.planner.WireRate;
 import waves.site.HallPair;
@@ -25,12 +26,7 @@ import waves.site.Host;
  * The rate that the links, the hosts and the racks have left while it is being handed out, and
  * whether that is enough to begin a move on. Rates are on the wire.
  */
-final class Bandwidth {
-  /** No move begins on less than this share of its top rate. */
-  private static final double SLIVER_SHARE = 0.02;
-
-  /** While the links are full, none begins on a host or rack that has less than this share. */
-  private static final double PORT_SHARE = 0.3;
+final class Bandwidth implements StartRule {
 
   private final ClusterView cluster;
   private final Allocator allocator;
@@ -129,14 +125,15 @@ final class Bandwidth {
     LinkRates set =
         usable.topology().rates(hop -> controls.budgetBytesPerS(cluster.inventory(), hop.link()));
     budgets = set.isSameAs(budgets) ? budgets : set;
-    rooms.forEach(
-        (halls, room) -> room.wasIdle = freeBytesPerS(halls) > 0.1 * room.now().bytesPerS());
+    rooms.forEach((halls, room) ->
+        room.wasIdle = freeBytesPerS(halls) > UNUSED_SHARE * room.now().bytesPerS());
     allocator.links().offer(usable);
     rooms.forEach((halls, room) ->
         room.offer(usable().between(halls), budgets.between(halls), cluster.costs(halls), nowS));
   }
 
-  Allocator allocator() {
+  @Override
+  public Allocator allocator() {
     return allocator;
   }
 
@@ -160,8 +157,13 @@ final class Bandwidth {
     return allocator.links().free(halls);
   }
 
-  /** Whether some host or rack of the move has no rate to waste. */
-  boolean isCritical(Needs ports) {
+  @Override
+  public boolean wereUnused(HallPair halls) {
+    return of(halls).wasIdle;
+  }
+
+  @Override
+  public boolean isCritical(Needs ports) {
     return of(ports.halls()).backlogs.isCritical(ports);
   }
 
@@ -169,7 +171,8 @@ final class Bandwidth {
    * Whether a host with no time to lose stands idle, and only racks keep the move from it. Others
    * make way for such a move once it is admitted.
    */
-  boolean feedsIdleHost(Needs ports) {
+  @Override
+  public boolean feedsIdleHost(Needs ports) {
     for (int i = 0; i < ports.size(); i++) {
       Resource port = ports.resource(i);
       if (port.isOfHost() && allocator.free(port) <= PORT_SHARE * ports.topPerS() * ports.cost(i)) {
@@ -177,23 +180,5 @@ final class Bandwidth {
       }
     }
     return of(ports.halls()).backlogs.hasCriticalHost(ports);
-  }
-
-  boolean mayBegin(Needs ports) {
-    return freeBytesPerS(ports.halls())
-            > SLIVER_SHARE * ports.top(of(ports.halls()).now()).bytesPerS()
-        && hasPorts(ports);
-  }
-
-  /**
-   * Whether a move's hosts and racks have enough left to begin on. The least rate is a share of the
-   * stream limit, not of its own top rate, or it would go to a slow host far down the order.
-   */
-  boolean hasPorts(Needs ports) {
-    double free = allocator.free(ports);
-    PairRoom room = of(ports.halls());
-    return free > PORT_SHARE * ports.top(room.now()).bytesPerS()
-        || (free > SLIVER_SHARE * Math.min(ports.streamPerS(), room.now().bytesPerS())
-            && (room.wasIdle || isCritical(ports)));
   }
 }

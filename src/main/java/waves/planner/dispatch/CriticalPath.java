@@ -20,11 +20,11 @@ import waves.planner.Copy;
 import waves.planner.CostModel;
 import waves.planner.LinkRates;
 import waves.planner.Load;
-import waves.planner.Lookahead;
 import waves.planner.MemoryBytes;
 import waves.planner.MemoryRate;
 import waves.planner.Needs;
 import waves.planner.PreCopy;
+import waves.planner.StartRule;
 import waves.planner.WireRate;
 import waves.site.HallPair;
 import waves.site.Vm;
@@ -40,9 +40,6 @@ final class CriticalPath {
 
   /** What would take this share of the rest of the night has no time to lose. */
   private static final double CRITICAL_SHARE = 0.95;
-
-  /** The same for a host or a rack, which loses time between its moves. */
-  private static final double CRITICAL_PORT_SHARE = 0.85;
 
   /** Paths with no time to lose count this much beside such a host or rack. */
   private static final double BUSY_PATHS = 0.25;
@@ -226,7 +223,7 @@ final class CriticalPath {
                 / sum(halls -> bandwidth.of(halls).usual().bytesPerS());
         usualLinksS = dip * bytes / usableBytesPerS;
         usualLeftS = Math.max(countedPortS, usualLinksS);
-        backlogs.adopt(count.load, CRITICAL_PORT_SHARE * usualLeftS);
+        backlogs.adopt(count.load, StartRule.CRITICAL_PORT_SHARE * usualLeftS);
         countedRackS = backlogs.busiestRackS();
         for (HallPair halls : pairs) {
           PairRoom paths = bandwidth.of(halls);
@@ -408,12 +405,12 @@ final class CriticalPath {
 
   /** Whether some host or rack has no time to lose. */
   boolean isPortBound() {
-    return Math.max(countedHostS, countedPortS) >= CRITICAL_PORT_SHARE * usualLeftS;
+    return Math.max(countedHostS, countedPortS) >= StartRule.CRITICAL_PORT_SHARE * usualLeftS;
   }
 
   /** Whether some rack needs so much longer than the links that they can idle. */
   boolean linksCanIdle() {
-    return Lookahead.linksCanIdle(bytes / usableBytesPerS, countedRackS - (atS - countedAtS));
+    return StartRule.linksCanIdle(bytes / usableBytesPerS, countedRackS - (atS - countedAtS));
   }
 
   /**
@@ -427,7 +424,7 @@ final class CriticalPath {
     }
     double ports = 0;
     for (Migration migration : group.members()) {
-      int busy = busyFor(migration.ports(), CRITICAL_PORT_SHARE * usualLeftS);
+      int busy = busyFor(migration.ports(), StartRule.CRITICAL_PORT_SHARE * usualLeftS);
       // While this member rests, moves that can feed its ports go before its group.
       boolean rests = migration.schedule().wantedBytesPerS() == 0;
       ports = Math.max(ports, rests ? busy - 0.5 : busy);
@@ -446,7 +443,7 @@ final class CriticalPath {
 
   /** A rack goes before all else only once the links can idle. Until then it has a price. */
   private int busyFor(Needs path, double seconds) {
-    return Lookahead.linksCanIdle(usualLinksS, backlogs.rackS(path))
+    return StartRule.linksCanIdle(usualLinksS, backlogs.rackS(path))
         ? backlogs.portsBusyFor(path, seconds)
         : backlogs.hostsBusyFor(path, seconds);
   }
@@ -459,7 +456,8 @@ final class CriticalPath {
     double sum = 0;
     for (Migration migration : group.members()) {
       double rackS = backlogs.rackS(migration.ports());
-      if (rackS > CRITICAL_PORT_SHARE * usualLeftS && !Lookahead.linksCanIdle(usualLinksS, rackS)) {
+      if (rackS > StartRule.CRITICAL_PORT_SHARE * usualLeftS
+          && !StartRule.linksCanIdle(usualLinksS, rackS)) {
         sum += RACK_PRICE * Math.exp((rackS / usualLinksS - 1) / RACK_PRICE_STEP);
       }
     }

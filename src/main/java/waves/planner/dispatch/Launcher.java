@@ -11,7 +11,6 @@ import java.util.PriorityQueue;
 import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
 import waves.planner.LinkRates;
-import waves.planner.Lookahead;
 import waves.planner.Needs;
 import waves.planner.NightEnd;
 import waves.planner.Precedence;
@@ -173,7 +172,7 @@ final class Launcher {
       }
       vacancies.reckonFor(entry.precedence.priority());
       if ((vacancies.wantsMore(entry.unit.halls()) || !isCrowded(entry))
-          && (entry.isPressed() ? !isCrowded(entry) : hasPorts(entry, false))) {
+          && (entry.isPressed() ? !isCrowded(entry) : bandwidth.anyHasPorts(entry.ports, false))) {
         if (chatter.admits(entry.unit, nowS)) {
           start(entry, plan, nowS);
         } else if (entry.isPressed()
@@ -276,20 +275,16 @@ final class Launcher {
         wave = Math.max(wave, entry.wave);
       }
       if (passes > over && queue.lineOf(entry).higher(entry) instanceof QueueEntry next) {
-        looks.add(new Look(next, passes - over, passed + over));
+        looks.add(new Look(next, passes - over, passed + over * entry.ports.size()));
       }
     }
   }
 
-  /** Whether the unit has ports to start on, and reason to go before that many which have none. */
+  /** While enough moves stand ready for the links, more are launched only for critical ports. */
   private boolean mayPass(QueueEntry entry, int passed) {
-    int members = entry.ports.size();
     HallPair halls = entry.unit.halls();
-    boolean far = !halls.isLocal() && passed >= Lookahead.NEAR;
-    boolean early = (far || (members > 1 && passed > 0)) && criticalPaths.of(halls).linksCanIdle();
-    // Some member of a large group always has ports.
-    return hasPorts(entry, !vacancies.wantsMore(halls) || early)
-        && (!far || 2 * entry.ports.stream().filter(bandwidth::hasPorts).count() > members);
+    return (vacancies.wantsMore(halls) || bandwidth.anyHasPorts(entry.ports, true))
+        && bandwidth.mayPass(entry.ports, passed, criticalPaths.of(halls).linksCanIdle());
   }
 
   /** Whether the unit has been set aside to wait for a quiet spell. */
@@ -301,16 +296,6 @@ final class Launcher {
     queue.setAside(entry, "it waits for a busy spell to end, its own or a neighbour's", untilS);
     entry.awaitsQuiet = true;
     return true;
-  }
-
-  private boolean hasPorts(QueueEntry entry, boolean onlyCritical) {
-    for (Needs path : entry.ports) {
-      if (((!onlyCritical || bandwidth.isCritical(path)) && bandwidth.hasPorts(path))
-          || bandwidth.feedsIdleHost(path)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean start(QueueEntry entry, Current plan, double nowS) {

@@ -337,7 +337,8 @@ final class RateScheduler {
       MemberSchedule own = member.schedule();
       double wanted = member.isAble() ? member.usable(own.wantedBytesPerS()) : 0;
       boolean waiting = !member.isBegun() && own.wantedBytesPerS() > 0;
-      boolean hasRoom = waiting && bandwidth.mayBegin(member.ports());
+      boolean hasRoom =
+          waiting && bandwidth.hasLinks(member.ports()) && bandwidth.hasPorts(member.ports());
       member.setDue(
           member.to() == null
               || member.failures() > 0
