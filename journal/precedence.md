@@ -20,7 +20,8 @@ What only changes a night's cost, such as the price of a delay, stays in the dis
 
 One difference is kept on purpose. The rehearsal serves a window as soon as it may, and the night may wait until half of the slack is used.
 
-A request's priority belongs in `Precedence`, after `apart`. Both sides would then take rate from lower requests with no other change.
+A drain's priority went in second, after split groups with no time in hand, and not last as first meant: see [paths](paths.md).
+That entry also has `StartRule`, which took the rehearsal's own start checks.
 
 ## What it changed
 

@@ -76,10 +76,10 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
 
   @Option(
       names = "--advertise",
-      paramLabel = "LINK=ADDRESS:PORT",
+      paramLabel = "PATH=ADDRESS:PORT",
       description =
-          "What a source dials to reach this host over a link, or over every other link if LINK is"
-              + " *. Default: the listening address.")
+          "What a source dials to reach this host over a link or path, or over every other if PATH"
+              + " is *. Default: the listening address.")
   Map<String, String> advertise = new LinkedHashMap<>();
 
   @Option(

@@ -36,7 +36,10 @@ final class Placement {
 
   private static final double GOOD_COST = 1.5;
 
-  /** All hosts are looked at while the best so far holds a VM of the same soft group. */
+  /** A VM that has a host looks at no more, or a large hall would cost the square of its size. */
+  private static final int MOST_TRIED = 1000;
+
+  /** Still more hosts are looked at while the best so far holds a VM of the same soft group. */
   private static final double CROWDED_COST = 50;
 
   /** A busy writer wants a host with this much more than the rate at which it just converges. */
@@ -374,7 +377,8 @@ final class Placement {
     int found = 0;
     for (int tried = 0; tried < hosts.size(); tried++) {
       boolean crowded = best != null && bestCost >= CROWDED_COST && best.crowding(move.vm) > 0;
-      if (!crowded && found >= (bestCost < GOOD_COST ? CANDIDATES : MOST_CANDIDATES)) {
+      if ((!crowded && found >= (bestCost < GOOD_COST ? CANDIDATES : MOST_CANDIDATES))
+          || (found > 0 && tried >= MOST_TRIED)) {
         break;
       }
       cursor = (cursor + 1) % hosts.size();

@@ -39,7 +39,8 @@ public final class TrafficEstimate implements SampledTraffic {
   private static boolean covers(Site site, Set<String> sampledHosts) {
     Set<String> used = site.vms().stream().map(Vm::host).collect(toSet());
     return site.hosts().stream()
-        .filter(host -> host.hall().equals(site.evacuation().from()) && used.contains(host.name()))
+        .filter(host -> !site.hasEvacuation() || host.hall().equals(site.evacuation().from()))
+        .filter(host -> used.contains(host.name()))
         .allMatch(host -> sampledHosts.contains(host.name()));
   }
 

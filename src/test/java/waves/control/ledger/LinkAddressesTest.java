@@ -3,12 +3,14 @@ package waves.control.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.proto.AgentState;
 import waves.site.Link;
+import waves.site.LinkPath;
 
 class LinkAddressesTest {
   @ParameterizedTest
@@ -20,7 +22,9 @@ class LinkAddressesTest {
     List<Link> links =
         Stream.of(names.split(" ", -1)).map(name -> new Link(name, "a", "b", 1, 0)).toList();
     assertThat(links)
-        .map(link -> String.valueOf(LinkAddresses.of(agent, link.name(), links)))
+        .map(link ->
+            String.valueOf(
+                LinkAddresses.of(agent, LinkPath.of(link), Lists.transform(links, LinkPath::of))))
         .containsExactly(addresses.split(" ", -1));
   }
 
@@ -37,7 +41,9 @@ class LinkAddressesTest {
     AgentState agent = AgentState.newBuilder().putAllAddresses(given).build();
     List<Link> links = List.of(new Link("one", "a", "b", 1, 0), new Link("two", "a", "b", 1, 0));
     assertThat(links)
-        .map(link -> String.valueOf(LinkAddresses.of(agent, link.name(), links)))
+        .map(link ->
+            String.valueOf(
+                LinkAddresses.of(agent, LinkPath.of(link), Lists.transform(links, LinkPath::of))))
         .containsExactly(addresses.split(" ", -1));
   }
 }
