@@ -18,6 +18,10 @@ The leader then solves a second program (`PathShares`), which turns the pairs' r
 The old rule, the emptiest link first, cannot do that: with 42 Gbps of b's on the shared link and b's own link nearly idle, c is held to 42.
 Where no link is shared, that program is not run.
 
+A first version had a simplex method of its own (d82a32d7), on the guess that a library would be too slow for one program a grant.
+Commons Math takes 4.3 µs for `kestrel-three`'s, against 0.9 µs, which no leader notices. So the library stays.
+A test on random meshes found that a pair's rivals include its rivals' rivals, since a rival can make way only onto a path that is free.
+
 So everything that was a figure of "the links" is now a figure of a `HallPair`: room, dips, round trip, the line of waiting moves.
 The way back is one more pair, and its special cases went. A hall's own pair has a path of no link.
 

@@ -54,6 +54,9 @@ public final class LinkRates {
   double beside(HallPair halls, Map<HallPair, Double> others) {
     if (halls.isLocal()) {
       return UNLIMITED;
+    } else if (others.isEmpty()
+        && Arrays.stream(topology.paths(halls)).allMatch(path -> path.length == 1)) {
+      return Arrays.stream(topology.paths(halls)).mapToDouble(this::narrowest).sum();
     }
     PathFlows flows = newFlows();
     others.forEach((other, bytesPerS) ->

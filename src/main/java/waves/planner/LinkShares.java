@@ -1,10 +1,12 @@
 package waves.planner;
 
-import java.util.ArrayList;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import waves.site.HallPair;
 
 /**
@@ -15,7 +17,10 @@ public final class LinkShares {
   /** One pair's figures. What it is offered is NaN until it is needed. */
   private static final class Share {
     final HallPair halls;
-    final List<Share> rivals = new ArrayList<>();
+
+    /** Those that share a link with it, or with one of these: each can push the next aside. */
+    final Set<Share> rivals = new LinkedHashSet<>();
+
     double usedBytesPerS;
     double offeredBytesPerS = Double.NaN;
 
@@ -100,12 +105,14 @@ public final class LinkShares {
     Share share = shares.get(halls);
     if (share == null) {
       share = new Share(halls);
+      Set<Share> joined = new LinkedHashSet<>(List.of(share));
       for (Share other : shares.values()) {
         if (usable.topology().compete(halls, other.halls)) {
-          share.rivals.add(other);
-          other.rivals.add(share);
+          joined.add(other);
+          joined.addAll(other.rivals);
         }
       }
+      joined.forEach(each -> each.rivals.addAll(Sets.difference(joined, Set.of(each))));
       shares.put(halls, share);
     }
     return share;
