@@ -17,12 +17,14 @@ import waves.scheduler.api.FoundHosts.FoundHost;
 import waves.site.BadInput;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.HostDisks;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.SiteCheck;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.site.VmDisks;
 
 /** Makes a site of what the agents report, and says what it had to assume. */
 final class FoundSite {
@@ -67,12 +69,14 @@ final class FoundSite {
 
   private static Host host(FoundHost host) {
     return new Host(
-        host.host(),
-        host.hall().isEmpty() ? UNKNOWN : host.hall(),
-        host.rack().isEmpty() ? UNKNOWN : host.rack(),
-        (long) (Math.floor(4 * host.memoryBytes() * (1 - RESERVE) / Units.GIB) / 4 * Units.GIB),
-        host.cores(),
-        host.portBytesPerS() > 0 ? host.portBytesPerS() : ASSUMED_PORT_GBPS * Units.GBPS);
+            host.host(),
+            host.hall().isEmpty() ? UNKNOWN : host.hall(),
+            host.rack().isEmpty() ? UNKNOWN : host.rack(),
+            (long) (Math.floor(4 * host.memoryBytes() * (1 - RESERVE) / Units.GIB) / 4 * Units.GIB),
+            host.cores(),
+            host.portBytesPerS() > 0 ? host.portBytesPerS() : ASSUMED_PORT_GBPS * Units.GBPS)
+        .withDisks(
+            host.diskBytes() > 0 ? new HostDisks(host.diskBytes(), null) : HostDisks.UNSTATED);
   }
 
   private static Vm vm(FoundGuest guest, FoundHost host, Limits limits) {
@@ -89,7 +93,8 @@ final class FoundSite {
             null,
             null,
             List.of())
-        .withUuid(guest.uuid());
+        .withUuid(guest.uuid())
+        .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
   }
 
   private static List<Link> links(List<String> given, List<Host> hosts) {

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.control.leader.LeaderView;
+import waves.control.proto.DiskFolder;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.GuestState;
 import waves.control.proto.HostDescription;
 import waves.control.proto.Listing;
@@ -47,6 +49,7 @@ final class HostDescriptions {
                 host.getMemoryBytes(),
                 host.getCores(),
                 host.getPortBytesPerS(),
+                diskBytes(listing),
                 listing.getGuestsList().stream()
                     .filter(guest -> guest.getState() != GuestState.INCOMING)
                     .map(HostDescriptions::found)
@@ -59,6 +62,26 @@ final class HostDescriptions {
   }
 
   private static FoundGuest found(Guest guest) {
-    return new FoundGuest(guest.getVm(), guest.getUuid(), guest.getMemoryBytes(), guest.getVcpus());
+    return new FoundGuest(
+        guest.getVm(),
+        guest.getUuid(),
+        guest.getMemoryBytes(),
+        guest.getVcpus(),
+        localBytes(guest));
+  }
+
+  private static long diskBytes(Listing listing) {
+    return listing.getGuestsList().stream().mapToLong(HostDescriptions::localBytes).sum()
+        + listing.getDiskFoldersList().stream()
+            .filter(folder -> folder.getStore().isEmpty())
+            .mapToLong(DiskFolder::getFreeBytes)
+            .sum();
+  }
+
+  private static long localBytes(Guest guest) {
+    return guest.getDisksList().stream()
+        .filter(disk -> disk.getStore().isEmpty())
+        .mapToLong(GuestDisk::getDataBytes)
+        .sum();
   }
 }

@@ -13,6 +13,8 @@ public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
    *
    * @param hall empty if its agent was not told, and so is the rack
    * @param portBytesPerS 0 if its port does not tell its speed
+   * @param diskBytes its room for local disks, those of its guests included; 0 if it has no folder
+   *     for them
    */
   public record FoundHost(
       String host,
@@ -21,8 +23,10 @@ public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
       long memoryBytes,
       double cores,
       double portBytesPerS,
+      long diskBytes,
       List<FoundGuest> guests) {}
 
   /** A guest that is not merely arriving. Its UUID may be empty. */
-  public record FoundGuest(String vm, String uuid, long memoryBytes, double vcpus) {}
+  public record FoundGuest(
+      String vm, String uuid, long memoryBytes, double vcpus, long localDiskBytes) {}
 }
