@@ -77,7 +77,7 @@ run_waves() {
   case $kind in
   agent)
     export MALLOC_ARENA_MAX=1
-    options+=("@$agent_options")
+    options+=("@$agent_options" "-Djava.library.path=${jar%/*}/lib/native")
     local zstd=${jar%/*}/lib/native/libzstd-jni-${OSTYPE%%-*}-${HOSTTYPE/x86_64/amd64}.so
     [[ ! -f $zstd ]] || options+=("-DZstdNativePath=$zstd")
     use_cache agent

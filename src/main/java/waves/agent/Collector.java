@@ -3,8 +3,8 @@ package waves.agent;
 import waves.agent.compression.Buffers;
 
 /**
- * Gives back the memory of streams that have ended. Their buffers lie in the old generation, which
- * the JVM would grow to its limit before it collected it. A collection stops the agent for some 20
+ * Gives back the memory of streams that have ended. Their buffers lie outside the heap, and the JVM
+ * would let them reach its limit before it collected them. A collection stops the agent for some 20
  * ms, so it waits until no move is under way, or there is much to gain and no guest is stopped.
  */
 final class Collector {
@@ -14,6 +14,7 @@ final class Collector {
   private final Buffers buffers;
   private double dueAtS = Double.POSITIVE_INFINITY;
   private long keptBytes;
+  private long allocatedBeforeBytes;
 
   Collector(Buffers buffers) {
     this.buffers = buffers;
@@ -41,7 +42,8 @@ final class Collector {
 
   /** The young generation's garbage, which grows with the heap, is no reason. */
   void collectIfMuch(boolean switching) {
-    if (!switching && usedBytes() > keptBytes + keptBytes / 2 + MUCH_BYTES) {
+    long newBytes = Buffers.allocatedBytes() - allocatedBeforeBytes;
+    if (!switching && usedBytes() + newBytes > keptBytes + keptBytes / 2 + MUCH_BYTES) {
       collect();
     }
   }
@@ -49,6 +51,7 @@ final class Collector {
   private void collect() {
     System.gc();
     keptBytes = usedBytes();
+    allocatedBeforeBytes = Buffers.allocatedBytes();
   }
 
   private static long usedBytes() {

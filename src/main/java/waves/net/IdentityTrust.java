@@ -48,7 +48,8 @@ final class IdentityTrust extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authority.checkServerTrusted(chain, authType);
+    // TLS 1.3 has no type of key exchange to name, and this is the JDK's word for that.
+    authority.checkServerTrusted(chain, "UNKNOWN");
     checkIdentity(chain);
   }
 

@@ -12,17 +12,21 @@ public record Framing(int mtu) {
 
   public static final int FRAME_HEADER_BYTES = Long.BYTES;
 
-  /** Four TLS records. Longer frames are slower, since each is copied while it is in cache. */
-  public static final int MAX_PAYLOAD_BYTES = 65_000;
+  /** A full frame, of four TLS records. Fast lanes of real bytes have longer ones. */
+  public static final int USUAL_PAYLOAD_BYTES = 65_000;
 
-  private static final int RECORD_PAYLOAD_BYTES = 16_367;
+  private static final int RECORD_PAYLOAD_BYTES = 16_384;
 
-  /** A TLS 1.3 record's header, type, tag and the padding that the JDK adds. */
-  private static final int RECORD_OVERHEAD_BYTES = 38;
+  /** A TLS 1.3 record's header, type and tag. */
+  private static final int RECORD_OVERHEAD_BYTES = 22;
 
   /** A frame as it is written to the socket, in TLS records. */
   public static int socketBytes(int payloadBytes) {
-    int plain = FRAME_HEADER_BYTES + payloadBytes;
+    return sealedBytes(FRAME_HEADER_BYTES + payloadBytes);
+  }
+
+  /** So many bytes in TLS records. */
+  public static int sealedBytes(int plain) {
     return plain + Math.ceilDiv(plain, RECORD_PAYLOAD_BYTES) * RECORD_OVERHEAD_BYTES;
   }
 
@@ -43,6 +47,6 @@ public record Framing(int mtu) {
 
   /** The share of a busy stream's bytes on the wire that is payload. */
   public double payloadShare() {
-    return MAX_PAYLOAD_BYTES / ofFrame(socketBytes(MAX_PAYLOAD_BYTES));
+    return USUAL_PAYLOAD_BYTES / ofFrame(socketBytes(USUAL_PAYLOAD_BYTES));
   }
 }

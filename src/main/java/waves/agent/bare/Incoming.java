@@ -2,7 +2,6 @@ package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Qmp;
 import waves.net.SecureSocket;
 
@@ -22,7 +22,7 @@ final class Incoming implements WritableByteChannel {
 
   final long memoryBytes;
 
-  private final SocketChannel socket = SocketChannel.open(StandardProtocolFamily.UNIX);
+  private final SocketChannel socket = DestinationSocket.open();
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;

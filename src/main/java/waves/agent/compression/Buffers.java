@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Buffers for batches, passed from stream to stream. They lie outside the heap, since the library
@@ -13,11 +14,24 @@ public final class Buffers {
   /** Each size is this many times the last, so a host of many slow streams holds small buffers. */
   private static final int STEP = 4;
 
+  private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+
   private final int leastBytes;
   private final ListMultimap<Integer, ByteBuffer> spareByCapacity = ArrayListMultimap.create();
 
   Buffers(int leastBytes) {
     this.leastBytes = leastBytes;
+  }
+
+  /** A new buffer outside the heap. Only a collection frees it. */
+  public static ByteBuffer allocate(int capacity) {
+    ALLOCATED_BYTES.addAndGet(capacity);
+    return ByteBuffer.allocateDirect(capacity);
+  }
+
+  /** All that this process has ever had from {@link #allocate}. */
+  public static long allocatedBytes() {
+    return ALLOCATED_BYTES.get();
   }
 
   /** Its capacity also holds what zstd may make of so many bytes at worst, and a header. */
@@ -33,7 +47,7 @@ public final class Buffers {
         return spare.removeLast().clear().limit(bytes);
       }
     }
-    return ByteBuffer.allocateDirect(capacity).limit(bytes);
+    return allocate(capacity).limit(bytes);
   }
 
   /** Only the one thread that uses a buffer may give it back. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.DestinationSocket;
 import waves.net.SecureSocket;
 import waves.site.Json;
 
@@ -27,7 +28,7 @@ final class Arrival implements WritableByteChannel {
   private final String vm;
   private final Libvirt libvirt;
   private final Keeper keeper;
-  private final SocketChannel socket;
+  private final SocketChannel socket = DestinationSocket.open();
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
@@ -46,7 +47,7 @@ final class Arrival implements WritableByteChannel {
     this.libvirt = libvirt;
     this.keeper = keeper;
     try {
-      socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+      socket.connect(UnixDomainSocketAddress.of(path));
     } finally {
       Files.deleteIfExists(path);
     }

@@ -195,7 +195,8 @@ final class Compressor {
       int length = space.remaining();
       stream.lock.unlock();
       try {
-        bytes.get(space.array(), space.position(), length);
+        space.put(space.position(), bytes, bytes.position(), length);
+        bytes.position(bytes.position() + length);
       } finally {
         stream.lock.lock();
       }

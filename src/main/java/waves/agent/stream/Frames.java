@@ -22,7 +22,7 @@ final class Frames {
   static final int HEADER_BYTES = Framing.FRAME_HEADER_BYTES;
 
   /** The longest piece that this agent sends. */
-  static final int MAX_PAYLOAD_BYTES = Framing.MAX_PAYLOAD_BYTES;
+  static final int MAX_PAYLOAD_BYTES = 2 << 20;
 
   private static final int OFFSET_BITS = 40;
   private static final int OTHER_BITS = Long.SIZE - OFFSET_BITS;
@@ -56,7 +56,7 @@ final class Frames {
   /** Adds to a field that may span TLS records, and returns whether it is now whole. */
   static boolean collect(ByteBuffer from, ByteBuffer field) {
     int length = Math.min(from.remaining(), field.remaining());
-    field.put(from.array(), from.position(), length);
+    field.put(from.slice(from.position(), length));
     from.position(from.position() + length);
     return !field.hasRemaining();
   }

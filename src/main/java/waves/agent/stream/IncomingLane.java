@@ -59,6 +59,11 @@ final class IncomingLane implements Pump.Client {
     this.onClose = onClose;
   }
 
+  @Override
+  public IncomingStream stream() {
+    return stream;
+  }
+
   /** Has it tell the source what is new. */
   void poke() {
     Pump.Seat known = seat;

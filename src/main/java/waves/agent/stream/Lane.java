@@ -6,6 +6,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.site.Framing;
 
 /**
  * A stream's use of one link: its lease, its bucket, and the connections that share them. Guarded
@@ -14,14 +15,11 @@ import org.slf4j.LoggerFactory;
 final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
-  /** Each end of a connection is one thread. This many real bytes keep it about half busy. */
-  private static final double BYTES_PER_S_A_CONNECTION = 0.5e9;
-
-  private static final int MOST_BUSY_CONNECTIONS = 4;
+  /** This many real bytes keep a pump about half busy. */
+  private static final double BYTES_PER_S_A_PUMP = 1.5e9;
 
   /** No lane carries more, so a lease above this puts no more on the path. */
-  private static final double MOST_BYTES_PER_S =
-      2 * MOST_BUSY_CONNECTIONS * BYTES_PER_S_A_CONNECTION;
+  private static final double MOST_BYTES_PER_S = 4e9;
 
   /** Linux's default limit on a socket's buffer leaves about 2.8 MiB in flight. */
   private static final double BYTES_IN_FLIGHT_A_CONNECTION = 2.5 * (1 << 20);
@@ -66,7 +64,7 @@ final class Lane {
 
   void renew(Lease lease) {
     if (pacer.renew(lease, stream.settings.nowS())) {
-      fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes());
+      fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes(), pacer.bytesPerS());
       openStrands();
       wake();
     }
@@ -80,7 +78,7 @@ final class Lane {
    */
   private void openStrands() {
     double bytesPerS = Math.min(pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
-    double forCores = Math.min(bytesPerS / BYTES_PER_S_A_CONNECTION, MOST_BUSY_CONNECTIONS);
+    double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.MOST_A_STREAM);
     double pathS = answers < TELLING_ANSWERS ? 0 : quickestAnswerS;
     double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
     double needed = Math.ceil(Math.max(forCores, forBuffers));
@@ -99,7 +97,7 @@ final class Lane {
     double beforeS = pacer.roundTrip().seconds();
     pacer.roundTrip().resumed(nowS - sentAtS, nowS);
     if (pacer.roundTrip().seconds() != beforeS) {
-      fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes());
+      fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes(), pacer.bytesPerS());
     }
     if (fullSockets.note(areSocketsFull(), nowS - sentAtS, pacer.roundTrip().seconds(), nowS)) {
       LOG.warn(
@@ -127,6 +125,11 @@ final class Lane {
   /** The payload that is worth waiting for: longer frames waste less on headers. */
   int fullPayloadBytes() {
     return fullPayloadBytes;
+  }
+
+  /** A lane that has fallen behind its tokens may pass a full frame, up to this. */
+  int mostPayloadBytes() {
+    return Math.max(fullPayloadBytes, Framing.USUAL_PAYLOAD_BYTES);
   }
 
   /** The time between full frames. */
@@ -190,7 +193,7 @@ final class Lane {
         shortestBytes = Math.min(shortestBytes, connection.queuedBytes());
       }
     }
-    return shortestBytes + MOST_FRAMES_AHEAD * cost.ofFrame(Frames.MAX_PAYLOAD_BYTES);
+    return shortestBytes + MOST_FRAMES_AHEAD * cost.ofFrame(Framing.USUAL_PAYLOAD_BYTES);
   }
 
   /** As {@link Pacer#waitS}. Another connection's ack then ends a wait that has no end. */

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
 import waves.net.KernelSocket;
+import waves.site.Framing;
 
 /**
  * One TLS connection of a lane. A thread of its own dials it. Then a pump writes its frames as
@@ -23,7 +24,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   private static final double SLOW_LANE_S = 0.005;
 
   /** Then the replies are read, and the pump's other lanes have their turn. */
-  private static final int MOST_FRAMES_A_TURN = 8;
+  private static final int MOST_WRITES_A_TURN = 8;
 
   /** Retransmissions go unpaid for no longer than this, while answers come. */
   private static final double KERNEL_READ_EVERY_S = 0.005;
@@ -48,6 +49,9 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
 
   private double kernelReadAtS = Double.NEGATIVE_INFINITY;
   private long retransmittedBytes;
+
+  /** The rest of the frame that is being written, which is paid for. */
+  private ByteBuffer[] unsealed = NO_FRAME;
 
   /** What sealed bytes cost beyond their frame, as a TLS key update does. */
   private double owedBytes;
@@ -178,15 +182,13 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       channel.read(reader);
     }
     chargeRetransmissions();
-    for (int frames = 0; frames < MOST_FRAMES_A_TURN; frames++) {
+    for (int writes = 0; writes < MOST_WRITES_A_TURN; writes++) {
       if (!channel.hasUnsent()) {
-        ByteBuffer[] frame = nextFrame(seat, tick && frames == 0);
-        if (frame.length == 0) {
+        unsealed = unsealedBytes() > 0 ? unsealed : nextFrame(seat, tick && writes == 0);
+        if (unsealed.length == 0) {
           return;
         }
-        int payloadBytes = Frames.length(frame[0].getLong(0));
-        int extraBytes = channel.seal(frame) - WireCost.realFrameBytes(payloadBytes);
-        owedBytes = extraBytes > 0 ? lane.cost.ofWrite(extraBytes) : 0;
+        sealPart();
       }
       if (!mayWrite(seat)) {
         channel.hold();
@@ -197,6 +199,25 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       }
     }
     seat.comeBack(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
+  }
+
+  private void sealPart() throws IOException {
+    int before = unsealedBytes();
+    int extraBytes = channel.seal(unsealed) - Framing.sealedBytes(before - unsealedBytes());
+    owedBytes = extraBytes > 0 ? lane.cost.ofWrite(extraBytes) : 0;
+  }
+
+  private int unsealedBytes() {
+    int bytes = 0;
+    for (ByteBuffer part : unsealed) {
+      bytes += part.remaining();
+    }
+    return bytes;
+  }
+
+  @Override
+  public OutgoingStream stream() {
+    return stream;
   }
 
   @Override
@@ -244,7 +265,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         seat.comeBack(deadAtS, deadAtS);
         return NO_FRAME;
       }
-      int ready = Math.min(stream.outbox.readyBytes(), Frames.MAX_PAYLOAD_BYTES);
+      int ready = Math.min(stream.outbox.readyBytes(), lane.mostPayloadBytes());
       double earliestS =
           Cadence.waitS(lane, ready, Cadence.EARLY_SHARE, unanswered.lastSentAtS(), nowS);
       double dueS = Cadence.waitS(lane, ready, 1, unanswered.lastSentAtS(), nowS);

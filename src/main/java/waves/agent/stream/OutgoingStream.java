@@ -69,7 +69,8 @@ public final class OutgoingStream implements Closeable {
       StreamSettings settings, StreamId id, String destinationHost, Listener listener) {
     this.settings = settings;
     this.id = id;
-    this.context = settings.credentials().context(Identity.agent(destinationHost)::equals);
+    this.context =
+        TlsChannel.context(settings.credentials(), Identity.agent(destinationHost)::equals);
     this.listener = listener;
     this.outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
     this.intake = new Intake(this);

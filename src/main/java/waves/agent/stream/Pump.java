@@ -1,6 +1,7 @@
 package waves.agent.stream;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
@@ -34,6 +35,9 @@ final class Pump {
 
     /** Must close the connection. */
     void failed(IOException cause);
+
+    /** The stream that it belongs to. Any thread may ask. */
+    Closeable stream();
   }
 
   /** A selector counts in milliseconds. Longer waits are rounded up, and shorter ones are exact. */
@@ -52,7 +56,7 @@ final class Pump {
   private final Pumps pumps;
   private final DoubleSupplier clock;
   private final Selector selector = Selector.open();
-  private final TlsChannel.Scratch scratch = TlsChannel.Scratch.forFrames();
+  private final TlsChannel.Scratch scratch;
   private final List<Seat> seats = new CopyOnWriteArrayList<>();
   private final Consumer<SelectionKey> onReady = key -> ((Seat) key.attachment()).ready();
   private final Thread thread = StreamThreads.named("pump").unstarted(this::run);
@@ -60,13 +64,18 @@ final class Pump {
   private boolean busy;
   private double tickedAtS = Double.NEGATIVE_INFINITY;
 
-  Pump(Pumps pumps, DoubleSupplier clock) throws IOException {
+  Pump(Pumps pumps, DoubleSupplier clock, int scale) throws IOException {
+    scratch = TlsChannel.Scratch.forFrames(scale);
     this.pumps = pumps;
     this.clock = clock;
   }
 
   int seatCount() {
     return seats.size();
+  }
+
+  boolean serves(Closeable stream) {
+    return seats.stream().anyMatch(seat -> seat.client.stream().equals(stream));
   }
 
   Seat seat(TlsChannel channel, Client client) throws IOException {

@@ -2,7 +2,9 @@ package waves.agent.stream;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import waves.agent.compression.Buffers;
 
 /**
  * A moving span of a stream, in blocks. It uses the one freed last, which is still in the
@@ -15,8 +17,8 @@ final class Spool {
 
   private final BufferLimit limit;
   private final int blockBytes;
-  private final byte[] @Nullable [] blocks;
-  private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+  private final @Nullable ByteBuffer[] blocks;
+  private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
   private long firstBlock;
   private int usedBlocks;
   private int countedUsedBlocks;
@@ -27,28 +29,28 @@ final class Spool {
   Spool(int spanBytes, int usualSpanBytes, BufferLimit limit) {
     this.limit = limit;
     blockBytes = Math.clamp(usualSpanBytes / LEAST_BLOCKS, 1, MOST_BLOCK_BYTES);
-    blocks = new byte[Math.ceilDiv(spanBytes, blockBytes) + 1][];
+    blocks = new ByteBuffer[Math.ceilDiv(spanBytes, blockBytes) + 1];
   }
 
   /** The bytes from an offset on, as many of them as lie in one block. */
   ByteBuffer at(long offset, long mostBytes) {
     int slot = (int) (offset / blockBytes % blocks.length);
-    byte[] block = blocks[slot];
+    ByteBuffer block = blocks[slot];
     if (block == null) {
-      block = spare.isEmpty() ? new byte[blockBytes] : spare.pop();
+      block = spare.isEmpty() ? Buffers.allocate(blockBytes) : spare.pop();
       blocks[slot] = block;
       usedBlocks++;
       count();
     }
     int from = (int) (offset % blockBytes);
-    return ByteBuffer.wrap(block, from, Math.clamp(mostBytes, 0, blockBytes - from));
+    return block.slice(from, Math.clamp(mostBytes, 0, blockBytes - from));
   }
 
   /** Lets go of everything before an offset. All of it has been used. */
   void release(long offset) {
     for (; firstBlock < offset / blockBytes; firstBlock++) {
       int slot = (int) (firstBlock % blocks.length);
-      spare.push(blocks[slot]);
+      spare.push(Objects.requireNonNull(blocks[slot]));
       blocks[slot] = null;
       usedBlocks--;
       count();

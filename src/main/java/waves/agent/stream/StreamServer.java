@@ -45,7 +45,7 @@ public final class StreamServer implements Closeable {
 
   public StreamServer(StreamSettings settings, Address address) throws IOException {
     this.settings = settings;
-    context = settings.credentials().context(peer -> peer.role() == Role.AGENT);
+    context = TlsChannel.context(settings.credentials(), peer -> peer.role() == Role.AGENT);
     try {
       listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
       if (Route.isReal(address, settings.scale())) {

@@ -1,5 +1,6 @@
 package waves.agent.stream;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,14 +11,21 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.security.GeneralSecurityException;
+import java.security.Provider;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
+import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.Credentials;
@@ -25,6 +33,7 @@ import waves.net.Identity;
 import waves.net.KernelSocket;
 import waves.net.Revocations;
 import waves.net.SecureSocket;
+import waves.site.Framing;
 
 /**
  * A lane's TLS connection. It blocks while it is being opened, on a thread of its own, and never
@@ -43,22 +52,31 @@ final class TlsChannel implements Closeable {
     void take(ByteBuffer plain) throws IOException;
   }
 
-  /** Buffers that one thread's connections share. The JDK's fastest cipher code wants arrays. */
+  /** Buffers that one thread's connections share. */
   record Scratch(ByteBuffer wire, ByteBuffer plain) {
-    static Scratch forFrames() {
-      return of(2 * Frames.MAX_PAYLOAD_BYTES);
+    static Scratch forFrames(int scale) {
+      int wireBytes =
+          scale == 1 ? LEAST_PART_BYTES + 2 * RECORD_BYTES : 2 * Framing.USUAL_PAYLOAD_BYTES;
+      return new Scratch(
+          ByteBuffer.allocateDirect(wireBytes), ByteBuffer.allocateDirect(RECORD_BYTES));
     }
 
-    private static Scratch of(int wireBytes) {
-      return new Scratch(ByteBuffer.allocate(wireBytes), ByteBuffer.allocate(RECORD_BYTES));
+    private static Scratch forHandshake() {
+      return new Scratch(ByteBuffer.allocate(2 * RECORD_BYTES), ByteBuffer.allocate(RECORD_BYTES));
     }
   }
 
-  /** More than the longest TLS record, for which the JDK wants room at every step. */
+  /** A long frame is sealed and written in parts, which stay in the processor's cache. */
+  static final int LEAST_PART_BYTES = 240 << 10;
+
+  /** More than the longest TLS record. */
   private static final int RECORD_BYTES = 17 << 10;
 
   /** DSCP 1, lower effort (RFC 8622), in its place in the traffic class byte. */
   static final int LOWER_EFFORT = 1 << 2;
+
+  /** It costs half of the JDK's TLS, and is as quick in a first move as in later ones. */
+  private static final Provider BORING_SSL = Conscrypt.newProvider();
 
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
@@ -68,7 +86,7 @@ final class TlsChannel implements Closeable {
   private final SSLEngine engine;
   private final Supplier<Revocations> revoked;
   private Revocations checked = Revocations.NONE;
-  private Scratch scratch = Scratch.of(2 * RECORD_BYTES);
+  private Scratch scratch = Scratch.forHandshake();
 
   /** Received and not yet opened: part of a record, once a pump has the connection. */
   private ByteBuffer unopened = NOTHING;
@@ -83,7 +101,12 @@ final class TlsChannel implements Closeable {
     this.tcp = tcp;
     engine = context.createSSLEngine();
     engine.setUseClientMode(dials);
-    engine.setSSLParameters(Credentials.parameters());
+    SSLParameters parameters = Credentials.parameters();
+    // Conscrypt takes the kind of key from a suite of TLS 1.2, though that protocol stays off.
+    parameters.setCipherSuites(
+        ObjectArrays.concat(
+            parameters.getCipherSuites(), "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256"));
+    engine.setSSLParameters(parameters);
     try {
       tcp.setOption(StandardSocketOptions.TCP_NODELAY, true);
       tcp.setOption(StandardSocketOptions.SO_LINGER, 0);
@@ -92,6 +115,20 @@ final class TlsChannel implements Closeable {
     } catch (IOException e) {
       close();
       throw e;
+    }
+  }
+
+  /** A context for either end, whose handshake fails unless the peer's identity is accepted. */
+  static SSLContext context(Credentials credentials, Predicate<Identity> accepted) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLSv1.3", BORING_SSL);
+      context.init(
+          new KeyManager[] {credentials.keyManager()},
+          new TrustManager[] {credentials.trustManager(accepted)},
+          null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("BoringSSL has no TLS 1.3", e);
     }
   }
 
@@ -171,8 +208,8 @@ final class TlsChannel implements Closeable {
   }
 
   /**
-   * Encrypts a frame or less, and whatever TLS itself has to say. Nothing may be unsent, and {@link
-   * #flush} or {@link #hold} must come next. Returns how many bytes that makes.
+   * Encrypts as much as the scratch holds, and whatever TLS itself has to say. Nothing may be
+   * unsent, and {@link #flush} or {@link #hold} must come next. Returns how many bytes that makes.
    */
   int seal(ByteBuffer... plain) throws IOException {
     ByteBuffer wire = scratch.wire.clear();
@@ -180,10 +217,12 @@ final class TlsChannel implements Closeable {
     SSLEngineResult result;
     do {
       result = engine.wrap(plain, wire);
-      if (result.bytesProduced() == 0 && (last.hasRemaining() || wire.position() == 0)) {
+      if (result.bytesProduced() == 0
+          && (last.hasRemaining() || result.getStatus() != SSLEngineResult.Status.OK)) {
         throw new SSLException("cannot encrypt: " + result.getStatus());
       }
-    } while (last.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP);
+    } while ((last.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP)
+        && wire.remaining() >= RECORD_BYTES);
     unsent = wire.flip();
     return unsent.remaining();
   }

@@ -83,11 +83,12 @@ public final class Jvms {
           "-XX:TypeProfileLevel=0",
           "-XX:CompileCommand=dontinline,com.sun.crypto.provider.*::*");
 
-  /** The JDK's part of a frame. The agent's own would be compiled again at each turn of a move. */
+  /**
+   * The libraries' part of a frame. The agent's own would be compiled again at each turn of a move.
+   */
   private static final String ONLY_TLS =
       """
-      [{match: ["com/sun/crypto/provider/*.*", "javax/crypto/*.*", "sun/security/ssl/*.*",
-                "sun/nio/ch/*.*"], c2: {Exclude: false}},
+      [{match: ["org/conscrypt/*.*", "sun/nio/ch/*.*"], c2: {Exclude: false}},
        {match: "*.*", c2: {Exclude: true}}]
       """;
 

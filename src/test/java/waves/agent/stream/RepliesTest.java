@@ -195,7 +195,7 @@ class RepliesTest {
 
   /** A connection whose opening has been answered. */
   private TlsChannel dial(String name) throws IOException {
-    var context = Credentials.load(folder, Identity.agent("a")).context(_ -> true);
+    var context = TlsChannel.context(Credentials.load(folder, Identity.agent("a")), _ -> true);
     var source = new TlsChannel(SocketChannel.open(), context, () -> Revocations.NONE, true);
     source.connect(null, entrance);
     source.handshake(_ -> {});

@@ -164,8 +164,8 @@ class StreamTest implements OutgoingStream.Listener {
   @Test
   void aVeryFastLaneHasSeveralConnectionsAndOneAllowance() {
     Route route = one.route("one", 0);
-    outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
+    outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
     startIntoAStalledLinkAndSendOneAllowance();
 
     one.heal();
@@ -177,7 +177,7 @@ class StreamTest implements OutgoingStream.Listener {
   @Test
   void aWiderAllowanceAndLateAnswersOpenNoMoreConnections() {
     Route route = one.route("one", 0);
-    double bytesPerS = 0.9e9 * SCALE;
+    double bytesPerS = 2e9 * SCALE;
     outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.005 * bytesPerS, POSITIVE_INFINITY)));
     outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
@@ -214,8 +214,8 @@ class StreamTest implements OutgoingStream.Listener {
   @Test
   void connectionsThatWaitForEachOtherCarryOnAfterAStall() {
     Route route = one.route("one", 0);
-    outgoing.lease(Map.of(route, new Lease(1.2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() == 3 && outgoing.status().silentS() < 1);
+    outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
     one.stall();
     outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
