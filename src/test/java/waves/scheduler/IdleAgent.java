@@ -109,6 +109,9 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
       list(connection, message.getGrant());
     } else if (message.hasMembers()) {
       news = message.getMembers();
+    } else if (message.hasTimeOfDay()) {
+      var time = message.getTimeOfDay().toBuilder().setEpochMs(System.currentTimeMillis());
+      connection.send(ToScheduler.newBuilder().setTimeOfDay(time).build());
     } else if (message.hasProbe()) {
       var probed = Probed.newBuilder().setId(message.getProbe().getId());
       message.getProbe().getAddressesList().forEach(_ -> probed.addErrors("Connection refused"));
