@@ -75,6 +75,7 @@ class Cluster:
         self.link_gbps = round(budget_gbps / SHARE, 6)
         self.addresses = {host: free_address() for host in "ab"}
         self.commands: dict[str, list[str | Path]] = {}
+        self.files: dict[str, Path] = {}
         self.processes: dict[str, subprocess.Popen] = {}
         self.site.mkdir()
         (self.site / "site.yaml").write_text(json.dumps({
@@ -92,6 +93,15 @@ class Cluster:
 
     def up(self, carried_bytes: Callable[[], int], only: Callable[[str], str], link: str | None = None) -> None:
         """`only` gives the text that marks a host's QEMUs. With `link`, host b is reached at that address."""
+        self.configure(
+            carried_bytes, lambda host: f"qemu:{self.folder}/{host}?start={self.folder}/start&only={only(host)}")
+        if link:
+            self.commands["b"] += ["--advertise", f"*={link}"]
+        for name in self.commands:
+            self.start(name)
+
+    def configure(self, carried_bytes: Callable[[], int], hypervisor: Callable[[str], str]) -> None:
+        """Writes the cluster file and the certificates, and fills in `commands`."""
         ids = [f"scheduler-{i}" for i in range(3)]
         self.file.write_text(json.dumps({"credentials": "credentials", "schedulers": [
             {"id": name, "raft": free_address(), "agent": free_address(), "api": free_address()} for name in ids]}))
@@ -101,15 +111,10 @@ class Cluster:
             self.commands[name] = ["scheduler", "--id", name, "--data", self.folder / name,
                                    "--runtime", self.folder / f"{name}-run", "--counters", counters]
         for host, address in self.addresses.items():
-            driver = f"qemu:{self.folder}/{host}?start={self.folder}/start&only={only(host)}"
-            self.commands[host] = ["agent", "--host", host, "--listen", address, "--hypervisor", driver]
-        if link:
-            self.commands["b"] += ["--advertise", f"*={link}"]
-        for name in self.commands:
-            self.start(name)
+            self.commands[host] = ["agent", "--host", host, "--listen", address, "--hypervisor", hypervisor(host)]
 
     def start(self, name: str) -> None:
-        words = self.waves, *self.commands[name], "--cluster", self.file
+        words = self.waves, *self.commands[name], "--cluster", self.files.get(name, self.file)
         self.processes[name] = start(self.stack, self.logs / f"{name}.log", *words)
 
     def ask(self, *words: str | Path, check: bool = True) -> str:

@@ -1,0 +1,255 @@
+"""Linux guests that write and check two disks, on two hosts of either driver. bench/disks and checks/disks use them."""
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import time
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from two_hosts import MIB, ROOT, agent_monitors, spawn
+
+T = TypeVar("T")
+MEMORY_MIB = 128
+FORMATS = "qcow2", "raw"
+BLOCK, BLOCKS_A_DISK = 4096, 8192
+KERNEL_LINE = "console=null nokaslr mitigations=off no_timer_check cryptomgr.notests"
+
+
+def run(*words: str | Path) -> str:
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def until(found: Callable[[], T], what: str, limit_s: float = 180) -> T:
+    deadline = time.monotonic() + limit_s
+    while not (result := found()):
+        if time.monotonic() > deadline:
+            raise SystemExit(f"waited {limit_s} s for {what}")
+        time.sleep(0.01)
+    return result
+
+
+def block_of(write: int) -> int:
+    """As in disk_guest.c."""
+    return (write * 0x9E3779B97F4A7C15 % 2**64 >> 40) % (2 * BLOCKS_A_DISK)
+
+
+def peer_pid(line: socket.socket) -> int:
+    return struct.unpack("3i", line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+
+
+class Link:
+    """What some relays share. It can be cut, and carries at most so much a second towards their targets."""
+
+    def __init__(self, bytes_per_s: float = float("inf")) -> None:
+        self.bytes_per_s, self.carried, self.cut_until, self.free_at = bytes_per_s, 0, 0.0, 0.0
+
+    def carry(self, count: int) -> None:
+        self.carried += count
+        self.free_at = max(self.free_at, time.monotonic() - 0.02) + count / self.bytes_per_s
+        time.sleep(max(0.0, max(self.cut_until, self.free_at if count else 0) - time.monotonic()))
+
+
+class Relay:
+    """A TCP path over a link."""
+
+    def __init__(self, target: str, link: Link | None = None) -> None:
+        self.target, self.link = target, link or Link()
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.address = "%s:%d" % self.server.getsockname()
+        spawn(self.serve)
+
+    def serve(self) -> None:
+        while True:
+            near = self.server.accept()[0]
+            host, port = self.target.split(":")
+            try:
+                far = socket.create_connection((host, int(port)))
+            except OSError:
+                near.close()
+                continue
+            spawn(self.pump, near, far, True)
+            spawn(self.pump, far, near, False)
+
+    def pump(self, source: socket.socket, sink: socket.socket, forwards: bool) -> None:
+        with contextlib.suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 18):
+                self.link.carry(len(data) if forwards else 0)
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+class Guest:
+    """One VM. Each of its QEMUs dials a socket here, and so tells when it runs."""
+
+    def __init__(self, stack: contextlib.ExitStack, shared: Path, name: str) -> None:
+        self.name, self.console, self.witness = name, shared / f"{name}.out", shared / f"{name}.witness"
+        self.qemus: set[int] = set()
+        self.running: set[int] = set()
+        self.turns: list[tuple[float, str, int]] = []
+        self.on_event: Callable[[str], None] = lambda event: None
+        server = socket.socket(socket.AF_UNIX)
+        server.bind(str(self.witness))
+        server.listen()
+        spawn(lambda: [spawn(self.listen, server.accept()[0]) for _ in iter(int, 1)])
+        stack.callback(self.end)
+
+    def listen(self, line: socket.socket) -> None:
+        self.qemus.add(pid := peer_pid(line))
+        with contextlib.suppress(OSError), line:
+            line.sendall(b'{"execute": "qmp_capabilities"} {"execute": "query-status"}')
+            for message in map(json.loads, line.makefile()):
+                event = message.get("event") or message.get("return", {}).get("status", "")
+                if event in ("RESUME", "running"):
+                    self.running.add(pid)
+                elif event == "STOP":
+                    self.running.discard(pid)
+                if event in ("STOP", "RESUME"):
+                    at = message["timestamp"]
+                    self.turns.append((at["seconds"] + at["microseconds"] / 1e6, event, pid))
+                self.on_event(event)
+        self.running.discard(pid)
+        self.qemus.discard(pid)
+
+    def switchovers(self) -> list[tuple[float, float]]:
+        """When it stopped in one QEMU, and when it resumed in the next."""
+        turns = sorted(self.turns)
+        pairs = [(last, turn) for last, turn in zip(turns, turns[1:]) if last[2] != turn[2]]
+        if any((last[1], turn[1]) != ("STOP", "RESUME") for last, turn in pairs):
+            raise SystemExit(f"two copies of {self.name} have run: {turns[-6:]}")
+        return [(last[0], turn[0]) for last, turn in pairs]
+
+    def writes(self) -> int:
+        """How many writes it last said were acknowledged and synced."""
+        lines = re.findall(rb"<(\d+) (\d+) (\d+)>", self.console.read_bytes()[-200:] if self.console.exists() else b"")
+        writes, wrong, failed = map(int, lines[-1]) if lines else (0, 0, 0)
+        if wrong or failed:
+            raise SystemExit(f"{self.name} has found {wrong} wrong blocks, and {failed} of its calls have failed")
+        return writes
+
+    def await_writes(self) -> int:
+        before = self.writes()
+        until(lambda: self.writes() > before, f"{self.name} to write")
+        return self.writes()
+
+    def end(self) -> None:
+        for pid in list(self.qemus):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+
+class Hosts:
+    """Hosts a and b, with their folders in FOLDER. With `shared_disks`, both reach the same images, and none moves."""
+
+    def __init__(self, stack: contextlib.ExitStack, folder: Path, driver: str, shared_disks: bool = False) -> None:
+        self.stack, self.folder, self.driver, self.shared_disks = stack, folder, driver, shared_disks
+        self.shared = folder / "shared"
+        self.daemons: dict[str, subprocess.Popen] = {}
+        self.build_linux()
+        for host in "ab":
+            (folder / host / "disks").mkdir(parents=True)
+            self.start_libvirt(host) if driver == "libvirt" else self.write_start_program(host)
+
+    def build_linux(self) -> None:
+        kernel = max(Path("/boot").glob("vmlinuz-*"))
+        (root := self.shared / "root").joinpath("dev").mkdir(parents=True)
+        shutil.copy(kernel, self.shared / "kernel")
+        run("gcc", "-static", "-O2", "-o", root / "init", ROOT / "bench/disk_guest.c")
+        needed = run("/sbin/modprobe", "--all", "--show-depends", "--set-version", kernel.name.removeprefix("vmlinuz-"),
+                     "virtio_pci", "virtio_blk")
+        for i, module in enumerate(dict.fromkeys(re.findall(r"insmod (\S+)", needed))):
+            shutil.copy(module, root / chr(ord("a") + i))
+        subprocess.run("find . | cpio --quiet -o -H newc >../initrd", shell=True, check=True, cwd=root)
+
+    def write_start_program(self, host: str) -> None:
+        disks = " ".join(f"-blockdev {kind},node-name={kind},file.driver=file,file.filename={image} "
+                         f"-device virtio-blk-pci,id={kind}-disk,drive={kind}"
+                         for kind, image in zip(FORMATS, self.images(host, "$vm")))
+        (start := self.folder / host / "start").write_text(f"""#!/bin/sh
+vm=$1 bytes=$2
+shift 2
+exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -accel tcg,tb-size=32 {disks} \\
+  -kernel {self.shared}/kernel -initrd {self.shared}/initrd -append '{KERNEL_LINE}' \\
+  -chardev file,id=out,path={self.shared}/$vm.out,append=on -serial chardev:out \\
+  -qmp unix:{self.shared}/$vm.witness "$@"
+""")
+        start.chmod(0o755)
+
+    def start_libvirt(self, host: str) -> None:
+        (settings := self.folder / host / "etc/libvirt").mkdir(parents=True)
+        (self.folder / host / "agent").mkdir()
+        (settings / "libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
+        (settings / "qemu.conf").write_text(
+            f'stdio_handler = "file"\nsecurity_driver = "none"\nmax_core = 0\nshared_filesystems = ["{self.shared}"]\n')
+        with (self.folder / f"libvirt-{host}.log").open("a") as log:
+            self.daemons[host] = self.stack.enter_context(subprocess.Popen(
+                ["bash", ROOT / "src/main/resources/waves/lab/qemu/libvirt-host", self.folder / host],
+                stdin=subprocess.PIPE, stdout=log, stderr=log, bufsize=0))
+        self.start_daemon(host)
+        until(self.socket(host).exists, "libvirt to start")
+
+    def start_daemon(self, host: str) -> None:
+        os.write(self.daemons[host].stdin.fileno(), b"\n")
+
+    def daemon_pid(self, host: str) -> int:
+        with socket.socket(socket.AF_UNIX) as line:
+            line.connect(str(self.socket(host)))
+            return peer_pid(line)
+
+    def socket(self, host: str) -> Path:
+        return self.folder / host / "run/libvirt/libvirt-sock"
+
+    def libvirt_uri(self, host: str) -> str:
+        return f"qemu+unix:///session?socket={self.socket(host)}"
+
+    def hypervisor(self, host: str) -> str:
+        home = self.folder / host
+        start = (f"libvirt:{self.socket(host)}?folder={home}/agent" if self.driver == "libvirt"
+                 else f"qemu:{home}?start={home}/start")
+        return f"{start}&disks={home}/disks&only={home}/"
+
+    def images(self, host: str, vm: str) -> list[Path]:
+        return [(self.shared if self.shared_disks else self.folder / host / "disks") / f"{vm}.{kind}"
+                for kind in FORMATS]
+
+    def boot(self, name: str, data_mib: int) -> Guest:
+        """Starts a guest on host a. Each disk has a hole where half of the writes go, and then so much random data."""
+        guest = Guest(self.stack, self.shared, name)
+        first, second = self.images("a", name)
+        with second.open("wb") as image:
+            image.seek(BLOCK * BLOCKS_A_DISK // 2)
+            image.writelines(random.randbytes(MIB) for _ in range(data_mib))
+            image.truncate(image.tell() + 16 * MIB)
+        run("qemu-img", "convert", "-f", "raw", "-O", "qcow2", second, first)
+        home = self.folder / "a"
+        if self.driver == "qemu":
+            run(home / "start", name, str(MEMORY_MIB * MIB), *agent_monitors(home, name))
+            return guest
+        disks = "".join(f"<disk type='file'><driver type='{kind}'/><source file='{image}'/>"
+                        f"<target dev='vd{letter}' bus='virtio'/></disk>"
+                        for kind, image, letter in zip(FORMATS, (first, second), "ab"))
+        (definition := self.folder / f"{name}.xml").write_text(f"""
+<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <name>{name}</name><memory unit='MiB'>{MEMORY_MIB}</memory>
+  <os><type arch='x86_64' machine='pc'>hvm</type><kernel>{self.shared}/kernel</kernel>
+    <initrd>{self.shared}/initrd</initrd><cmdline>{KERNEL_LINE}</cmdline></os>
+  <features><acpi/><tcg><tb-cache unit='MiB'>32</tb-cache></tcg></features>
+  <devices><controller type='usb' model='none'/><memballoon model='none'/>{disks}
+    <serial type='file'><source path='{guest.console}' append='on'/></serial></devices>
+  <qemu:commandline><qemu:arg value='-chardev'/><qemu:arg value='socket,id=witness,path={guest.witness}'/>
+    <qemu:arg value='-mon'/><qemu:arg value='chardev=witness,mode=control'/></qemu:commandline>
+</domain>""")
+        run("virsh", "-c", self.libvirt_uri("a"), f"define {definition}; start {name}")
+        return guest
