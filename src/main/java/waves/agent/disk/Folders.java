@@ -30,6 +30,9 @@ public record Folders(Map<String, Path> byStore, String host) {
 
   /** The store whose folder holds a file. Of nested folders, the innermost counts. */
   public Optional<String> storeOf(String file) {
+    if (!file.startsWith("/")) {
+      return Optional.empty();
+    }
     Path path = RealPath.parse(file).normalize();
     return byStore.entrySet().stream()
         .filter(folder -> path.startsWith(folder.getValue()))
@@ -53,7 +56,7 @@ public record Folders(Map<String, Path> byStore, String host) {
   Path place(String store, String pathInFolder) throws IOException {
     Path folder = of(store);
     Path place = folder.resolve(pathInFolder).normalize();
-    if (!place.startsWith(folder)
+    if (!storeOf(place.toString()).equals(Optional.of(store))
         || place.equals(folder)
         || place.startsWith(folder.resolve(HIDDEN))) {
       throw new IOException(pathInFolder + " is no name for an image in " + folder);
