@@ -53,6 +53,9 @@ final class SeedSource {
   private double retryS = FIRST_RETRY_S;
   private Backlog backlog = new Backlog(Stage.UNSTARTED, 0, 0, 0);
 
+  /** The destination has said what it holds, since this agent began and the last attempt ended. */
+  private boolean heard;
+
   /** The totals of its earlier streams. */
   private Progress earlier = Progress.getDefaultInstance();
 
@@ -137,6 +140,12 @@ final class SeedSource {
     }
   }
 
+  /** An attempt takes the copies over, and may leave them to be checked or made again. */
+  void lend() {
+    close();
+    heard = false;
+  }
+
   /** Ends its stream, if it has one. */
   void close() {
     if (session instanceof Session open) {
@@ -186,13 +195,19 @@ final class SeedSource {
     if (session instanceof Session open
         && open.disks.outflow.backlog().stage() != Stage.UNSTARTED) {
       backlog = open.disks.outflow.backlog();
+      heard = true;
       open.stream.expect(Lanes.expectedBytes(backlog));
       if (open.disks.answers() > 1 || backlog.remainingBytes() == 0) {
         failure = "";
         retryS = FIRST_RETRY_S;
       }
     } else {
-      backlog = new Backlog(backlog.stage(), backlog.remainingBytes(), backlog.dirtyBytesPerS(), 0);
+      backlog =
+          new Backlog(
+              heard ? backlog.stage() : Stage.UNSTARTED,
+              backlog.remainingBytes(),
+              backlog.dirtyBytesPerS(),
+              0);
     }
     Progress.Builder disks = Lanes.withDisks(Progress.newBuilder(), backlog);
     Progress own =

@@ -79,7 +79,7 @@ final class Seeds implements TransferEffects {
   /** Ends a transfer's own stream, as when an attempt takes its copies over. */
   void closeStream(long transfer) {
     if (sources.get(transfer) instanceof SeedSource source) {
-      source.close();
+      source.lend();
     } else if (destinations.get(transfer) instanceof SeedDestination destination) {
       destination.close();
     }

@@ -145,6 +145,9 @@ abstract class DiskMovesContract {
     leader.order(transfer.getId(), SLOW, Order.newBuilder());
     until(() -> note().path("filled_to").asLong(), flushed -> flushed >= 2 * MIB);
     leader.order(transfer.getId(), 0, Order.newBuilder());
+    // The stream has stalled in mid-read, and a stop waits for every request on the disks.
+    assertThat(human("a", "stop") + human("a", "cont")).isBlank();
+    write("a");
     leader.restart("a");
     leader.restart("b");
     write("a");
@@ -153,6 +156,7 @@ abstract class DiskMovesContract {
     end(ready(), Outcome.ABORTED);
     assertThat(image("b", "raw")).doesNotExist();
     assertThat(note().path("checkpoint").asText()).isNotEmpty();
+    assertThat(leader.transfer("a", transfer.getId()).getStage()).isEqualTo(Stage.UNSTARTED);
     write("a");
     Attempt second = ready();
     assertThat(leader.attempt("a", second.getId()).getProgress().getDiskSentBytes())
