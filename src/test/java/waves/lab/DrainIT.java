@@ -1,0 +1,203 @@
+package waves.lab;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import waves.lab.cluster.Nodes;
+import waves.lab.cluster.RunFolder;
+import waves.lab.cluster.Survivors;
+import waves.net.ClusterFile;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.DrainStatus.Stage;
+import waves.scheduler.api.Verdict;
+import waves.scheduler.api.VmStatus;
+import waves.site.Json;
+
+/** Drains of hosts on a lab, during a night and through the death of the leader. */
+@Timeout(600)
+class DrainIT {
+  private static final int VMS = 12;
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  @TempDir Path scratch;
+  private final List<Process> started = new ArrayList<>();
+  private ApiClient client;
+
+  @BeforeEach
+  void startLab() throws Exception {
+    Path site = scratch.resolve("site");
+    Files.createDirectories(site.resolve("lab"));
+    Files.writeString(
+        site.resolve("site.yaml"),
+        """
+        links:
+          - {name: only, between: [old, new], gbps: 10}
+        migration_share: 0.7
+        rack_uplink_gbps: 100
+        stream_gbps: 4
+        max_downtime_ms: 2000
+        max_throttle_pct: 99
+        max_split_s: 600
+        vcpus_per_core: 4
+        evacuate: {from: old, to: new, within: 1h}
+        """);
+    Files.writeString(
+        site.resolve("hosts.csv"),
+        """
+        host,hall,rack,memory_gib,cores,migration_gbps
+        a,old,r0,64,16,25
+        sick,new,r1,64,16,25
+        b1,new,r2,64,16,25
+        b2,new,r2,64,16,25
+        """);
+    List<String> vms = new ArrayList<>(List.of("vm,host,memory_gib,vcpus,affinity_group"));
+    List<String> hosts = List.of("a", "a", "sick", "b1", "b2", "a");
+    for (int i = 0; i < VMS; i++) {
+      vms.add("vm-%d,%s,0.25,1,%s".formatted(i, hosts.get(i % 6), i < 4 ? "pair" + i / 2 : ""));
+    }
+    Files.write(site.resolve("vms.csv"), vms);
+    finish(start("lab", "up", site, "--out", out()), 0);
+    ClusterFile cluster = ClusterFile.read(out().resolve("cluster.json"));
+    client =
+        new ApiClient(
+            cluster, Credentials.load(cluster.credentials(), Identity.operator("lab")), PATIENCE);
+  }
+
+  @AfterEach
+  void stopLab() throws IOException {
+    started.forEach(Process::destroyForcibly);
+    Survivors.end(Survivors.of(new RunFolder(out())), Duration.ZERO);
+    client.close();
+  }
+
+  @Test
+  void drainsOutliveTheLeaderAndTheirCommandAndLaterNightsNeedNoWiping() throws Exception {
+    Object[] rolling = {"drain", "--rack", "r2", "--at-once", 1, "--when-empty", patchProgram()};
+    // With no budget the night stays under way, while moves within a hall go on.
+    steer("evacuate", out().resolve("site"), "--start", "+1h");
+    steer("budget", "only", 0);
+    steer("schedule", "--start", "now");
+    steer("drain", "--host", "sick", "--priority", 10);
+    Process first = command(rolling);
+    killLeader();
+    await().atMost(PATIENCE).until(() -> client.drain("sick").state() == DrainStatus.State.DONE);
+    await().atMost(PATIENCE).until(() -> calls().equals(List.of("begin b1")));
+    assertThat(client.drain("r2").hostsAt(Stage.WAITING)).containsExactly("b2");
+    assertThat(finish(command(rolling), 2)).contains("Another command");
+
+    first.destroyForcibly().waitFor();
+    Process second = command(rolling);
+    steer("budget", "only", "--reset");
+    awaitNight();
+    assertThat(client.vms()).extracting(VmStatus::host).containsOnly("b2");
+    Files.writeString(scratch.resolve("patched-b1"), "");
+    assertThat(finish(second, 1)).contains("the program failed on b2");
+    assertThat(client.drain("r2").state()).isEqualTo(DrainStatus.State.PAUSED);
+    assertThat(steer("status")).contains("1 drain paused", "r2: paused");
+    assertThat(client.vms()).extracting(VmStatus::host).containsOnly("b1");
+
+    Files.writeString(scratch.resolve("patched-b2"), "");
+    steer(rolling);
+    assertThat(calls())
+        .containsExactly(
+            "begin b1", "end b1", "begin b1", "end b1", "begin b2", "begin b2", "end b2");
+    assertThat(steer("drains"))
+        .contains("evacuation: done; 6 moved", "sick: done; 2 moved", "r2: ended");
+    assertThat(client.reportOfDrain("r2").vms()).hasSize(VMS);
+
+    steer("drain", "--end", "sick");
+    steer("return");
+    awaitNight();
+    assertThat(client.vms()).filteredOn(vm -> vm.host().equals("a")).hasSize(6);
+    steer("evacuate", out().resolve("site"));
+    awaitNight();
+    assertThat(client.vms()).extracting(VmStatus::hall).containsOnly("new");
+    finish(start("lab", "down", out()), 0);
+    finish(start("audit", out()), 0);
+  }
+
+  /** It waits for the test on b1, and fails on b2 until the test lets it succeed. */
+  private Path patchProgram() throws IOException {
+    Path program =
+        Files.writeString(
+            scratch.resolve("patch"),
+            """
+            #!/bin/sh
+            cd "$(dirname "$0")"
+            echo "begin $1" >>calls
+            while [ ! -e patched-b1 ] && [ -e "$0" ]; do sleep 0.1; done
+            [ -e "patched-$1" ] && echo "end $1" >>calls
+            """);
+    Files.createFile(scratch.resolve("calls"));
+    return Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  private List<String> calls() throws IOException {
+    return Files.readAllLines(scratch.resolve("calls"));
+  }
+
+  private void awaitNight() {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> client.status().verdict().outcome() == Verdict.Outcome.DONE);
+  }
+
+  private void killLeader() throws IOException {
+    await().atMost(PATIENCE).until(() -> client.drains().size() == 3);
+    String leader = client.status().leader();
+    for (JsonNode process :
+        Json.read(out().resolve("cluster.json"), JsonNode.class).get("processes")) {
+      if (process.get("name").asText().equals(leader)) {
+        ProcessHandle.of(process.get("pid").asLong()).orElseThrow().destroyForcibly();
+        return;
+      }
+    }
+    throw new AssertionError("the lab has no process " + leader);
+  }
+
+  private String steer(Object... words) throws IOException, InterruptedException {
+    return finish(command(words), 0);
+  }
+
+  private Process command(Object... words) throws IOException {
+    return start(
+        Stream.concat(Stream.of(words), Stream.of("--cluster", out().resolve("cluster.json")))
+            .toArray());
+  }
+
+  private static String finish(Process process, int status)
+      throws IOException, InterruptedException {
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isEqualTo(status);
+    return said;
+  }
+
+  private Process start(Object... words) throws IOException {
+    List<String> command = Nodes.java("-Duser.home=" + scratch, List.of(), Nodes.MAIN);
+    Stream.of(words).map(Object::toString).forEach(command::add);
+    started.add(new ProcessBuilder(command).redirectErrorStream(true).start());
+    return started.getLast();
+  }
+
+  private Path out() {
+    return scratch.resolve("out");
+  }
+}
