@@ -162,14 +162,16 @@ record DrainCommands(Ledger ledger, long epochMs) {
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       Fleet fleet = ledger.fleet();
-      for (VmState vm : fleet.withMatesOn(hostsOf(drain.getAsked()))) {
+      List<String> hosts =
+          Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream()).toList();
+      for (VmState vm : fleet.withMatesOn(hosts)) {
         if (vm.request().getCancelledThrough() >= drain.getId()) {
           fleet.request(vm.name(), row -> row.setCancelledThrough(drain.getId() - 1));
         }
       }
       FailedChecks.accept(ledger, drain.getId());
       put(next.clearPaused(), "resumed");
-      fleet.refreshOn(drain.getOutList());
+      fleet.refreshOn(hosts);
     } else if (!change.getPause().isEmpty()) {
       pause(drain, change.getPause());
     } else {

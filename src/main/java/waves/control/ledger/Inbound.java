@@ -23,7 +23,10 @@ public record Inbound(
     @Nullable VmState returning, Map<String, String> groupByHost, Map<String, String> drainByHost) {
   public static final Inbound NONE = new Inbound(null, Map.of(), Map.of());
 
-  /** A commit may yet be reverted, which renews its VM's request and splits its group. */
+  /**
+   * A commit may yet be reverted, which renews its VM's request and splits a group that has
+   * crossed.
+   */
   public static Inbound of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.files().fromHall();
@@ -38,7 +41,7 @@ public record Inbound(
     for (Attempt attempt : ledger.attempts().all()) {
       if (attempt.getOutcome() == Outcome.COMMITTED) {
         VmState vm = fleet.get(attempt.getVm());
-        groups.add(vm.group());
+        groups.add(MoveRecords.isInHall(fleet, attempt) ? "" : vm.group());
         returning = returning == null && isAskedInto(fleet, vm, hall) ? vm : returning;
       }
     }

@@ -170,6 +170,13 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       return;
     }
     named.replaceAll(attempt -> enlist(attempt.toBuilder()).build());
+    // The hosts that a group left in an earlier crossing may have been called safe since.
+    named.stream()
+        .filter(attempt -> attempt.getDrainsOnly() && !isInHall(fleet, attempt))
+        .map(attempt -> fleet.get(attempt.getVm()).group())
+        .distinct()
+        .filter(group -> !fleet.isCrossing(group))
+        .forEach(fleet.groups()::closeWayBack);
     Map<String, Attempt> groups = new TreeMap<>();
     for (int i = 0; i < named.size(); i++) {
       Attempt attempt = named.get(i);

@@ -269,4 +269,20 @@ class HostDrainsTest {
     steer(named("evacuation").setResume(true));
     assertThat(goal("db1")).isEqualTo("evacuation[b]");
   }
+
+  @Test
+  void laterDrainsOfAGroupReserveNoHostThatItLeftInTheNight() {
+    log = surveyed(SITE.withStaging());
+    log.evacuate(Evacuate.newBuilder());
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    drain(of("b1"));
+    long within = log.admit("db1", "b3", true);
+    log.commit(within);
+    assertThat(Inbound.of(log.ledger).groupByHost()).isEmpty();
+    log.settle(within, "b3", "b1");
+    drain(of("b2").addToHalls("c"));
+    log.cross("db2", "c1", true);
+    assertThat(Inbound.of(log.ledger).groupByHost()).containsOnlyKeys("b2");
+  }
 }
