@@ -46,7 +46,7 @@ final class DrainHistory {
     this.certain = certain;
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
-    atOnce = asked.value() == 0 ? hosts.size() : (int) asked.value();
+    atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
     later =
         requests.stream()
             .filter(one -> one.outcome() == Outcome.UNANSWERED || one.atS() >= asked.sentS())
@@ -108,7 +108,7 @@ final class DrainHistory {
   }
 
   static List<String> out(DrainShown shown) {
-    return Stream.concat(shown.emptying().stream(), shown.empty().stream()).toList();
+    return Stream.concat(shown.emptying().keySet().stream(), shown.empty().stream()).toList();
   }
 
   /** Whether the host may have been its own, and not yet given back, at some time in the span. */

@@ -8,8 +8,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import waves.audit.GuestHistory.Pause;
+import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.DrainShown;
 import waves.audit.evidence.Event.DrainsRead;
+import waves.audit.evidence.Event.Request;
 import waves.site.Vm;
 
 /** What the promises mean for a drain's hosts. Its guests are judged as the evacuation's are. */
@@ -118,19 +120,32 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
       findings.lack("drain %s may take out one of %s, and does not", drain.name, shown.waiting());
     }
     double sinceS = last.sentS() - CALLED_EMPTY_WITHIN_S;
-    for (String host : shown.emptying()) {
+    for (String host : shown.emptying().keySet()) {
       if (drain.surelyHasOut(host, sinceS, last.atS())
           && !night.faults.any(sinceS, last.atS())
           && isPlainlyEmpty(host, sinceS)) {
         findings.lack(
-            "drain %s does not call %s empty, which has long held nothing", drain.name, host);
+            "drain %s does not call %s empty, which has long held nothing: %s",
+            drain.name, host, shown.emptying().get(host));
       }
     }
+  }
+
+  /** Whether files may list it though it does not run, and the operator has not said so since. */
+  private boolean mayBeUnknown(GuestHistory guest) {
+    boolean listed = guest.runs.isEmpty();
+    for (Request request : night.requests) {
+      listed |= request.action() == Action.HALLS && guest.diedBy(request.atS());
+      listed &= request.action() != Action.GONE || !request.names().contains(guest.vm().name());
+    }
+    return listed;
   }
 
   /** A store may serve from it, and a split group may turn back to it. */
   private boolean isPlainlyEmpty(String host, double sinceS) {
     return night.site.stores().isEmpty()
+        && night.guests().stream()
+            .noneMatch(guest -> guest.host().equals(host) && mayBeUnknown(guest))
         && night.guests().stream()
             .noneMatch(guest ->
                 guest.stays.stream()

@@ -38,7 +38,12 @@ final class DurableCheck {
 
   private static void checkHost(
       Night night, GuestHistory guest, StatusRead read, Findings findings) {
-    if (!guest.runs.isEmpty() && !mayHaveOwned(night, guest, read)) {
+    // One that no files list leaves status when it ends.
+    boolean forgotten =
+        read.host().isEmpty()
+            && !night.listed.contains(read.vm())
+            && guest.wasDead(read.sentS(), read.atS());
+    if (!guest.runs.isEmpty() && !forgotten && !mayHaveOwned(night, guest, read)) {
       findings.lack(
           "at %.3f s status put %s on %s, where it was not",
           night.since(read.sentS()), read.vm(), read.host());

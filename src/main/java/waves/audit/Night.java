@@ -41,6 +41,10 @@ public final class Night {
   final Steering steering;
   final List<LinkHistory> links;
   final Groups groups;
+
+  /** The VMs that the run began with. */
+  final Set<String> listed;
+
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
   final List<Event.Image> images;
@@ -91,6 +95,7 @@ public final class Night {
     this.world = world;
     this.closed = closed;
     site = world.site();
+    listed = run == null ? world.guests().keySet() : run.listed;
     site.hosts().forEach(host -> hosts.put(host.name(), host));
     site.vms().forEach(vm -> guests.put(vm.name(), new GuestHistory(vm)));
     List<Event> events = new ArrayList<>();

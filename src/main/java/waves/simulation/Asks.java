@@ -1,7 +1,9 @@
 package waves.simulation;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -131,7 +133,12 @@ public final class Asks {
                 new Event.DrainShown(
                     drain.name(),
                     drain.hostsAt(DrainStatus.Stage.WAITING),
-                    drain.hostsAt(DrainStatus.Stage.EMPTYING),
+                    drain.hosts().stream()
+                        .filter(host -> host.stage() == DrainStatus.Stage.EMPTYING)
+                        .collect(
+                            toImmutableMap(
+                                DrainStatus.DrainedHost::host,
+                                host -> Strings.nullToEmpty(host.reason()))),
                     drain.hostsAt(DrainStatus.Stage.EMPTY)))
             .toList());
   }

@@ -130,6 +130,6 @@ public final class ScriptPlayer {
   public synchronized boolean awaitsDrains() {
     return lastRead.sentS() < lastChangeS
         || lastRead.drains().stream()
-            .anyMatch(drain -> drain.emptying().stream().anyMatch(tenants::holdsNothing));
+            .anyMatch(drain -> drain.emptying().keySet().stream().anyMatch(tenants::holdsNothing));
   }
 }

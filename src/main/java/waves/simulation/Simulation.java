@@ -12,7 +12,6 @@ import waves.audit.evidence.EvidenceFiles;
 import waves.control.SchedulerCore;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -258,7 +257,7 @@ public final class Simulation {
         || scene.world.defects().mendsAfter(scene.nightS() - FRUITLESS_S)
         || (ledger != null
             && ledger.fleet().all().stream()
-                .filter(VmState::due)
+                .filter(vm -> vm.goal() != null)
                 .anyMatch(vm -> Double.isFinite(scene.world.guest(vm.name()).nextChange(sinceS))));
   }
 

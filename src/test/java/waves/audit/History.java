@@ -80,7 +80,7 @@ final class History {
                 new Event.DrainShown(
                     "patch",
                     words.splitToList(waiting),
-                    words.splitToList(emptying),
+                    Maps.toMap(words.split(emptying), _ -> "it holds one"),
                     words.splitToList(empty)))));
   }
 

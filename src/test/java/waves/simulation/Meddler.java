@@ -40,6 +40,7 @@ final class Meddler {
   private final SiteFiles files;
   private final Upheavals upheavals;
   private final List<Command.Builder> undo = new ArrayList<>();
+  private boolean draining;
   private int unanswered;
   private double watchAtS;
 
@@ -58,20 +59,23 @@ final class Meddler {
 
   /** Reads every VM now and then, so that the audit knows which were blocked. */
   void keepWatch(double nightS, int vmsLeft) {
-    if (vmsLeft > 0 && nightS >= watchAtS) {
+    if ((vmsLeft > 0 || draining) && nightS >= watchAtS) {
       watchAtS = nightS + WATCH_S;
       simulation.operator.read(simulation.vms(), _ -> {});
       vouchForDeletedMembers();
     }
   }
 
-  /** Status asks for this word where a member was deleted before any agent had listed it. */
+  /**
+   * Status asks for this word where a member, or a VM on a drained host, was deleted before any
+   * agent had listed it.
+   */
   private void vouchForDeletedMembers() {
     for (Vm vm : site.vms()) {
       if (simulation.ledger() instanceof Ledger ledger
           && ledger.fleet().find(vm.name()) instanceof VmState known
           && known.missing()
-          && !known.group().isEmpty()
+          && (draining || !known.group().isEmpty())
           && !files.anyCopyOf(vm)) {
         ask(Command.newBuilder().setResolveGone(vm.name()));
       }
@@ -274,6 +278,7 @@ final class Meddler {
 
   /** Has each of these drains go on. */
   void resume(List<ScriptedCommand> drains) {
+    draining = !drains.isEmpty();
     drains.stream()
         .map(ScriptedCommand::command)
         .filter(Command::hasDrain)

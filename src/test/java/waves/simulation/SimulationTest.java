@@ -34,6 +34,18 @@ class SimulationTest {
     assertThat(ordeal(seed).failures()).as("see bench/faults %d", seed).isEmpty();
   }
 
+  static LongStream seedsWithDrains() {
+    return LongStream.rangeClosed(1, 24);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seedsWithDrains")
+  void andBesideChurnAndDrains(long seed) {
+    assertThat(new Ordeal(Ordeal.Kind.DRAINS, seed, Policies.waves(Order.GRAPH)).run().failures())
+        .as("see bench/faults --drains %d", seed)
+        .isEmpty();
+  }
+
   @Test
   void oneSeedGivesOneRun() {
     List<Event> evidence = ordeal(7).evidence();

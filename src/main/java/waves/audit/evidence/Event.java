@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One thing that a witness saw. No scheduler or agent is a witness.
@@ -224,8 +225,12 @@ public sealed interface Event {
   /** What status said of the drains of hosts, asked at {@code sentS}. */
   record DrainsRead(double sentS, double atS, List<DrainShown> drains) implements Event {}
 
-  /** One drain's hosts in a read. It has given back all others. */
-  record DrainShown(String name, List<String> waiting, List<String> emptying, List<String> empty) {}
+  /**
+   * One drain's hosts in a read, with why each that it is emptying is not empty. It has given back
+   * all others.
+   */
+  record DrainShown(
+      String name, List<String> waiting, Map<String, String> emptying, List<String> empty) {}
 
   /**
    * The injector is about to apply a fault.
