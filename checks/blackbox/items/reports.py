@@ -76,7 +76,7 @@ def own_record(h):
 
 def drop_row(h):
     report = next(report for report in h.of("report") if report["stage"] == "restarted")
-    report["rows"].remove(rows(h)[h.switchovers[0].vm])
+    report["rows"].remove(next(rows(h)[pause.vm] for pause in h.switchovers if pause.vm in rows(h)))
 
 
 @item("report-moves", spoil("to_host", "a-2"), spoil("attempts", "0"), spoil("switch_utc", "2001-01-01T00:00:00Z"),
