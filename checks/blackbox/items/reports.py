@@ -74,9 +74,13 @@ def own_record(h):
         yield unless(not after["racks"]["safe"], lambda: f"evacuation {night.number} still calls {after['racks']} safe")
 
 
+def first_row(h):
+    return next(rows(h)[pause.vm] for pause in h.switchovers if pause.vm in rows(h))
+
+
 def drop_row(h):
     report = next(report for report in h.of("report") if report["stage"] == "restarted")
-    report["rows"].remove(next(rows(h)[pause.vm] for pause in h.switchovers if pause.vm in rows(h)))
+    report["rows"].remove(first_row(h))
 
 
 @item("report-moves", spoil("to_host", "a-2"), spoil("attempts", "0"), spoil("switch_utc", "2001-01-01T00:00:00Z"),
@@ -152,7 +156,7 @@ def costs(h, arrivals, night, vm):
 
 
 def forget_bytes(h):
-    rows(h)[h.switchovers[0].vm].update(sent_gib="0")
+    first_row(h).update(sent_gib="0")
 
 
 def forget_pause(h):

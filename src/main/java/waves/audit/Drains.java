@@ -4,6 +4,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.audit.evidence.Event.Action;
+import waves.audit.evidence.Event.Outcome;
 
 /** Which of a run's drains of hosts ask for which moves. */
 record Drains(Night night) {
@@ -18,6 +20,48 @@ record Drains(Night night) {
         .filter(drain -> possibleHalls(drain, night.hall(from), toS).contains(night.hall(to)))
         .filter(drain -> drain.paused().least(fromS, toS) == 0)
         .filter(drain -> cancelled(drain, vm, toS).least(fromS, toS) == 0);
+  }
+
+  /** Whether a move back, of the guest or a mate, may have asked to undo a drain's move so. */
+  boolean mayUndo(GuestHistory guest, String to, double fromS, double toS) {
+    String vm = guest.vm().name();
+    boolean crosses = !night.hall(guest.hostAt(fromS)).equals(night.hall(to));
+    return !night.drains.isEmpty()
+        && night.requests.stream()
+            .filter(back ->
+                back.action() == Action.MOVE_BACK
+                    && back.outcome() != Outcome.REFUSED
+                    && back.sentS() <= toS)
+            .filter(back ->
+                guest.pauses.stream()
+                    .noneMatch(move ->
+                        move.moved() && back.atS() < move.stopS() && move.resumeS() < fromS))
+            .filter(back ->
+                night.requests.stream()
+                    .noneMatch(cancel ->
+                        cancel.action() == Action.CANCEL
+                            && cancel.outcome() == Outcome.ACKNOWLEDGED
+                            && cancel.names().contains(vm)
+                            && back.atS() < cancel.sentS()
+                            && cancel.atS() < fromS))
+            .anyMatch(back ->
+                night
+                    .named(
+                        crosses
+                            ? night.groups.possibleUnit(vm, back.sentS(), back.atS())
+                            : Set.of(vm))
+                    .stream()
+                    .filter(named -> back.names().contains(named.vm().name()))
+                    .anyMatch(named -> mayHaveLeft(named, night.hall(to), back.atS())));
+  }
+
+  private boolean mayHaveLeft(GuestHistory guest, String hall, double byS) {
+    return guest.pauses.stream()
+        .filter(move -> move.moved() && move.stopS() <= byS && night.hall(move.from()).equals(hall))
+        .anyMatch(move ->
+            mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
+                .findAny()
+                .isPresent());
   }
 
   /** Whether any may have had the host of the VM or of a mate. */

@@ -87,7 +87,8 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
     double fromS = move.stopS();
     double toS = move.resumeS();
     Vm vm = guest.vm();
-    return new Drains(night)
+    return !new Drains(night).mayUndo(guest, move.to(), fromS, toS)
+        && new Drains(night)
             .mayAsk(guest, move.from(), move.to(), fromS, toS)
             .toList()
             .equals(List.of(drain))

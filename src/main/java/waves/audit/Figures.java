@@ -98,7 +98,7 @@ final class Figures {
     if (Double.isFinite(night.firstEvacuatedS)) {
       all.add(
           drain(
-              "evacuation",
+              Summary.EVACUATION,
               night.startS,
               left,
               (guest, move) ->

@@ -2,6 +2,7 @@ package waves.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -127,7 +128,13 @@ public final class Night {
     groups = run == null ? new Groups(site, requests, gaps) : run.groups;
     steering =
         new Steering(
-            site, guests, run == null ? guests : run.guests, groups, faults, requests, unwitnessed);
+            site,
+            guests,
+            run == null ? guests : run.guests,
+            groups,
+            faults,
+            Lists.transform(requests, this::doubtedIfItMayUndo),
+            unwitnessed);
     bytesPerRealByte = runs.isEmpty() ? 0 : runs.getFirst().bytesPerRealByte();
     roundTripS = runs.isEmpty() ? 0 : runs.getFirst().roundTripS();
     spareShare = runs.isEmpty() ? 0 : runs.getFirst().spareShare();
@@ -274,6 +281,24 @@ public final class Night {
       }
       default -> {}
     }
+  }
+
+  /** A move back of a VM that a drain moved last undoes that, and leaves its other requests. */
+  private Event.Request doubtedIfItMayUndo(Event.Request back) {
+    boolean mayUndo =
+        back.action() == Action.MOVE_BACK
+            && back.outcome() == Event.Outcome.ACKNOWLEDGED
+            && named(back.names()).stream()
+                .allMatch(guest ->
+                    drains.stream()
+                        .anyMatch(drain ->
+                            !guest.stopsDuring(drain.asked.sentS(), back.atS()).isEmpty()
+                                && named(
+                                        groups.possibleUnit(
+                                            guest.vm().name(), drain.asked.sentS(), back.atS()))
+                                    .stream()
+                                    .anyMatch(mate -> mate.wasOn(drain.hosts, back.atS()))));
+    return mayUndo ? Steering.inDoubt(back) : back;
   }
 
   /** A hypervisor that is killed whole cannot record that its guests died. */

@@ -66,11 +66,13 @@ final class ObedienceCheck {
     boolean drained =
         sources.stream()
                 .anyMatch(from -> drains.mayAsk(guest, from, to, fromS, toS).findAny().isPresent())
+            || drains.mayUndo(guest, to, fromS, toS)
             || (!splits.isEmpty() && drains.mayHoldAMate(vm.name(), fromS, toS));
     boolean asked =
         night.behind(to)
             ? back > 0 && !sources.stream().allMatch(night::behind)
             : out > 0
+                && steering.evacuationPaused().least(fromS, toS) == 0
                 && sources.stream().anyMatch(night::behind)
                 && night.site.evacuation().targets().contains(night.hall(to));
     boolean mayTurnRound = !splits.isEmpty();

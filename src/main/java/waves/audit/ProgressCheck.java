@@ -107,6 +107,7 @@ final class ProgressCheck {
         night.behind(guest.vm().host())
             && night.behind(guest.host())
             && wanted.least(endS, endS) > 0
+            && night.steering.evacuationPaused().most(endS, endS) == 0
             && night.steering.startS().least(endS, endS) <= endS;
     if (!due && (night.closed || drains.stillAsk(guest).isEmpty())) {
       return null;

@@ -171,7 +171,7 @@ final class Steering {
                 files.action() == Action.LEAVE_OUT && guest.wasDead(files.atS(), files.atS()));
   }
 
-  private static Request inDoubt(Request sure) {
+  static Request inDoubt(Request sure) {
     return new Request(
         sure.sentS(), sure.atS(), sure.action(), sure.names(), sure.value(), Outcome.UNANSWERED);
   }
@@ -326,6 +326,24 @@ final class Steering {
 
   Setting paused() {
     return setting("", 0, Set.of(Action.PAUSE, Action.RESUME), is(Action.PAUSE));
+  }
+
+  /** A pause of the evacuation alone. A later evacuation may end it. */
+  Setting evacuationPaused() {
+    List<Setting.Change> changes = new ArrayList<>();
+    for (Request request : byName.get(Summary.EVACUATION)) {
+      if (request.action() == Action.PAUSE_DRAIN || request.action() == Action.RESUME_DRAIN) {
+        changes.add(
+            change(
+                request,
+                request.outcome() == Outcome.ACKNOWLEDGED,
+                is(Action.PAUSE_DRAIN).applyAsDouble(request)));
+      }
+    }
+    toAll.stream()
+        .filter(request -> request.action() == Action.EVACUATE)
+        .forEach(request -> changes.add(change(request, false, 0)));
+    return new Setting(0, changes);
   }
 
   /** The time before which no move may begin. */

@@ -58,6 +58,7 @@ public record Summary(
     Map<String, List<String>> findings) {
 
   public static final String ONE_HOST = "one-host";
+  public static final String EVACUATION = "evacuation";
 
   /**
    * The ways in which {@code one-host} can break, with how often each was seen.

@@ -85,6 +85,24 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aMoveBackUndoesADrainsMove() {
+    History night =
+        drained()
+            .add(new Event.Receiving(45, "one", "b2"))
+            .add(new Event.Stopped(50, "one", "b3", 1, 7))
+            .add(new Event.Running(50.1, "one", "b2", 2, 7));
+    breaks("durable", "one switched over", night);
+    holds(night.ask(44, Action.MOVE_BACK, 0, "one"));
+    breaks("durable", "one switched over", night.ask(47, Action.CANCEL, 0, "one"));
+  }
+
+  @Test
+  void theEvacuationsOwnPauseHoldsNoOtherDrain() {
+    holds(drained().ask(25, Action.PAUSE_DRAIN, 0, "evacuation"));
+    breaks("durable", "web switched over", drained().ask(15, Action.PAUSE_DRAIN, 0, "evacuation"));
+  }
+
+  @Test
   void noGuestGoesToAHostThatIsOut() {
     breaks(
         "durable",

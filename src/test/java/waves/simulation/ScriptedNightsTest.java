@@ -1,0 +1,103 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import waves.audit.Audit;
+import waves.audit.Night;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.site.Evacuation;
+import waves.world.Script;
+import waves.world.World;
+
+class ScriptedNightsTest {
+  private static Drill playing(
+      World world, List<Script.Churn> churn, List<String> notes, ScriptedCommand... commands) {
+    var drill = new Drill(world.withScript(new Script(churn, List.of())));
+    drill.simulation.script(List.of(commands), notes::add);
+    return drill;
+  }
+
+  private static ScriptedCommand drain(
+      double atS, int atOnce, @Nullable Double backAfterS, String... hosts) {
+    return DrainDraw.at(
+        atS,
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().addAllHosts(List.of(hosts)).setAtOnce(atOnce)),
+        backAfterS);
+  }
+
+  private static Script.Churn create(double atS, String vm, String host, long gib) {
+    return new Script.Churn(atS, vm, host, gib << 30, 1);
+  }
+
+  @Test
+  void aNewVmGoesWhereThereIsRoomAndNothingWasCalledSafeOrEmpty() {
+    List<Script.Churn> churn =
+        List.of(
+            create(0, "early", "a0", 1),
+            create(0, "huge", "b0", 65),
+            Script.Churn.delete(1, "vm1"),
+            create(200, "late", "a0", 1),
+            create(200, "diverted", "b0", 1));
+    List<String> notes = new ArrayList<>();
+    Drill drill =
+        playing(
+                Drill.hall(2),
+                churn,
+                notes,
+                drain(20, 0, null, "b0"),
+                drain(210, 0, null, "nowhere"))
+            .evacuate();
+
+    assertThat(drill.finish().moved()).isEqualTo(2);
+    assertThat(drill.events(Event.Created.class))
+        .extracting(one -> one.vm() + " " + one.host())
+        .containsExactly("early a0", "diverted b1");
+    assertThat(drill.runs("vm1")).containsExactly("a1");
+    assertThat(notes).singleElement().asString().contains("was refused", "nowhere");
+  }
+
+  @Test
+  void aSiteWithNoEvacuationRunsItsDrainsAndEachHostWaitsForItsProgram() {
+    World hall = Drill.hall(2);
+    World world = hall.withSite(hall.site().withEvacuation(Evacuation.NONE));
+    Simulation simulation =
+        playing(world, List.of(), new ArrayList<>(), drain(5, 1, 900.0, "a0", "a1")).simulation;
+    List<Event> evidence = simulation.run((_, _) -> {});
+    Summary summary = Audit.judge(new Night(world, List.of(evidence)));
+
+    assertThat(summary.findings()).isEmpty();
+    assertThat(summary.drains())
+        .singleElement()
+        .satisfies(drain -> {
+          assertThat(drain.firstByteS()).isBetween(5.0, 7.0);
+          assertThat(drain.doneS()).isBetween(905.0, 940.0);
+        });
+    assertThat(simulation.scene.nightS()).isGreaterThan(1805);
+  }
+
+  @Test
+  void theAuditCatchesACopyThatIsMadeOnAnEmptyHost() {
+    Drill drill =
+        playing(Drill.hall(2), List.of(), new ArrayList<>(), drain(1, 0, null, "b2"))
+            .evacuate()
+            .pass(30);
+    drill
+        .simulation
+        .halls
+        .host("b2")
+        .hypervisor
+        .receive(Attempt.newBuilder().setVm("vm0").build(), 1 << 30);
+
+    assertThat(drill.judge().findings().get("safe-racks"))
+        .anyMatch(one -> one.contains("called b2 empty"));
+  }
+}
