@@ -20,9 +20,9 @@ class CostModelTest {
     return new CostModel(Hall.LIMITS, Encoding.of(new Link("link", "a", "b", 1, mtu)), 0);
   }
 
-  /** A frame of 65,000 bytes is 65,160 in TLS. Each packet adds 110, as does the reply's. */
+  /** A frame of 65,000 bytes is 65,096 in TLS. Each packet adds 110, as does the reply's. */
   @ParameterizedTest
-  @CsvSource({"0, 65160", "1500, 70330", "9000, 66150"})
+  @CsvSource({"0, 65096", "1500, 70266", "9000, 66086"})
   void anIdleGuestCostsItsMemoryInFrames(int mtu, double frameBytes) {
     Price price = atMtu(mtu).price(Copy.of(VM, Writes.IDLE), RATE);
     assertThat(price.memory().bytes()).isEqualTo(16 * GIB);
