@@ -36,6 +36,8 @@ public final class KernelSocket {
   private static final int IPPROTO_IP = 0;
   private static final int IPPROTO_TCP = 6;
   private static final int IPPROTO_IPV6 = 41;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_RCVLOWAT = 18;
   private static final int IP_TOS = 1;
   private static final int IPV6_TCLASS = 67;
   private static final int TCP_INFO = 11;
@@ -99,6 +101,14 @@ public final class KernelSocket {
     buffer.set(JAVA_INT, 0, Math.toIntExact(timeout.toMillis()));
     if (!call(SETSOCKOPT, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, buffer, Integer.BYTES)) {
       throw new IOException("cannot set a socket's TCP_USER_TIMEOUT");
+    }
+  }
+
+  /** Has a selector find it readable only once so many bytes wait, or it has failed. */
+  public void setLowWaterMark(int bytes) throws IOException {
+    buffer.set(JAVA_INT, 0, bytes);
+    if (!call(SETSOCKOPT, descriptor, SOL_SOCKET, SO_RCVLOWAT, buffer, Integer.BYTES)) {
+      throw new IOException("cannot set a socket's SO_RCVLOWAT");
     }
   }
 

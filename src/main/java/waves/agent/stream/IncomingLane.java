@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.Timing;
+import waves.net.KernelSocket;
+import waves.site.Framing;
 
 /** The destination's end of one connection: it takes frames and answers them, on a pump. */
 final class IncomingLane implements Pump.Client {
@@ -27,6 +29,9 @@ final class IncomingLane implements Pump.Client {
   /** A source with a lease pings, and a lowered budget must hold after 3 s. */
   private static final double SILENT_S = 2.5;
 
+  /** More would delay the answer to a long frame, which is decrypted as it arrives. */
+  private static final int MOST_UNREAD_BYTES = 1 << 20;
+
   private final IncomingStream stream;
   private final TlsChannel channel;
   private final double acceptedAtS;
@@ -35,6 +40,8 @@ final class IncomingLane implements Pump.Client {
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
   private final ByteBuffer reply = ByteBuffer.allocate(Replies.MOST_BYTES);
   private volatile Pump.@Nullable Seat seat;
+  private @Nullable KernelSocket kernel;
+  private int awaitedBytes = 1;
   private long offset;
   private long frameEnd;
   private long urgentUpTo;
@@ -102,6 +109,7 @@ final class IncomingLane implements Pump.Client {
       seat.expect(1 / (frameGapS * stream.laneCount()), Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
     requireHeard(seat);
+    sleepThroughFrame();
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || flush();
     // A source with a lease pings. With no frame, news waits, since it would go under no lease.
@@ -109,6 +117,21 @@ final class IncomingLane implements Pump.Client {
     while (free && leased && compose(taken)) {
       channel.seal(reply);
       free = flush();
+    }
+  }
+
+  /** Nothing can be answered before a frame's end, so its packets need not each wake the pump. */
+  private void sleepThroughFrame() throws IOException {
+    // The channel may hold most of a record already.
+    long comingBytes = frameEnd - offset - TlsChannel.RECORD_BYTES;
+    int bytes =
+        comingBytes < Framing.USUAL_PAYLOAD_BYTES
+            ? 1
+            : (int) Math.min(comingBytes, MOST_UNREAD_BYTES);
+    if (bytes != awaitedBytes) {
+      kernel = kernel == null ? channel.kernelSocket() : kernel;
+      kernel.setLowWaterMark(bytes);
+      awaitedBytes = bytes;
     }
   }
 

@@ -48,7 +48,7 @@ public final class StreamServer implements Closeable {
     context = TlsChannel.context(settings.credentials(), peer -> peer.role() == Role.AGENT);
     try {
       listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
-      if (Route.isReal(address, settings.scale())) {
+      if (settings.scale() == 1) {
         new KernelSocket(listener.getLocalAddress(), null).setTrafficClass(TlsChannel.LOWER_EFFORT);
       }
     } catch (IOException e) {

@@ -70,7 +70,7 @@ final class TlsChannel implements Closeable {
   static final int LEAST_PART_BYTES = 240 << 10;
 
   /** More than the longest TLS record. */
-  private static final int RECORD_BYTES = 17 << 10;
+  static final int RECORD_BYTES = 17 << 10;
 
   /** DSCP 1, lower effort (RFC 8622), in its place in the traffic class byte. */
   static final int LOWER_EFFORT = 1 << 2;
