@@ -123,6 +123,9 @@ final class Guests {
       }
     } catch (IOException e) {
       LOG.debug("cannot list the movable disks vm={}", guest.getVm(), e);
+      if (!movableDisks.containsKey(guest.getVm())) {
+        return guest.toBuilder().setDisksUnknown(true).build();
+      }
     }
     return guest.toBuilder()
         .addAllDisks(movableDisks.getOrDefault(guest.getVm(), List.of()))

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
 import waves.site.Vm;
@@ -90,6 +91,16 @@ final class DisksCheck {
 
   /** Adds the copies that were made on a host without space for them. */
   Findings keepsSpace(Findings findings) {
+    var _ =
+        usedBytes(image ->
+            findings.lack(
+                "at %.3f s %s got a copy of the disk of %s, and had no space for it",
+                night.since(image.atS()), image.host(), image.vm()));
+    return findings;
+  }
+
+  /** By host, the local space that images take at the end. */
+  Map<String, Long> usedBytes(Consumer<Event.Image> overdrawn) {
     Map<String, Long> bytesByVm = new HashMap<>();
     Map<String, Long> usedBytes = new HashMap<>();
     for (Vm vm : night.site.vms()) {
@@ -105,12 +116,10 @@ final class DisksCheck {
           && bytes > 0
           && usedBytes.merge(image.host(), bytes, Long::sum)
               > night.host(image.host()).disks().spaceBytes()) {
-        findings.lack(
-            "at %.3f s %s got a copy of the disk of %s, and had no space for it",
-            night.since(image.atS()), image.host(), image.vm());
+        overdrawn.accept(image);
       }
     }
-    return findings;
+    return usedBytes;
   }
 
   private OptionalDouble preparedFromS() {

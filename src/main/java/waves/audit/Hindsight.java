@@ -46,6 +46,7 @@ final class Hindsight {
   private final Night night;
   private final Limits limits;
   private final double sinceS;
+  private final Map<String, Long> diskBytes;
   private final Set<String> listed = new HashSet<>();
   private final ListMultimap<String, Vm> residents = ArrayListMultimap.create();
   private final Map<List<String>, Boolean> answers = new HashMap<>();
@@ -53,6 +54,7 @@ final class Hindsight {
   Hindsight(Night night) {
     this.night = night;
     limits = night.site.limits();
+    diskBytes = new DisksCheck(night).usedBytes(_ -> {});
     night.site.vms().forEach(vm -> listed.add(vm.name()));
     sinceS = Math.max(night.startS, night.endS - LAST_S);
     night.guests().forEach(guest -> residents.put(guest.host(), guest.vm()));
@@ -118,6 +120,8 @@ final class Hindsight {
           || failed(from)
           || vm.coldMoveReason() != null
           || hadDefect(vm)
+          || isStranded(vm)
+          || (vm.disks().bytes() > 0 && hadBadDisk())
           || night.steering.maxDowntimeS(vm).least(sinceS, night.endS)
               < SWITCH_S + SWITCH_ROUND_TRIPS * night.roundTripS) {
         return false;
@@ -174,6 +178,25 @@ final class Hindsight {
         .orElse(null);
   }
 
+  /** Whether its disks are on a store that may lose power, and has none to move them to. */
+  private boolean isStranded(Vm vm) {
+    return night.site.stores().stream()
+        .anyMatch(store ->
+            store.name().equals(vm.store())
+                && store.movesTo().isEmpty()
+                && store.hall().equals(night.hall(vm.host())));
+  }
+
+  /** A seed stays with its destination, so any host's bad disk may have held it up. */
+  private boolean hadBadDisk() {
+    return night.site.hosts().stream()
+        .anyMatch(host ->
+            night
+                .world
+                .defects()
+                .has(Defects.Kind.BAD_DISK, host.name(), night.since(night.endS - NOTICE_S)));
+  }
+
   private boolean hadDefect(Vm vm) {
     Defects defects = night.world.defects();
     return defects.has(Defects.Kind.MISMATCHED, vm.name(), night.since(sinceS))
@@ -186,6 +209,13 @@ final class Hindsight {
     return others.stream().mapToLong(Vm::memoryBytes).sum() + vm.memoryBytes() <= host.memoryBytes()
         && others.stream().mapToDouble(Vm::vcpus).sum() + vm.vcpus()
             <= host.cores() * limits.vcpusPerCore()
+        && (vm.disks().localBytes() == 0
+            || diskBytes.getOrDefault(host.name(), 0L)
+                    + placed.get(host.name()).stream()
+                        .mapToDouble(other -> (double) other.disks().localBytes())
+                        .sum()
+                    + vm.disks().localBytes()
+                <= host.disks().spaceBytes())
         && host.labels().containsAll(vm.rules().needs())
         && !hasMateNear(host, vm, residents)
         && !hasMateNear(host, vm, placed);

@@ -43,7 +43,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path folder = out == null ? Files.createTempDirectory("waves-demo") : out;
     var settings = new LabSettings(bundled(), folder, 1, 3, null, 0, null, null);
-    int status = LabCommand.runAndReport(settings, Evacuate.getDefaultInstance(), null, output);
+    int status = LabCommand.runAndReport(settings, Evacuate.getDefaultInstance(), 0, null, output);
     System.err.println("The site, the logs and the records are in " + folder);
     return status;
   }

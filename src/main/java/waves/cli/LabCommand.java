@@ -57,6 +57,7 @@ final class LabCommand {
               description = "The mean gap between drawn faults, or 0 for none. Default: 8.")
           @Nullable Double faultGapS,
       @Mixin Like like,
+      @Mixin PrepareOption prepare,
       @Mixin Output output)
       throws IOException {
     if (faultGapS != null && (seed == null || !(faultGapS == 0 || faultGapS >= 0.1))) {
@@ -66,11 +67,12 @@ final class LabCommand {
         seed == null ? null : new Chaos(seed, faultGapS == null ? DEFAULT_FAULT_GAP_S : faultGapS);
     LabSettings settings = options.settings();
     Evacuate request = like.request(settings.world().site());
+    double prepareS = prepare.seconds(settings.world().site()) / settings.shrink();
     if (options.spanning == null) {
-      return runAndReport(settings, request, chaos, output);
+      return runAndReport(settings, request, prepareS, chaos, output);
     }
     try (var progress = new Progress()) {
-      Lab.run(settings, request, commands(settings), chaos, watcher(progress));
+      Lab.run(settings, request, prepareS, commands(settings), chaos, watcher(progress));
     }
     System.err.printf(
         "The night is over, and its promises are unknown until the records are together. Run"
@@ -150,12 +152,12 @@ final class LabCommand {
   }
 
   static int runAndReport(
-      LabSettings settings, Evacuate request, @Nullable Chaos chaos, Output output)
+      LabSettings settings, Evacuate request, double prepareS, @Nullable Chaos chaos, Output output)
       throws IOException {
     Night night;
     Summary summary;
     try (var progress = new Progress()) {
-      Lab.run(settings, request, commands(settings), chaos, watcher(progress));
+      Lab.run(settings, request, prepareS, commands(settings), chaos, watcher(progress));
       progress.update(1, "auditing");
       night = Audit.read(settings.out());
       summary = Audit.judge(night);

@@ -17,6 +17,7 @@ import waves.lab.client.Client;
 import waves.lab.cluster.Cluster;
 import waves.lab.cluster.Watcher;
 import waves.lab.fault.Injector;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
@@ -64,12 +65,15 @@ final class Evacuation {
     site = world.site();
   }
 
-  void run(Evacuate options, List<ScriptedCommand> commands)
+  void run(Evacuate options, double prepareS, List<ScriptedCommand> commands)
       throws IOException, InterruptedException {
     observer.declareRun(shrink);
     try (Client client = observer.client(REQUEST_PATIENCE);
         ApiClient api = cluster.client(READ_PATIENCE)) {
       var script = new ScriptedHall(cluster, observer, client, commands, watcher);
+      if (prepareS > 0) {
+        prepare(client, api, prepareS);
+      }
       evacuate(client, options);
       script.start(zeroS);
       if (chaos != null) {
@@ -79,6 +83,25 @@ final class Evacuation {
         watch(api, faults, script.player);
       }
       observer.readLast(client);
+    }
+  }
+
+  private void prepare(Client client, ApiClient api, double spanS)
+      throws IOException, InterruptedException {
+    for (Command.Builder command :
+        List.of(
+            Command.newBuilder().setSurvey(Inventories.encode(site)),
+            Command.newBuilder().setSetPreparing(true))) {
+      Ack ack = client.request(command).ack();
+      if (!ack.accepted()) {
+        throw new BadInput("the preparation was refused: " + ack.message());
+      }
+    }
+    for (double untilS = nowS() + spanS; nowS() < untilS; Thread.sleep(POLL)) {
+      cluster.check();
+      if (statusOrNull(api) instanceof Status status) {
+        watcher.update(1 - (untilS - nowS()) / spanS, status.disks().words());
+      }
     }
   }
 
@@ -126,6 +149,7 @@ final class Evacuation {
     double advancedS = nowS();
     double lastOpeningS = site.lastOpeningS(Math.round(zeroS * 1000));
     int moved = 0;
+    double leastDiskBytes = Double.POSITIVE_INFINITY;
     while (true) {
       cluster.check();
       boolean requestsToCome = churning || script.hasCommandsLeft();
@@ -146,7 +170,9 @@ final class Evacuation {
         }
         int movedNow =
             status.vms().moved() + status.drains().stream().mapToInt(DrainStatus::moved).sum();
-        advancedS = movedNow == moved ? advancedS : nowS();
+        boolean seeding = status.disks().leftBytes() < leastDiskBytes;
+        leastDiskBytes = Math.min(leastDiskBytes, status.disks().leftBytes());
+        advancedS = movedNow == moved && !seeding ? advancedS : nowS();
         moved = movedNow;
       }
       if (disturbed || status == null || !blockedForGood(status)) {

@@ -31,6 +31,7 @@ public final class Lab {
   public static void run(
       LabSettings settings,
       Evacuate options,
+      double prepareS,
       List<ScriptedCommand> commands,
       @Nullable Chaos chaos,
       Watcher watcher)
@@ -56,7 +57,7 @@ public final class Lab {
           watcher.note("Ready after %.0f s.".formatted(nowS() - startedS));
           try (var observer = new Observer(cluster)) {
             new Evacuation(cluster, observer, watcher, settings.shrink(), chaos)
-                .run(options, commands);
+                .run(options, prepareS, commands);
           }
         });
   }

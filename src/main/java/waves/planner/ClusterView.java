@@ -87,6 +87,11 @@ public interface ClusterView {
     return 0;
   }
 
+  /** Whether the disks of drains with this priority or more could use all the links' room. */
+  default boolean seedsFillLinks(HallPair halls, int priority) {
+    return false;
+  }
+
   /** Whether disks are being copied for moves that will follow. */
   default boolean isSeeding() {
     return false;

@@ -49,6 +49,10 @@ public final class DiskCopyFlow {
     return copy == null ? bytes : copy.remainingBytes();
   }
 
+  public double dirtyBytesPerS() {
+    return copy == null ? 0 : copy.dirtyBytesPerS;
+  }
+
   public boolean isSeeded() {
     return copy != null && copy.round > 1;
   }
@@ -69,7 +73,7 @@ public final class DiskCopyFlow {
 
   /** Adds its own figures to those of the stream that carries it. */
   public Progress.Builder addTo(Progress.Builder progress, double sentBytes) {
-    double dirtyBytesPerS = copy == null ? 0 : copy.dirtyBytesPerS;
+    double dirtyBytesPerS = dirtyBytesPerS();
     return progress
         .setSentBytes(progress.getSentBytes() + sentBytes)
         .setDiskSentBytes(sentBytes)

@@ -118,6 +118,21 @@ public final class DiskImages {
     return facts.build();
   }
 
+  /** Whoever boots a guest on another host has put its local disk there. */
+  synchronized void booted(String vm, String host) {
+    if (inUse.get(vm) instanceof Image image && image.store.isEmpty() && !image.host.equals(host)) {
+      var restored = new Image(image.vm, 0, host, "");
+      restored.wasUsed = true;
+      inUse.put(vm, restored);
+      byHost.put(host, restored);
+    }
+  }
+
+  /** The transfer's source has begun to send. */
+  public synchronized void track(Transfer transfer) {
+    originals.computeIfAbsent(transfer.getId(), _ -> inUse.get(transfer.getVm()));
+  }
+
   /** The transfer's copy has come so far. The first call makes it. */
   public synchronized void reached(Transfer transfer, Event.ImageState state) {
     Image copy = copies.get(transfer.getId());
@@ -129,7 +144,7 @@ public final class DiskImages {
               transfer.getId(),
               transfer.getDestination(),
               transfer.getDisks(0).getStore());
-      originals.put(transfer.getId(), original);
+      track(transfer);
       copies.put(transfer.getId(), copy);
       byHost.put(copy.host, copy);
       change(copy, state);

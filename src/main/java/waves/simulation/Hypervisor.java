@@ -77,6 +77,7 @@ final class Hypervisor {
   }
 
   void boot(Vm vm) {
+    halls.images.booted(vm.name(), host.name());
     var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
     run(vm.name(), copy);

@@ -102,6 +102,23 @@ class LabIT {
   }
 
   @Test
+  void movesDisksThatWerePartlySeededAhead() throws Exception {
+    Files.write(
+        site().resolve("vms.csv"),
+        List.of(
+            "vm,host,memory_gib,vcpus,disk_gib,disk_write_mb_s",
+            "one,a,0.75,1,2,5",
+            "two,a,0.75,1,2,5"));
+    succeed("lab", "run", site(), "--out", out(), "--prepare", "3s");
+
+    assertThat(summary().get("moved").asInt()).isEqualTo(2);
+    assertThat(events(Event.Image.class))
+        .filteredOn(image -> image.state() == Event.ImageState.FLUSHED)
+        .extracting(Event.Image::vm)
+        .containsOnly("one", "two");
+  }
+
+  @Test
   void leavesNoProcessWhenTheLauncherIsKilled() throws Exception {
     Process launcher = start("lab", "run", site(), "--out", out());
     await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(out().resolve("cluster.json")));

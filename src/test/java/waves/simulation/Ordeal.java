@@ -51,7 +51,9 @@ final class Ordeal {
     /** One hall is emptied into another. */
     NIGHT,
     /** The same beside churn and drains of hosts, and most often with a third hall. */
-    DRAINS
+    DRAINS,
+    /** A night in which disks move, most often after some preparation, which has faults too. */
+    DISKS
   }
 
   /** How a trial went. */
@@ -97,6 +99,22 @@ final class Ordeal {
             ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
             : List.of();
     simulation.script(drains, _ -> {});
+    if (kind == Kind.DISKS && random.nextInt(4) > 0) {
+      prepare(random.nextDouble(TROUBLE_S), seed, gapS);
+    }
+  }
+
+  /** The night is asked for only once its cluster is whole again, as at the start of the others. */
+  private void prepare(double spanS, long seed, double gapS) {
+    simulation.prepare(1, _ -> {});
+    FaultDraw.draw(world.site(), ~seed, spanS, gapS).stream()
+        .filter(fault -> fault.step() == null)
+        .forEach(fault ->
+            simulation.scene.agenda.after(fault.atS(), () -> simulation.injector.inject(fault)));
+    simulation.pass(spanS);
+    while (simulation.injector.calmS() < 1) {
+      simulation.pass(1);
+    }
   }
 
   /**
@@ -112,7 +130,9 @@ final class Ordeal {
     Stream.of(Trait.PLACEMENT_RULES, Trait.WINDOWS)
         .filter(_ -> dice.nextInt(3) == 0)
         .forEach(traits::add);
-    if (kind == Kind.DRAINS) {
+    if (kind == Kind.DISKS) {
+      traits.add(Trait.DISKS);
+    } else if (kind == Kind.DRAINS) {
       traits.add(Trait.CHURN);
       Stream.of(Trait.MANY_HALLS, Trait.DRAINS)
           .filter(_ -> dice.nextInt(4) > 0)
@@ -251,6 +271,7 @@ final class Ordeal {
     }
     return new World(site.withVms(vms), guests, hall.links(), hall.traffic(), List.of())
         .withMemories(hall.memories())
+        .withDisks(hall.disks())
         .withScript(hall.script());
   }
 }

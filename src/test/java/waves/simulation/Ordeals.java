@@ -55,7 +55,11 @@ final class Ordeals {
   }
 
   private boolean passes(Ordeal.Kind kind, long seed) {
-    String name = (kind == Ordeal.Kind.DRAINS ? "seed --drains " : "seed ") + seed;
+    String name =
+        (kind == Ordeal.Kind.NIGHT
+                ? "seed "
+                : "seed --%s ".formatted(kind.name().toLowerCase(Locale.ROOT)))
+            + seed;
     List<String> failures;
     try {
       Ordeal.Result result = new Ordeal(kind, seed, Policies.waves(Order.GRAPH)).run();

@@ -2,13 +2,41 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
 import waves.control.ledger.Transfers;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Cancel;
+import waves.control.proto.Command;
+import waves.control.proto.Cordon;
+import waves.control.proto.DeleteSetAside;
+import waves.control.proto.MoveVms;
+import waves.control.proto.Transfer;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.planner.SeedForecast;
+import waves.scheduler.api.DiskStatus;
+import waves.scheduler.api.DiskStatus.SeedState;
+import waves.scheduler.api.VmStatus;
+import waves.site.Evacuation;
+import waves.site.Flow;
+import waves.site.Host;
+import waves.site.HostDisks;
+import waves.site.Site;
+import waves.site.Store;
 import waves.site.Units;
 import waves.site.Vm;
 import waves.site.VmDisks;
+import waves.world.Defects;
+import waves.world.Fault;
 import waves.world.World;
 
 /** Disks that move, from the request to the clearing up. Each takes about 17 s to seed. */
@@ -53,5 +81,237 @@ final class SeedingTest {
     assertThat(summary.prepareS()).isBetween(20.0, 40.0);
     assertThat(summary.prepareTb() * 1e12).isBetween(4.0 * DISK_BYTES, 4.05 * DISK_BYTES);
     assertThat(summary.diskTb() * 1e12).isBetween(1.0, 0.05 * DISK_BYTES);
+  }
+
+  private static DiskStatus disks(Drill drill) {
+    return drill.look(reader -> reader.snapshot().disks());
+  }
+
+  private static List<Event.Image> images(Drill drill, Event.ImageState state) {
+    return drill.events(Event.Image.class).stream()
+        .filter(image -> image.state() == state)
+        .toList();
+  }
+
+  private static String destination(Drill drill) {
+    return requireNonNull(transfers(drill).seedOf("vm0")).getDestination();
+  }
+
+  private static World onStores(World world, double leavingBytesPerS, String movesTo) {
+    Site site = world.site();
+    return world.withSite(
+        site.withVms(site.vms().stream().map(vm -> vm.withStore("old")).toList())
+            .withStores(
+                List.of(
+                    new Store("old", "a", List.of("r0"), leavingBytesPerS, movesTo),
+                    new Store("new", "b", List.of(), 0, ""))));
+  }
+
+  private static World withHostDisks(World world, Function<Host, HostDisks> disks) {
+    return world.withSite(
+        world
+            .site()
+            .withHosts(
+                world.site().hosts().stream()
+                    .map(host -> host.withDisks(disks.apply(host)))
+                    .toList()));
+  }
+
+  @Test
+  void aSeedGoesOnThroughRestartsAndFailovers() {
+    Drill drill = preparing(hall(1)).pass(3);
+    long id = requireNonNull(transfers(drill).seedOf("vm0")).getId();
+    drill.fault(Fault.Action.KILL, "a0", 1).pass(5);
+    drill.fault(Fault.Action.KILL, destination(drill), 1).pass(5);
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2).pass(40);
+    assertThat(disks(drill).seeded()).isEqualTo(1);
+    assertThat(transfers(drill).all()).extracting(Transfer::getId).containsExactly(id);
+    assertThat(drill.ledger().attempts().allowances(id)).isEmpty();
+    assertThat(drill.evacuate().finish().prepareTb() * 1e12).isLessThan(1.05 * DISK_BYTES);
+  }
+
+  @Test
+  void aCancelClearsTheSeedAwayUnlessAPreparationKeepsIt() {
+    Command.Builder cancel =
+        Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true));
+    Drill drill = preparing(hall(2)).pass(3).evacuate();
+    drill.ask(cancel);
+    assertThat(disks(drill.pass(40)).seeded()).isEqualTo(2);
+    drill.ask(Command.newBuilder().setSetPreparing(false));
+    assertThat(transfers(drill.pass(3)).all()).isEmpty();
+    assertThat(images(drill, Event.ImageState.DELETED)).hasSize(2);
+
+    Drill unprepared = new Drill(hall(2)).evacuate().pass(8);
+    unprepared.ask(cancel);
+    assertThat(transfers(unprepared.pass(3)).all()).isEmpty();
+    assertThat(images(unprepared, Event.ImageState.DELETED)).hasSize(2);
+  }
+
+  @Test
+  void theSeedOfADeletedVmIsClearedAway() {
+    Drill drill = preparing(hall(1)).pass(30);
+    drill.simulation.halls.host("a0").shutDown("vm0");
+    assertThat(transfers(drill.pass(60)).all()).as("it may be rebooting").hasSize(1);
+    assertThat(transfers(drill.pass(90)).all()).isEmpty();
+    assertThat(images(drill, Event.ImageState.DELETED)).hasSize(1);
+  }
+
+  @Test
+  void aCordonedDestinationGivesWayToAnotherOnceTheVmIsDue() {
+    Drill drill = preparing(hall(1)).pass(30);
+    String first = destination(drill);
+    drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(first).setCordoned(true)));
+    assertThat(destination(drill.pass(60))).isEqualTo(first);
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(1);
+    assertThat(drill.runs("vm0")).doesNotContain(first);
+    assertThat(images(drill, Event.ImageState.DELETED))
+        .extracting(Event.Image::host)
+        .containsExactly(first);
+  }
+
+  @Test
+  void aCopyThatWasCommittedIsNeverASeedAgain() {
+    Drill drill = new Drill(hall(1));
+    drill.at(
+        Fault.Step.RECEIVED,
+        attempt -> {
+          Hypervisor destination = drill.simulation.halls.host(attempt.getDestination()).hypervisor;
+          destination.storageCuts++;
+          drill.simulation.scene.agenda.after(1, () -> destination.storageCuts--);
+        });
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(1);
+    assertThat(images(drill, Event.ImageState.FLUSHED))
+        .extracting(Event.Image::transfer)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFailingDiskBlocksItsVmUntilItIsMended() {
+    World world =
+        hall(2)
+            .withDefects(
+                new Defects(Map.of(new Defects.Defect(Defects.Kind.BAD_DISK, "a0"), 60.0)));
+    Drill drill = new Drill(world).evacuate().pass(50);
+    VmStatus stuck = drill.look(reader -> reader.vm("vm0"));
+    assertThat(stuck.state()).isEqualTo(VmStatus.State.BLOCKED);
+    assertThat(stuck.reason()).contains("a0", "no space left");
+    assertThat(requireNonNull(stuck.disks()).state()).isEqualTo(SeedState.BLOCKED);
+    assertThat(drill.runs("vm1")).hasSize(2);
+    assertThat(drill.finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void setAsideDisksTakeSpaceUntilACommandDeletesThem() {
+    World world =
+        withHostDisks(
+            hall(1), host -> new HostDisks(host.name().equals("a1") ? 0 : DISK_BYTES, null));
+    Drill drill = new Drill(world).evacuate().pass(60);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(600).look(reader -> reader.vm("vm0")).reason())
+        .contains("20 GiB of local disks");
+    assertThat(disks(drill).setAside())
+        .extracting(DiskStatus.SetAsideImage::host)
+        .containsExactly("a0");
+    drill.ask(Command.newBuilder().setDeleteSetAside(DeleteSetAside.newBuilder().addVms("vm0")));
+    drill.pass(60).finish();
+    assertThat(drill.runs("vm0")).hasSize(3).endsWith("a0");
+    assertThat(disks(drill).setAside())
+        .extracting(DiskStatus.SetAsideImage::host)
+        .containsExactly(drill.runs("vm0").get(1));
+  }
+
+  @Test
+  void seedingKeepsToTheRatesOfHostsDisksAndOfStores() {
+    double bytesPerS = 400 * Units.MB;
+    Summary local =
+        preparing(withHostDisks(hall(1), _ -> new HostDisks(null, bytesPerS)))
+            .pass(80)
+            .evacuate()
+            .finish();
+    assertThat(local.prepareS() * bytesPerS / DISK_BYTES).isBetween(1.0, 1.1);
+    Drill shared = preparing(onStores(hall(2), bytesPerS, "new")).pass(150).evacuate();
+    assertThat(shared.finish().prepareS() * bytesPerS / DISK_BYTES).isBetween(2.0, 2.2);
+    assertThat(shared.ledger().fleet().get("vm1").vm().store()).isEqualTo("new");
+  }
+
+  @Test
+  void aDrainMovesLocalDisksAndThoseOfAStoreThatItTakesDown() {
+    AskDrain.Builder host = AskDrain.newBuilder().addHosts("a0");
+    AskDrain.Builder rack = AskDrain.newBuilder().setHall("a").addRacks("r0");
+    World shared = onStores(hall(1), 0, "new");
+    assertThat(images(drained(hall(1), host), Event.ImageState.FLUSHED)).hasSize(1);
+    assertThat(images(drained(shared, rack), Event.ImageState.FLUSHED)).hasSize(1);
+    Drill stays = drained(shared, host);
+    assertThat(stays.runs("vm0")).containsExactly("a0", "a1");
+    assertThat(stays.events(Event.Image.class)).isEmpty();
+    assertThat(drained(onStores(hall(1), 0, ""), rack).look(reader -> reader.vm("vm0")).reason())
+        .contains("moves_to");
+  }
+
+  private static Drill drained(World world, AskDrain.Builder asked) {
+    var drill = new Drill(world);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    drill.simulation.begin(Command.newBuilder().setDrain(asked));
+    return drill.pass(40);
+  }
+
+  @Test
+  void aPlanPricesDisksAndSaysHowLongPreparationNeeds() {
+    World world = hall(6);
+    Site site = world.site().withEvacuation(new Evacuation("a", "b", 30.0, null));
+    Assessment unprepared = Assessment.of(Backlog.of(site, 1), Map.of(), Map.of());
+    assertThat(unprepared.fits()).isFalse();
+    assertThat(unprepared.remedies().getFirst()).contains("waves prepare");
+    assertThat(unprepared.timeS())
+        .isCloseTo(new Drill(world).evacuate().finish().timeS(), withinPercentage(25));
+    assertThat(unprepared.prepareS())
+        .isCloseTo(6 * DISK_BYTES / (28 * Units.GBPS), withinPercentage(3));
+    assertThat(
+            Assessment.of(SeedForecast.after(60, Backlog.of(site, 1), Map.of()), Map.of(), Map.of())
+                .fits())
+        .isTrue();
+  }
+
+  @Test
+  void aVmThatTalksToOthersWaitsWhileTheirDisksFillTheLinks() {
+    Site site =
+        Drill.hall(
+                7,
+                vm -> vm.name().equals("vm0") || vm.name().equals("vm1") ? vm : withLocalDisk(vm))
+            .site();
+    List<Flow> talk =
+        IntStream.range(2, 7).mapToObj(i -> new Flow("vm0", "vm" + i, 100 * Units.MB)).toList();
+    Drill drill = preparing(World.asGuessed(site.withTraffic(talk))).pass(3).evacuate().pass(8);
+    assertThat(drill.runs("vm0")).hasSize(1);
+    assertThat(drill.runs("vm1")).hasSize(2);
+    assertThat(drill.finish().moved()).isEqualTo(7);
+  }
+
+  @Test
+  void aVmForWhoseDiskNoHostHasSpaceIsBlocked() {
+    Summary summary =
+        new Drill(
+                withHostDisks(
+                    hall(2),
+                    host ->
+                        new HostDisks(
+                            host.hall().equals("a") || host.name().equals("b0")
+                                ? DISK_BYTES
+                                : 1L << 30,
+                            null)))
+            .evacuate()
+            .finish();
+    assertThat(summary.moved()).isEqualTo(1);
+    assertThat(summary.blocked()).singleElement().asString().contains("20 GiB of local disks");
+  }
+
+  @Test
+  void seededFaultsBreakNoPromise() {
+    for (long seed = 1; seed <= 12; seed++) {
+      assertThat(new Ordeal(Ordeal.Kind.DISKS, seed, Policies.waves(Order.GRAPH)).run().failures())
+          .as("seed %d", seed)
+          .isEmpty();
+    }
   }
 }

@@ -132,7 +132,7 @@ public final class Multiplexer implements ReadableByteChannel {
   }
 
   /** What has been put and not yet read. */
-  int waitingBytes() {
+  public int waitingBytes() {
     lock.lock();
     try {
       return filling.position() + draining.remaining();
@@ -148,7 +148,7 @@ public final class Multiplexer implements ReadableByteChannel {
   }
 
   /** Makes every call throw from now on. The first cause stands. */
-  void fail(IOException cause) {
+  public void fail(IOException cause) {
     lock.lock();
     try {
       if (failure == null) {

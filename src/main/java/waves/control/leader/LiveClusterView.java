@@ -178,6 +178,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public boolean seedsFillLinks(HallPair halls, int priority) {
+    return seeder.scheduler().fillsLinks(halls, priority);
+  }
+
+  @Override
   public boolean isSeeding() {
     return seeder.scheduler().isCopyingForMoves();
   }

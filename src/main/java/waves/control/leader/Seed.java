@@ -95,9 +95,9 @@ final class Seed {
     return nowS - failingSinceS < FAILING_S
         ? null
         : new Obstacle(
-            "its disks cannot be copied to %s: %s; mend that, and the copy goes on"
+            "its disks cannot be copied to %s: %s; the copy goes on once that is mended; to follow it"
                 .formatted(transfer.getDestination(), report.getFailure()),
-            null);
+            "waves disks");
   }
 
   SeedFacts.Figures figures(double nowS) {

@@ -74,6 +74,7 @@ final class SeedScheduler {
   private double chooseAtS = Session.LONG_AGO;
   private long revision = -1;
   private boolean wasHeld;
+  private final Map<List<Object>, Boolean> filled = new HashMap<>();
   private Map<String, Double> forecastsS = Map.of();
   private double forecastAtS = Session.LONG_AGO;
 
@@ -105,6 +106,29 @@ final class SeedScheduler {
     return leased.keySet().stream()
         .anyMatch(seed ->
             turns.get(seed) instanceof Turn turn && turn.need == Need.DUE && !seed.hasFailed());
+  }
+
+  /** Whether the disks that are due, at this priority or above, could use all the links' room. */
+  boolean fillsLinks(HallPair halls, int priority) {
+    return !queue.isEmpty()
+        && filled.computeIfAbsent(
+            List.of(halls, priority),
+            _ -> {
+              var rates = new SeedRates(ledger, leases.accounts(), List.of());
+              return queue.entrySet().stream()
+                  .takeWhile(entry ->
+                      entry.getKey().need == Need.DUE && entry.getKey().drainPriority >= priority)
+                  .filter(entry -> entry.getKey().halls.equals(halls))
+                  .map(Map.Entry::getValue)
+                  .filter(seed ->
+                      !seed.hasFailed() && hasAgents(seed.transfer) && isInInventory(seed.transfer))
+                  .anyMatch(seed -> take(seed, rates) > 0 && !rates.hasRoom(halls));
+            });
+  }
+
+  private boolean hasAgents(Transfer transfer) {
+    return registry.reachable(transfer.getSource())
+        && registry.reachable(transfer.getDestination());
   }
 
   /** By drain, about how long until the disks that wait for their first pass are seeded. */
@@ -160,6 +184,7 @@ final class SeedScheduler {
     leased.entrySet().removeIf(entry -> review(entry.getKey(), entry.getValue(), nowS));
     if (nowS >= chooseAtS && !queue.isEmpty()) {
       chooseAtS = nowS + CHOOSE_EVERY_S;
+      filled.clear();
       choose(moves, nowS);
     }
     if (!leased.isEmpty()) {
@@ -266,8 +291,7 @@ final class SeedScheduler {
       } else if (standingBy.count(halls) == STANDING_BY
           || nowS < seed.restsUntilS
           || (seed.lease == null ? leased.size() >= MOST_LEASES : seed.lease.isClosing())
-          || !registry.reachable(transfer.getSource())
-          || !registry.reachable(transfer.getDestination())) {
+          || !hasAgents(transfer)) {
         continue;
       }
       if (!rates.hasRoom(halls)) {

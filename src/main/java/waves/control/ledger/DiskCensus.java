@@ -33,6 +33,8 @@ final class DiskCensus {
         listing.getDiskFoldersList().stream().map(DiskFolder::getStore).collect(toSet());
     for (Guest guest : listing.getGuestsList()) {
       if (ledger.fleet().residents(host).contains(guest.getVm())
+          && !guest.getDisksUnknown()
+          && !ledger.attempts().mayRevert(guest.getVm())
           && (guest.getState() == GuestState.RUNNING || guest.getDisksCount() > 0)) {
         List<GuestDisk> known = ledger.fleet().get(guest.getVm()).observed().getDisksList();
         List<GuestDisk> disks = merged(known, guest, folders);

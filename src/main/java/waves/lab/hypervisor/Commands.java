@@ -1,21 +1,25 @@
 package waves.lab.hypervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.world.GuestMemory;
 
 /** Carries out the commands of one attachment, on threads of their own where they may wait. */
-record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
+record Commands(
+    Machine machine, long attachment, Wire wire, Traps traps, @Nullable StandInDisks disks) {
   /** Serves until the connection ends. */
   void serve() throws IOException {
     try {
-      wire.send(Reply.done(0, attachment)::write);
+      wire.send(Reply.done(0, attachment, disks == null ? 0 : 1)::write);
       while (true) {
         Request request = Request.read(wire.in);
         if (request.verb() == Request.Verb.PROGRESS || request.verb() == Request.Verb.MEMORY) {
@@ -68,6 +72,10 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
         Thread.sleep(Glances.EVERY);
         return new Reply(request.id(), "", List.of(), machine.guests());
       }
+      case DISKS, FOLDERS, READ_DISK, FLUSH_COPY, SET_ASIDE, END_TRANSFER, DELETE_DISKS -> {
+        machine.requireAttached(attachment);
+        return requireNonNull(disks).carryOut(request);
+      }
       case AWAIT_FULL_STATE -> awaitFullState(vm);
       default -> {
         return carryOutAtOnce(request);
@@ -104,6 +112,10 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
           return Reply.of(request.id(), machine.copy(request.vm()).progress());
         }
         case MEMORY -> {
+          // A host that is sent a guest's disk has no copy of the guest yet.
+          if (disks != null && machine.find(request.vm()) == null) {
+            return Reply.done(request.id(), disks.realCoreBytesPerS(request.vm()));
+          }
           Copy copy = machine.copy(request.vm());
           GuestMemory memory = copy.memory();
           double realBytesPerS = memory.coreBytesPerS() / copy.paging.scale();
@@ -197,6 +209,9 @@ record Commands(Machine machine, long attachment, Wire wire, Traps traps) {
       requireStill(copy);
       copy.requireOwner(attempt);
       copy.resume();
+      if (disks != null) {
+        disks.resumed(vm, machine.name);
+      }
       return copy.turnedAtS();
     }
   }

@@ -60,6 +60,9 @@ public final class HypervisorMain implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(standIn, evidence)));
     standIn.workloads.setDefects(world.defects());
     standIn.workloads.setMemories(world.memories());
+    if (world.site().vms().stream().anyMatch(vm -> vm.disks().bytes() > 0)) {
+      standIn.disks = new StandInDisks(world, scale, standIn.workloads, evidence);
+    }
     for (Vm vm : world.site().vms()) {
       standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
     }

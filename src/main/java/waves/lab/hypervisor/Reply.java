@@ -1,5 +1,7 @@
 package waves.lab.hypervisor;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,9 +20,17 @@ import waves.agent.hypervisor.ResumeRefusedException;
  * @param refusal empty if it was carried out
  * @param numbers as many as the request calls for; with a refusal, its kind
  */
-record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) {
+record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, ByteString body) {
   private static final List<Double> FOREIGN = List.of(1.0);
   private static final List<Double> NOT_RESUMED = List.of(2.0);
+
+  Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) {
+    this(id, refusal, numbers, guests, ByteString.EMPTY);
+  }
+
+  static Reply holding(long id, Message message) {
+    return new Reply(id, "", List.of(), List.of(), message.toByteString());
+  }
 
   static Reply done(long id, double... numbers) {
     return new Reply(id, "", Arrays.stream(numbers).boxed().toList(), List.of());
@@ -83,7 +93,7 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) 
               in.readDouble(),
               in.readUTF()));
     }
-    return new Reply(id, refusal, numbers, guests);
+    return new Reply(id, refusal, numbers, guests, Wire.readBytes(in));
   }
 
   void write(DataOutput out) throws IOException {
@@ -101,5 +111,6 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) 
       out.writeDouble(guest.vcpus());
       out.writeUTF(guest.obstacle());
     }
+    Wire.writeBytes(body, out);
   }
 }

@@ -1,5 +1,6 @@
 package waves.lab.hypervisor;
 
+import com.google.protobuf.ByteString;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -11,8 +12,14 @@ import java.io.IOException;
  * @param id pairs a command with its reply; for a stream, the attachment that opens it
  * @param attempt for which it is asked, or 0, or the hash of a set of guests' names
  * @param value a window, a throttle or a memory size
+ * @param body for a verb about disks, the message that it concerns
  */
-record Request(long id, Verb verb, String host, String vm, long attempt, double value) {
+record Request(
+    long id, Verb verb, String host, String vm, long attempt, double value, ByteString body) {
+  Request(long id, Verb verb, String host, String vm, long attempt, double value) {
+    this(id, verb, host, vm, attempt, value, ByteString.EMPTY);
+  }
+
   enum Verb {
     ATTACH,
     SEND,
@@ -29,7 +36,14 @@ record Request(long id, Verb verb, String host, String vm, long attempt, double 
     OWNS,
     RESUME,
     PAUSE,
-    DESTROY
+    DESTROY,
+    DISKS,
+    FOLDERS,
+    READ_DISK,
+    FLUSH_COPY,
+    SET_ASIDE,
+    END_TRANSFER,
+    DELETE_DISKS
   }
 
   static Request read(DataInput in) throws IOException {
@@ -39,7 +53,8 @@ record Request(long id, Verb verb, String host, String vm, long attempt, double 
         in.readUTF(),
         in.readUTF(),
         in.readLong(),
-        in.readDouble());
+        in.readDouble(),
+        Wire.readBytes(in));
   }
 
   void write(DataOutput out) throws IOException {
@@ -49,5 +64,6 @@ record Request(long id, Verb verb, String host, String vm, long attempt, double 
     out.writeUTF(vm);
     out.writeLong(attempt);
     out.writeDouble(value);
+    Wire.writeBytes(body, out);
   }
 }

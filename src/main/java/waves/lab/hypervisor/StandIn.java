@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import waves.audit.evidence.Event;
 import waves.world.GuestLoad;
@@ -25,6 +26,10 @@ final class StandIn implements Closeable {
   final Workloads workloads = new Workloads();
   final Traps traps;
   final Consumer<Event> evidence;
+
+  /** Null in a hall whose VMs have no disks. */
+  @Nullable StandInDisks disks;
+
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final Path socket;
   private final ServerSocketChannel listener;
@@ -81,7 +86,7 @@ final class StandIn implements Closeable {
       try {
         Machine machine = machine(request.host());
         if (request.verb() == Request.Verb.ATTACH) {
-          new Commands(machine, machine.attach(wire), wire, traps).serve();
+          new Commands(machine, machine.attach(wire), wire, traps, disks).serve();
         } else {
           new Streams(machine, wire, traps).serve(request);
         }

@@ -1,5 +1,6 @@
 package waves.lab.hypervisor;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.UnixDomainSocketAddress;
@@ -19,7 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import waves.agent.compression.Codec;
+import waves.agent.hypervisor.Capability;
 import waves.agent.hypervisor.Codecs;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
@@ -37,6 +40,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   private final String host;
   private final Wire commands;
   private final long attachment;
+  private final boolean hasDisks;
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> unanswered = new ConcurrentHashMap<>();
   private final Map<String, Instant> turnedAt = new ConcurrentHashMap<>();
@@ -48,7 +52,15 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
     Opened opened = open(new Request(0, Request.Verb.ATTACH, host, "", 0, 0));
     commands = opened.wire();
     attachment = opened.reply().whole(0);
+    hasDisks = opened.reply().whole(1) == 1;
     Thread.ofVirtual().name("hypervisor replies").start(() -> readReplies(onLost));
+  }
+
+  @Override
+  public <T extends Capability> Optional<T> capability(Class<T> kind) {
+    return kind == DiskMoves.class && hasDisks
+        ? Optional.of(kind.cast(new StandInDiskMoves(this)))
+        : Hypervisor.super.capability(kind);
   }
 
   @Override
@@ -209,12 +221,18 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   }
 
   private Reply call(Request.Verb verb, String vm, long attempt, double value) throws IOException {
+    return call(verb, vm, attempt, value, ByteString.EMPTY);
+  }
+
+  Reply call(Request.Verb verb, String vm, long attempt, double value, ByteString body)
+      throws IOException {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<Reply>();
     unanswered.put(id, reply);
     try {
       // On a thread of its own, since an interrupted write would close the socket for all callers.
-      Thread.startVirtualThread(() -> send(new Request(id, verb, host, vm, attempt, value), reply));
+      Thread.startVirtualThread(
+          () -> send(new Request(id, verb, host, vm, attempt, value, body), reply));
       return reply.get().orThrow();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,8 +1,10 @@
 package waves.lab.hypervisor;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
@@ -54,5 +56,16 @@ final class Wire implements Closeable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static ByteString readBytes(DataInput in) throws IOException {
+    byte[] bytes = new byte[in.readInt()];
+    in.readFully(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  static void writeBytes(ByteString bytes, DataOutput out) throws IOException {
+    out.writeInt(bytes.size());
+    out.write(bytes.toByteArray());
   }
 }

@@ -9,16 +9,19 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import waves.planner.ClusterView;
+import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.LinkRates;
 import waves.planner.Needs;
 import waves.planner.NightEnd;
 import waves.planner.Precedence;
+import waves.planner.Unit;
 import waves.planner.dispatch.Replanner.Current;
 import waves.planner.room.ChatterGuard;
 import waves.planner.room.ChatterGuards;
 import waves.site.HallPair;
 import waves.site.Host;
+import waves.site.Vm;
 
 /**
  * Takes units off the queue, first fit, so that moves stand ready for the rate that is about to
@@ -173,6 +176,9 @@ final class Launcher {
       vacancies.reckonFor(entry.precedence.priority());
       if ((vacancies.wantsMore(entry.unit.halls()) || !isCrowded(entry))
           && (entry.isPressed() ? !isCrowded(entry) : bandwidth.anyHasPorts(entry.ports, false))) {
+        if (awaitsSeeding(entry, nowS)) {
+          continue;
+        }
         if (chatter.admits(entry.unit, nowS)) {
           start(entry, plan, nowS);
         } else if (entry.isPressed()
@@ -268,6 +274,7 @@ final class Launcher {
       }
       int over = mayPass(entry, passed) && chatter.admits(entry.unit, nowS) ? 0 : 1;
       if (over == 0
+          && !awaitsSeeding(entry, nowS)
           && !awaitsQuiet(entry, plan, nowS)
           && start(entry, plan, nowS)
           && passes >= LOOKAHEAD
@@ -278,6 +285,32 @@ final class Launcher {
         looks.add(new Look(next, passes - over, passed + over * entry.ports.size()));
       }
     }
+  }
+
+  /**
+   * Sets aside a unit whose chatter would take room from the disks that are still being seeded, for
+   * as long as that lasts. A window, a split or the operator's wish outranks that.
+   */
+  private boolean awaitsSeeding(QueueEntry entry, double nowS) {
+    Unit unit = entry.unit;
+    if (unit.halls().isLocal()
+        || unit.split()
+        || entry.staging
+        || Double.isFinite(unit.closesS())
+        || !cluster.seedsFillLinks(unit.halls(), entry.precedence.priority())
+        || (cluster.goal(unit.vms().getFirst().name()) instanceof Goal goal && goal.priority() > 0)
+        || chatter
+                .of(unit.halls())
+                .riseBytesPerS(
+                    Maps.toMap(Lists.transform(unit.vms(), Vm::name), _ -> unit.halls().to()))
+            <= 0) {
+      return false;
+    }
+    queue.setAside(
+        entry,
+        "its chatter would slow the disks that are still being copied",
+        nowS + Math.clamp(cluster.seedingS(unit.drain(), nowS) / 10, 1, FRESH_S));
+    return true;
   }
 
   /** While enough moves stand ready for the links, more are launched only for critical ports. */

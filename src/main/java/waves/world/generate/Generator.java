@@ -60,7 +60,8 @@ public final class Generator {
     World halls = ThirdHall.added(recipe, generator.world());
     World troubled = Troubles.added(recipe, halls, generator.dice.fork());
     World whole = Memories.added(recipe, troubled, generator.dice.fork());
-    return Scripts.added(recipe, whole, generator.dice.fork());
+    World scripted = Scripts.added(recipe, whole, generator.dice.fork());
+    return GuestDisks.added(recipe, scripted, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */

@@ -50,6 +50,8 @@ public enum Trait {
   CHURN,
   /** During the night, the operator drains a destination host at once, and then a rack in turn. */
   DRAINS,
+  /** Most VMs have disks that move: local ones, or on a store in the hall. */
+  DISKS,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

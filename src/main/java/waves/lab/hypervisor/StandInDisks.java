@@ -1,0 +1,170 @@
+package waves.lab.hypervisor;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import waves.audit.evidence.Event;
+import waves.audit.evidence.EvidenceWriter;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.Transfer;
+import waves.simulation.DiskCopyFlow;
+import waves.simulation.DiskImages;
+import waves.site.Host;
+import waves.site.Vm;
+import waves.world.Defects;
+import waves.world.World;
+
+/** The disks of the stand-in's hosts, which outlive their agents. Bytes are modelled bytes. */
+final class StandInDisks {
+  /** A read is played as a flow over the time since the last, but no longer than this. */
+  private static final double LONGEST_READ_S = 0.05;
+
+  private final World world;
+  private final double scale;
+  private final Workloads workloads;
+  private final DiskImages images;
+  private final Consumer<Event> evidence;
+  private final Set<String> compressed;
+  private final Map<String, Host> hosts;
+  private final Map<Long, Source> sources = new HashMap<>();
+
+  /** By VM and host. */
+  private final Map<List<String>, Transfer> lastSent = new HashMap<>();
+
+  /** By transfer, the position up to which its copy is flushed. */
+  private final Map<Long, Long> flushed = new HashMap<>();
+
+  /** What one transfer has read of its disk. */
+  private static final class Source {
+    final DiskCopyFlow flow;
+    double readBytes;
+    double readAtS;
+
+    /** What the evidence has of that, which it is told each second. */
+    double recordedBytes;
+
+    double recordedAtS;
+
+    Source(DiskCopyFlow flow) {
+      this.flow = flow;
+    }
+  }
+
+  StandInDisks(World world, double scale, Workloads workloads, Consumer<Event> evidence) {
+    this.world = world;
+    this.scale = scale;
+    this.workloads = workloads;
+    this.evidence = evidence;
+    compressed =
+        world.site().vms().stream()
+            .filter(world.site()::mayCompress)
+            .map(Vm::name)
+            .collect(Collectors.toSet());
+    images = new DiskImages(world.site(), EvidenceWriter::nowS, evidence);
+    hosts = Maps.uniqueIndex(world.site().hosts(), Host::name);
+  }
+
+  synchronized Reply carryOut(Request request) throws IOException {
+    String host = request.host();
+    switch (request.verb()) {
+      case DISKS -> {
+        return Reply.holding(
+            request.id(),
+            waves.control.proto.Guest.newBuilder()
+                .addAllDisks(images.of(request.vm(), host))
+                .build());
+      }
+      case FOLDERS -> {
+        return Reply.holding(request.id(), images.facts(requireNonNull(hosts.get(host))));
+      }
+      case READ_DISK -> {
+        return read(request);
+      }
+      case FLUSH_COPY -> {
+        workloads.requireFreeOf(Defects.Kind.BAD_DISK, host);
+        Transfer transfer = Transfer.parseFrom(request.body());
+        lastSent.put(List.of(transfer.getVm(), host), transfer);
+        images.reached(transfer, Event.ImageState.valueOf(request.vm()));
+        return Reply.done(
+            request.id(),
+            flushed.merge(transfer.getId(), request.attempt(), Math::max).doubleValue());
+      }
+      case SET_ASIDE -> images.setAside(Transfer.parseFrom(request.body()), request.attempt());
+      case END_TRANSFER -> {
+        sources.remove(request.attempt());
+        lastSent
+            .entrySet()
+            .removeIf(last ->
+                last.getKey().getLast().equals(host)
+                    && last.getValue().getId() == request.attempt());
+        images.end(request.attempt(), host);
+      }
+      case DELETE_DISKS -> images.delete(host, DeleteDisks.parseFrom(request.body()));
+      default -> throw new IOException(request.verb() + " is not about disks");
+    }
+    return Reply.done(request.id());
+  }
+
+  /** A guest runs on its host's image in the last transfer that the host took part in. */
+  synchronized void resumed(String vm, String host) {
+    if (lastSent.get(List.of(vm, host)) instanceof Transfer transfer) {
+      images.runs(transfer, host);
+    }
+  }
+
+  double realCoreBytesPerS(String vm) {
+    return workloads.memory(vm).coreBytesPerS() / scale;
+  }
+
+  /**
+   * Reads up to the request's value in real bytes. An attempt is named once its guest is stopped.
+   */
+  private Reply read(Request request) throws IOException {
+    Transfer transfer = Transfer.parseFrom(request.body());
+    images.track(transfer);
+    lastSent.put(List.of(transfer.getVm(), request.host()), transfer);
+    Source source =
+        sources.computeIfAbsent(
+            transfer.getId(), _ -> new Source(new DiskCopyFlow(world, transfer)));
+    DiskCopyFlow flow = source.flow;
+    if (request.value() > 0) {
+      workloads.requireFreeOf(Defects.Kind.BAD_DISK, request.host());
+    }
+    double nowS = workloads.nowS();
+    double spanS = Math.clamp(nowS - source.readAtS, 1e-9, LONGEST_READ_S);
+    flow.setStopped(request.attempt() != 0);
+    source.readBytes += flow.advance(nowS - spanS, nowS, request.value() * scale / spanS);
+    source.readAtS = nowS;
+    if (source.readBytes > source.recordedBytes
+        && (request.attempt() != 0
+            ? flow.remainingBytes() < 1
+            : request.value() == 0 || nowS - source.recordedAtS > 1)) {
+      boolean packs = compressed.contains(transfer.getVm());
+      double atS = EvidenceWriter.nowS();
+      evidence.accept(
+          new Event.DiskSent(
+              atS,
+              atS,
+              transfer.getSource(),
+              transfer.getDestination(),
+              (source.readBytes - source.recordedBytes) * (packs ? flow.packed() : 1)));
+      source.recordedBytes = source.readBytes;
+      source.recordedAtS = nowS;
+    }
+    return new DiskReading(
+            (long) (source.readBytes / scale),
+            (long) flow.remainingBytes(),
+            flow.isSeeded(),
+            flow.dirtyBytesPerS(),
+            flow.packed(),
+            scale)
+        .asReply(request.id());
+  }
+}
