@@ -299,10 +299,9 @@ final class Launcher {
         || Double.isFinite(unit.closesS())
         || !cluster.seedsFillLinks(unit.halls(), entry.precedence.priority())
         || (cluster.goal(unit.vms().getFirst().name()) instanceof Goal goal && goal.priority() > 0)
-        || chatter
-                .of(unit.halls())
-                .riseBytesPerS(
-                    Maps.toMap(Lists.transform(unit.vms(), Vm::name), _ -> unit.halls().to()))
+        || !(chatter.of(unit.halls()) instanceof ChatterGuard guard)
+        || guard.riseBytesPerS(
+                Maps.toMap(Lists.transform(unit.vms(), Vm::name), _ -> unit.halls().to()))
             <= 0) {
       return false;
     }
