@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.qemu.Announcement;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
@@ -179,6 +180,9 @@ final class Custody {
       throw new ResumeRefusedException("QEMU would not run it: " + refusal.reason(), refusal);
     }
     ran(note);
+    if (note.phase().isAtSource()) {
+      Announcement.send(qmp);
+    }
   }
 
   /** Stops a copy that should not run. That counts as the attempt's stop. */

@@ -11,6 +11,7 @@ import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.libvirt.Note.Stage;
+import waves.agent.qemu.Announcement;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
@@ -100,6 +101,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       }
     }
     notes.change(vm, attempt, resumed -> resumed.at(Stage.RUNNING));
+    if (note != null && stage == Stage.STOPPED) {
+      Announcement.send(libvirt.monitor(domain));
+    }
     if (note != null && note.arriving()) {
       try {
         new Definitions(libvirt).noteResumed(domain, attempt);

@@ -581,6 +581,33 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
+  void aGuestThatStaysAfterItsStopIsAnnouncedAtItsSource() throws IOException {
+    String name = "networked";
+    bootAnother(
+        name, "</devices>", "<interface type='user'><model type='virtio'/></interface></devices>");
+    Handshake sender = handshake(source);
+    sender.accept(name, handshake(destination).prepare(name, 1, sender.describe(name)));
+    var in = destination.startReceiving(name, 1, MEMORY_BYTES);
+    ReadableByteChannel out = source.startSending(name, 1);
+    source.stopAndFinish(name);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(name);
+    Path capture = root.resolve("capture");
+    administer(
+        SOURCE,
+        (libvirt, _) ->
+            libvirt
+                .monitor(libvirt.find(name).orElseThrow())
+                .call("object-add", QemuOwnershipIT.capturingTo(capture)));
+
+    source.cancel(name);
+    source.resume(name, 1);
+
+    QemuOwnershipIT.awaitAnnouncement(capture);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void checkpointsTravel() throws IOException {
     String checkpoint =
         "<domaincheckpoint><name>%s</name>%s<creationTime>1</creationTime></domaincheckpoint>";

@@ -15,11 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.bare.QemuDriver;
@@ -60,6 +62,39 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     assertThat(runState("a")).isEqualTo("paused");
     source.resume(VM, 1);
     assertThat(runState("a")).isEqualTo("running");
+  }
+
+  @Test
+  void aGuestThatStaysAfterItsStopIsAnnouncedAtItsSource(@TempDir Path folder) throws IOException {
+    String network =
+        """
+        [netdev "hostnet0"]
+          type = "hubport"
+          hubid = "0"
+        [device "nic"]
+          driver = "virtio-net-device"
+          netdev = "hostnet0"
+        """;
+    boot(PLAIN + network, 64 * MIB);
+    copy(64 * MIB);
+    Path capture = folder.resolve("capture");
+    monitor("object-add", capturingTo(capture));
+
+    source.resume(VM, 1);
+
+    awaitAnnouncement(capture);
+  }
+
+  static Map<String, String> capturingTo(Path file) {
+    return Map.of(
+        "qom-type", "filter-dump", "id", "capture", "netdev", "hostnet0", "file", file.toString());
+  }
+
+  static void awaitAnnouncement(Path capture) {
+    String reverseArp = "803500010800";
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> HexFormat.of().formatHex(Files.readAllBytes(capture)).contains(reverseArp));
   }
 
   @Test
