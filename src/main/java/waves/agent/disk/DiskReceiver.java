@@ -85,7 +85,7 @@ final class DiskReceiver implements Inflow {
           try (Closeable _ = () -> closeCopies(seed)) {
             openCopies(seed, labels);
             started.complete(true);
-            flushAll(seed, file);
+            flushUntilFailure(seed, file);
           }
           whole.complete(open);
         },
@@ -104,6 +104,16 @@ final class DiskReceiver implements Inflow {
           new Copy(
               new ImageServer(image, label), base, base + image.sizeBytes(), fileSystem, label));
       base += image.sizeBytes();
+    }
+  }
+
+  /** The cause is noted before the copies close, or the stream's thread would report only that. */
+  private void flushUntilFailure(Seed seed, Path file) throws IOException {
+    try {
+      flushAll(seed, file);
+    } catch (IOException e) {
+      whole.completeExceptionally(e);
+      throw e;
     }
   }
 
@@ -160,8 +170,13 @@ final class DiskReceiver implements Inflow {
       }
       obey(kind, body);
     } catch (IOException e) {
-      throw GuestRefusedException.because(vm, Workers.words(e));
+      throw refusal(whole.isCompletedExceptionally() ? whole.exceptionNow() : e);
     }
+  }
+
+  private IOException refusal(Throwable cause) {
+    return GuestRefusedException.because(
+        vm, "its disks cannot be written: " + Workers.words(cause));
   }
 
   private void obey(DiskRecord kind, ByteBuffer body) throws IOException {
@@ -247,8 +262,10 @@ final class DiskReceiver implements Inflow {
 
   @Override
   public void awaitWhole() throws IOException {
-    if (!Workers.await(whole)) {
-      throw new IOException("its stream was closed before its disks were complete");
+    if (!whole.exceptionally(_ -> false).join()) {
+      throw whole.isCompletedExceptionally()
+          ? refusal(whole.exceptionNow())
+          : new IOException("its stream was closed before its disks were complete");
     }
   }
 

@@ -220,6 +220,24 @@ abstract class DiskMovesContract {
     assertWhole("a");
   }
 
+  /** A limit on the size of files has the kernel refuse the writes. */
+  @Test
+  void aCopyThatCannotBeWrittenFailsTheAttemptAndLosesNothing() throws IOException {
+    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    awaitStep("b", attempt, Step.PREPARED);
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      if (child.info().commandLine().orElse("").matches(".*qemu-nbd .*/seed-" + vm + "-.*")) {
+        run("prlimit --fsize=1000000 --pid", child.pid());
+      }
+    }
+    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true));
+    assertThat(awaitStep("b", attempt, Step.FAILED).getFailure())
+        .contains("no space left for the copy " + image("b", "qcow2"));
+    end(attempt, Outcome.ABORTED);
+    land(ready());
+    assertWhole("b");
+  }
+
   void begin(String source, String destination, String store) {
     Transfer.Builder begun =
         Transfer.newBuilder()

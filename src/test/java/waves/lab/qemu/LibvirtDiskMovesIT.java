@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 
+@EnabledIf(value = "waves.lab.qemu.LibvirtDriverIT#installed", disabledReason = "needs libvirt")
 class LibvirtDiskMovesIT extends DiskMovesContract {
   private final Map<String, LibvirtDaemon> daemons = new HashMap<>();
 

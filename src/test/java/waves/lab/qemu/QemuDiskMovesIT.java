@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Qmp;
 
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
 class QemuDiskMovesIT extends DiskMovesContract {
   @Override
   String makeHost(String host) throws IOException {

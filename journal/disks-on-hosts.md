@@ -1,0 +1,42 @@
+# How agents move disks
+
+**The problem.** A guest with a local disk could not move. Disks are 9 to 25 times memory, so they must cross days ahead, under
+the same leases, and through any restart. Experiments had already chosen rounds from dirty bitmaps over QEMU's mirror job, which
+starts again after an abort, and holds up the guest or its stop when the link stalls. What follows was still open.
+
+| question | chosen | the other ways, and why not |
+| --- | --- | --- |
+| the unit of a transfer | all of a VM's disks, laid end to end | One for each disk needs a lease each, and a group of them at the stop. |
+| disks and memory in one attempt | one stream, multiplexed above the transport | New record kinds in the transport would each have needed compression again. A second stream needs a second lease in the pause. |
+| the destination's answers | letters through the schedulers, each with its whole state | Replies in the stream cannot open one, so letters were needed anyway. They cost two messages a second and stream at each scheduler, outside any budget. |
+| who sends hashes | the source, under its lease. The answer is a bit for 64 KiB | From the destination they would be 512 MiB a TiB, with no lease. |
+| where progress is kept | in the **name** of a transient bitmap, which the destination stores after its flush | A file at the source could outlive the tracking that it speaks of. A stored bitmap survives a clean restart of the guest, but needs qcow2, misses other programs' writes, and crashes QEMU if it is exported in a final copy. |
+| a long round | the same pass as the first, with a bitmap as its mask, so it has checkpoints too | With checkpoints only between rounds, a seed that is a day stale would never catch up on short leases. |
+| backing chains | flattened | Sending the top alone saves the base's bytes, but needs that base at the destination, hashed at both ends. Not built. |
+| the seed's name | hidden, and linked to the guest's name for an attempt | Under its own name anybody could boot a half-made copy. A rename could replace a file; a link cannot. |
+| the last round | after memory has ended, for both drivers | Between the stop and the final copy it would overlap with memory, but libvirt leaves no such moment. |
+
+None of the other ways was built.
+
+## What the model added
+
+`model/switchover.pml` with `DISKS` holds, and fails in four variants: confirming before the flush, setting aside at the commit, seeding
+from a copy that ran, and dropping libvirt's source through a migration job. The driver did the last to keep shared files' labels, and
+counted on their locks in case a restarted daemon resumed that copy. It now destroys a source whose written files have all been copied.
+A guest with copied disks and a TPM or a memory device, and no shared file, still takes the job, as one on network disks does.
+
+## What was wrong at first
+
+- QEMU 10 can export an inactive disk, which spares opening it again in the pause. But it answers only reads there, and a request for the
+  bitmap got `EPERM`. The last round's bitmap is now copied to an empty `null-co` node, which is exported beside the disk. For the same
+  reason the guest is stopped only between rounds.
+- Each attempt waited 10 to 30 s. The proof that both hosts have the same volumes was hashing an 8 GiB backing image which the copy does
+  not use.
+- A QEMU that cannot send an NBD reply holds up any drain of that disk (read in its source, not provoked). So the agent never asks for
+  more than a socket buffer holds: two reads of 64 KiB, or the extents of 32 MiB. That limits one disk to what its storage gives at that depth.
+
+## Left
+
+- A destination's agent that dies in an attempt cannot know whether somebody booted the copy meanwhile, so the whole disk is checked by hashes.
+- That check, and the reading of zeros, are not paced by `disk_mb_s`, since they send almost nothing.
+- Shut-off VMs, block devices and Ceph.
