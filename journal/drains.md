@@ -43,6 +43,18 @@ lock for each program that outlives the command. A lease in the ledger was rejec
 restored snapshot. It still runs on the operator's machine, which spares the leader. Two things changed: a plan is refused
 where the command would be, and the command must be of the schedulers' log format.
 
+## On a lab
+
+`lab run examples/drains`, on three cores with stand-in hypervisors. The urgent drain's first byte came 0.33, 0.27 and 0.26 s after it
+was asked for. In the second and third runs the leader was killed, during the urgent and during the rolling drain. Both drains
+finished each time, and every promise held.
+
+## What random logs found
+
+100 seeds passed at once, and 8,000 did only after four fixes. Three were derived states that a change of scopes or a resume left
+stale. The fourth mattered more: a group keeps the hosts that it last left, so a later drain of one member made racks that were
+called safe reserved again.
+
 ## What was missed
 
 The ledger was to shrink below 6,746 lines, and grew to 7,800. I expected drains to replace the evacuation's special cases. But
