@@ -70,3 +70,12 @@ so a VM that has found one now stops after 1,000.
 
 The rehearsal had checks of its own. It began moves on any sliver of a rack, and counted waiting moves where the dispatcher counted units.
 Both now ask `StartRule`. With units counted, `ThinRacksTest` showed groups of ten beginning far too early, so both count moves.
+
+## What it cost, and what a lab showed
+
+No ratio of `bench/nights targets` rose by more than 0.02%.
+
+In a simulated night of 760 VMs into two halls, four drains each sent their first byte within 0.1 s, and the night's ratio was 1.033.
+In a lab of the same site, on four cores of a machine with a load of 55, two urgent drains took 0.5 and 0.8 s, and a rolling one of priority 0 took 1.9 s.
+That night's ratio was 1.30, which says little: under such load a small night of two halls had 1.45 before this change, and 1.51 and 1.69 after it.
+Those runs need repeating on a quiet machine.

@@ -7,10 +7,12 @@ import static waves.site.Units.GIB;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,11 +27,13 @@ import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Blocked;
 import waves.planner.Goal;
+import waves.planner.Outlook;
 import waves.planner.Plan;
 import waves.planner.Planner;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.GivenPath;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
@@ -125,6 +129,20 @@ class PathNightsTest {
     assertThat(drill.ask(Command.newBuilder().setDrain(drain)).getResult())
         .isEqualTo(Reply.Result.ACCEPTED);
     return nowS(drill);
+  }
+
+  private static Outlook outlook(Drill drill) {
+    List<Outlook> read = new ArrayList<>();
+    Replica leader = Objects.requireNonNull(drill.simulation.log.leader());
+    Objects.requireNonNull(leader.core())
+        .read(
+            view ->
+                read.add(
+                    Objects.requireNonNull(view.orElseThrow().dispatcher())
+                        .outlook(leader.node.nowS())),
+            leader.node.nowS());
+    drill.until(() -> !read.isEmpty());
+    return read.getFirst();
   }
 
   private static double nowS(Drill drill) {
@@ -261,6 +279,44 @@ class PathNightsTest {
     // Only the first host's guests have no patched host to go to.
     assertThat(drill.ledger().attempts().lastId()).isEqualTo(180 + VMS_A_HOST);
     drill.finish();
+  }
+
+  @Test
+  void aDrainRunsBeforeAScheduledNightAndEachHasItsOwnForecast() {
+    var drill = new Drill(World.asGuessed(site("a")));
+    Command.Builder night = drill.simulation.evacuation();
+    night.getEvacuateBuilder().setStartEpochMs(Scene.EPOCH_MS + 200_000);
+    drill.simulation.begin(night);
+    drain(
+        drill.pass(60),
+        AskDrain.newBuilder().setName("first").setHall("a").addRacks("r1").addToHalls("b"));
+    Outlook outlook = outlook(drill.pass(5));
+    double lookedS = nowS(drill);
+
+    double tookS =
+        emptiedS(drill, vm -> vm.host().hall().equals("a") && vm.host().rack().equals("r1"))
+            - lookedS;
+    assertThat(outlook.remainingS("first")).isCloseTo(tookS, withinPercentage(25));
+    assertThat(outlook.remainingS(Goal.EVACUATION)).isGreaterThan(timeS(150, 112));
+    assertThat(drill.ledger().attempts().lastId()).isEqualTo(30);
+    assertThat(drill.finish().moved()).isEqualTo(180);
+  }
+
+  @Test
+  void aGuestGoesToTheHallThatIsNearEnoughForItsPauseLimit() {
+    Site site = site("a");
+    Site strict =
+        site.withVms(
+            site.vms().stream()
+                .map(vm -> vm.name().endsWith("7") ? vm.withLimits(0.1, 0.99) : vm)
+                .toList());
+    Plan plan =
+        Planner.plan(
+            Backlog.of(strict, 0).apart(Map.of(new HallPair("a", "b"), 0.05)), Map.of(), Map.of());
+    assertThat(plan.blocked()).isEmpty();
+    assertThat(Maps.filterValues(plan.destinations(), host -> host.startsWith("b")).keySet())
+        .isNotEmpty()
+        .noneMatch(vm -> vm.endsWith("7"));
   }
 
   @Test
