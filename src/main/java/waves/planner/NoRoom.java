@@ -66,7 +66,7 @@ final class NoRoom {
             .formatted(Math.ceil(misfit.memoryBytes() / Units.GIB), Math.ceil(misfit.vcpus()));
     if (misfit.disks().localBytes() > 0) {
       size +=
-          ", with %,.0f GiB of local disks"
+          ", with %,.0f GiB of local disks beside any that are set aside"
               .formatted(Math.ceil(misfit.disks().localBytes() / Units.GIB));
     }
     if (capacities.isEmpty()) {

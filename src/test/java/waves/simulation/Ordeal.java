@@ -95,7 +95,7 @@ final class Ordeal {
     simulation = new Simulation(world, setup.apart(roundTripS(seed)), Writer.nullWriter());
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
     drains =
-        kind == Kind.DRAINS
+        hasDrains(kind, seed)
             ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
             : List.of();
     simulation.script(drains, _ -> {});
@@ -132,7 +132,8 @@ final class Ordeal {
         .forEach(traits::add);
     if (kind == Kind.DISKS) {
       traits.add(Trait.DISKS);
-    } else if (kind == Kind.DRAINS) {
+    }
+    if (hasDrains(kind, seed)) {
       traits.add(Trait.CHURN);
       Stream.of(Trait.MANY_HALLS, Trait.DRAINS)
           .filter(_ -> dice.nextInt(4) > 0)
@@ -141,6 +142,10 @@ final class Ordeal {
     World hall = Generator.small(seed, traits);
     Site site = hall.site();
     return hall.withSite(site.withLimits(site.limits().withCompression(compresses)));
+  }
+
+  private static boolean hasDrains(Kind kind, long seed) {
+    return kind == Kind.DRAINS || (kind == Kind.DISKS && seed % 3 == 0);
   }
 
   /** Half of the halls stand side by side. */

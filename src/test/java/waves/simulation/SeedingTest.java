@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.audit.Audit;
+import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -304,6 +306,94 @@ final class SeedingTest {
             .finish();
     assertThat(summary.moved()).isEqualTo(1);
     assertThat(summary.blocked()).singleElement().asString().contains("20 GiB of local disks");
+  }
+
+  @Test
+  void aSeedLeavesAHostOnWhichItsGuestWillNotStart() {
+    String first = destination(preparing(hall(1)).pass(3));
+    World world =
+        hall(1)
+            .withDefects(
+                new Defects(
+                    Map.of(
+                        new Defects.Defect(Defects.Kind.NO_START, first),
+                        Double.POSITIVE_INFINITY)));
+    Drill drill = preparing(world).pass(30);
+    assertThat(destination(drill)).isEqualTo(first);
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(1);
+  }
+
+  @Test
+  void aGuestThatNoHostLoadsIsBlockedAfterAFewSeeds() {
+    Drill drill =
+        new Drill(
+                hall(4)
+                    .withDefects(
+                        new Defects(
+                            Map.of(
+                                new Defects.Defect(Defects.Kind.MISMATCHED, "vm0"),
+                                Double.POSITIVE_INFINITY))))
+            .evacuate()
+            .pass(1800);
+    assertThat(drill.look(reader -> reader.vm("vm0")).state()).isEqualTo(VmStatus.State.BLOCKED);
+    assertThat(images(drill, Event.ImageState.DELETED)).hasSizeLessThan(4);
+  }
+
+  @Test
+  void theAuditFindsAMissingFlushADeletedDiskAndOverdrawnSpace() {
+    Drill drill = new Drill(hall(1)).evacuate();
+    drill.finish();
+    Event.Image flushed = images(drill, Event.ImageState.FLUSHED).getFirst();
+    Event.Image aside = images(drill, Event.ImageState.SET_ASIDE).getFirst();
+    assertThat(
+            findings(
+                hall(1),
+                drill,
+                flushed,
+                new Event.Image(
+                    flushed.atS(),
+                    "vm0",
+                    flushed.host(),
+                    "",
+                    flushed.transfer(),
+                    Event.ImageState.SEEDED)))
+        .contains("without a whole copy");
+    assertThat(
+            findings(
+                hall(1),
+                drill,
+                aside,
+                new Event.Image(aside.atS(), "vm0", "a0", "", 0, Event.ImageState.DELETED)))
+        .contains("unasked");
+    assertThat(
+            findings(
+                hall(1),
+                drill,
+                aside,
+                new Event.Image(
+                    aside.atS(),
+                    "vm0",
+                    flushed.host(),
+                    "",
+                    flushed.transfer(),
+                    Event.ImageState.DELETED)))
+        .contains("took away the disk");
+    assertThat(
+            findings(
+                withHostDisks(hall(1), _ -> new HostDisks(DISK_BYTES - 1, null)),
+                drill,
+                aside,
+                aside))
+        .contains("no space");
+  }
+
+  /** What the audit says of the run with one event replaced. */
+  private static String findings(World world, Drill drill, Event old, Event forged) {
+    List<Event> events =
+        drill.simulation.evidence().stream()
+            .map(event -> event.equals(old) ? forged : event)
+            .toList();
+    return Audit.judge(new Night(world, List.of(events))).findings().toString();
   }
 
   @Test

@@ -97,6 +97,11 @@ final class AgentRegistry {
     return session != null && session.connected && session.listing != null;
   }
 
+  /** Whether nothing that the agents have shown keeps the VM off the host. */
+  boolean mayTake(String vm, String host) {
+    return impediments.mayGoTo(vm, host) && !sightings.bars(vm, host);
+  }
+
   /** Its agent may have yet to join, or to list its guests. */
   boolean isConnected(String host) {
     Session session = sessions.get(host);

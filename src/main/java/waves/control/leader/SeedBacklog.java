@@ -16,6 +16,7 @@ import waves.control.ledger.VmState;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.Listing;
+import waves.control.proto.Transfer;
 import waves.planner.Backlog;
 import waves.planner.DiskMove;
 import waves.planner.Impediments;
@@ -48,6 +49,18 @@ final class SeedBacklog {
     Map<String, Impediments.Refusal> refusals = new HashMap<>(known.refusals());
     Map<String, Impediments.Refusal> byStore = new HashMap<>();
     for (String vm : unplaced) {
+      if (ledger.transfers().seedOf(vm) instanceof Transfer seed
+          && !registry.mayTake(vm, seed.getDestination())) {
+        Set<String> barred =
+            ledger.fleet().site().hosts().stream()
+                .map(Host::name)
+                .filter(host -> !registry.mayTake(vm, host))
+                .collect(ImmutableSet.toImmutableSet());
+        refusals.merge(
+            vm,
+            new Impediments.Refusal("no failed try of this VM", barred),
+            Impediments.Refusal::and);
+      }
       for (DiskCopy copy :
           ledger.fleet().find(vm) instanceof VmState state
               ? ledger.diskRules().copies(state)

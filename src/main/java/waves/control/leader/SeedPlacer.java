@@ -174,10 +174,7 @@ final class SeedPlacer {
         !ledger.attempts().ofVm(vm.name()).isEmpty()
             || (ledger.fleet().findHost(host) instanceof Host known
                 && Admissions.fits(ledger, vm, known));
-    if (allowed
-        && registry.reachable(host)
-        && registry.impediments.mayGoTo(vm.name(), host)
-        && !registry.sightings.bars(vm.name(), host)) {
+    if (allowed && registry.reachable(host) && registry.mayTake(vm.name(), host)) {
       seed.misplacedSinceS = Flight.NEVER;
       return false;
     }
