@@ -157,7 +157,7 @@ public record Backlog(
     return withSite(site.withTraffic(flows));
   }
 
-  private Backlog withSite(Site other) {
+  Backlog withSite(Site other) {
     return new Backlog(
         other, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS, disks);
   }

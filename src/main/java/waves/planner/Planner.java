@@ -440,7 +440,8 @@ public final class Planner {
       var own = new PlannedLinks(backlog, states);
       movable.forEach(predictor(doubt, site, own)::predict);
       movable.forEach(job -> job.obstacle = null);
-      return Rehearsal.play(movable, traffic, own, resources, floorS, pastMoves.startS()).timeS();
+      Forecast night = Rehearsal.play(movable, traffic, own, resources, floorS, pastMoves.startS());
+      return SeedForecast.addTo(night, movable, backlog.withSite(site), own).timeS();
     };
   }
 

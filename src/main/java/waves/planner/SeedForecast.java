@@ -2,12 +2,17 @@ package waves.planner;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Host;
@@ -16,6 +21,7 @@ import waves.site.Store;
 
 /**
  * What copying disks adds to a night. Seeds go in the night's order, and each VM follows its own.
+ * One that talks to others waits for all that fill the links.
  *
  * @param bytes what the copies lack
  * @param wireBytes what the links carry for that
@@ -60,14 +66,21 @@ public record SeedForecast(
     }
     double linksS = links.usable().timeS(tally.byHalls);
     double timeS = night.timeS() + linksS;
-    for (Map.Entry<Job, Double> entry :
-        Double.isFinite(timeS) ? boundS.entrySet() : Map.<Job, Double>of().entrySet()) {
-      Job job = entry.getKey();
+    Set<String> drains = boundS.keySet().stream().map(job -> job.drain).collect(Collectors.toSet());
+    Multiset<Integer> clusters = HashMultiset.create(Lists.transform(order, job -> job.cluster));
+    for (Job job : Double.isFinite(timeS) ? order : List.<Job>of()) {
+      if (job.obstacle != null || !drains.contains(job.drain)) {
+        continue;
+      }
+      boolean talks = clusters.count(job.cluster) > 1 && !job.pair().isLocal();
+      double share =
+          talks && !job.urgent() && Double.isInfinite(job.closesS)
+              ? 1
+              : wireBytesUpTo.getOrDefault(job, 0.0) / Math.max(1, tally.wireBytes);
       double delayS =
           Math.max(
-              entry.getValue() - job.startS,
-              linksS * wireBytesUpTo.getOrDefault(job, 0.0) / Math.max(1, tally.wireBytes)
-                  - Math.max(0, job.releaseS()));
+              boundS.getOrDefault(job, 0.0) - job.startS,
+              linksS * share - Math.max(0, job.releaseS()));
       job.startS += Math.max(0, delayS);
       job.dueS += Math.max(0, delayS);
       job.endS += Math.max(0, delayS);

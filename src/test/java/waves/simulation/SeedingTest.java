@@ -264,6 +264,8 @@ final class SeedingTest {
     Site site = world.site().withEvacuation(new Evacuation("a", "b", 30.0, null));
     Assessment unprepared = Assessment.of(Backlog.of(site, 1), Map.of(), Map.of());
     assertThat(unprepared.fits()).isFalse();
+    assertThat(unprepared.earliestS()).isGreaterThan(unprepared.prepareS());
+    assertThat(unprepared.timeWithHeadersS()).isGreaterThan(unprepared.timeS());
     assertThat(unprepared.remedies().getFirst()).contains("waves prepare");
     assertThat(unprepared.timeS())
         .isCloseTo(new Drill(world).evacuate().finish().timeS(), withinPercentage(25));
